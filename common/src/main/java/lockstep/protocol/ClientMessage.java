@@ -1,0 +1,98 @@
+package lockstep.protocol;
+
+import java.util.List;
+import lockstep.wire.Tag;
+
+/** What a client sends after its {@link Handshake}. A frame holds one or more messages. */
+public sealed interface ClientMessage {
+  /**
+   * Answered with {@link ServerMessage.HeartbeatReply}. Any frame keeps alive the sessions that are
+   * attached to its connection; this one is for connections that are otherwise idle.
+   */
+  @Tag(0)
+  record Heartbeat() implements ClientMessage {}
+
+  /** A message for the leader of a shard. Other nodes answer {@link ServerMessage.NotLeader}. */
+  sealed interface ShardMessage extends ClientMessage {
+    int shard();
+  }
+
+  /**
+   * Binds a session to this connection until the connection or the leader's term ends, and opens
+   * the session if necessary. The other session messages carry no session id: they refer to the
+   * session bound on their connection and shard, and may follow without waiting for the answer.
+   *
+   * <p>The leader answers {@link ServerMessage.Attached} or {@link ServerMessage.SessionExpired}.
+   * After {@code Attached} it sends again the deliveries numbered above {@code lastDeliveryNumber}
+   * that the session still holds, each {@link ServerMessage.ChannelDrained} that applies, and the
+   * watch events after {@code watches}. The client sends all its unanswered requests again.
+   *
+   * @param attachId increases with each attach of this client and shard; the leader ignores an
+   *     attach that is older than the session's current binding
+   * @param nonce random; makes opening idempotent, and proves ownership of the session
+   * @param sessionId 0 to open a session. A client sends no request until it knows the id, so that
+   *     a request is never sent on two sessions.
+   * @param highestIndex the highest log index that this client has seen from the shard
+   */
+  @Tag(1)
+  record Attach(
+      int shard,
+      long attachId,
+      SessionNonce nonce,
+      long sessionId,
+      long highestIndex,
+      long lastDeliveryNumber,
+      List<WatchPosition> watches)
+      implements ShardMessage {}
+
+  /**
+   * Asks for {@code operation}; answered with {@link ServerMessage.Reply}. Sequence numbers start
+   * at 1, are contiguous, and are admitted in order. A duplicate gets the retained result, or
+   * nothing if it is still running or was released. A request that cannot be admitted (a gap, no
+   * bound session, a missing bundle) gets {@link ServerMessage.Detached}.
+   *
+   * @param releaseBelow releases the results of all lower sequence numbers
+   */
+  @Tag(2)
+  record Request(int shard, long sequence, long releaseBelow, Operation operation)
+      implements ShardMessage {}
+
+  /** Frees the retained results in {@code ranges}. Not answered. */
+  @Tag(3)
+  record Release(int shard, List<SequenceRange> ranges) implements ShardMessage {}
+
+  /**
+   * Stands in for request {@code sequence}, whether or not that has arrived, and is admitted in the
+   * same order. The {@link ServerMessage.Reply} has the request's result if it took effect, and
+   * otherwise {@link Result.NotApplied}.
+   */
+  @Tag(4)
+  record Abandon(int shard, long sequence) implements ShardMessage {}
+
+  /** Ends the session and its takers. Answered with {@link ServerMessage.SessionExpired}. */
+  @Tag(5)
+  record CloseSession(int shard) implements ShardMessage {}
+
+  /**
+   * Supplies the code for the requests that follow on this connection. Idempotent, not answered: if
+   * the bundle is refused, those requests fail with {@code FUNCTION_REJECTED}.
+   */
+  @Tag(6)
+  record InstallBundle(int shard, byte[] bundle) implements ShardMessage {}
+
+  /**
+   * A linearizable read; needs no session. Answered with {@link ServerMessage.ReadReply}, unless
+   * the leader's term ends first.
+   */
+  @Tag(7)
+  record Read(int shard, long readId, long highestIndex, ObjectName name) implements ShardMessage {}
+
+  /** 128 random bits. */
+  record SessionNonce(long high, long low) {}
+
+  /** The sequence numbers from {@code start}, inclusive, to {@code end}, exclusive. */
+  record SequenceRange(long start, long end) {}
+
+  /** The last version of a watched object that the client has seen. */
+  record WatchPosition(ObjectName name, long version) {}
+}

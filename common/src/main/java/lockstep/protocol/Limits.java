@@ -1,0 +1,42 @@
+package lockstep.protocol;
+
+/** Bounds that clients and servers must agree on. */
+public final class Limits {
+  /** Version of the messages in this package and of the messages between servers. */
+  public static final int PROTOCOL_VERSION = 1;
+
+  public static final int MAX_SHARD_COUNT = 1024;
+  public static final int MAX_NAME_BYTES = 512;
+
+  /** Largest encoded value of an atom, a ref, a channel element or a result. */
+  public static final int MAX_VALUE_BYTES = 4 << 20;
+
+  /** Largest encoded call: captured values and arguments. Holds two values, for a comparison. */
+  public static final int MAX_CALL_BYTES = 2 * MAX_VALUE_BYTES + (1 << 20);
+
+  public static final int MAX_BUNDLE_BYTES = 8 << 20;
+
+  /** Largest sum of the values that one transaction reads, and of those that it writes and puts. */
+  public static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
+  public static final int MAX_TRANSACTION_KEYS = 2048;
+  public static final int MAX_TRANSACTION_PUTS = 1024;
+  public static final int MAX_FRAME_BYTES = 64 << 20;
+
+  /** Requests of one session that are unanswered or whose result the client has not released. */
+  public static final int MAX_UNRELEASED_REQUESTS = 16_384;
+
+  /** Retained result bytes of one session above which the shard delays admission. */
+  public static final int MAX_RETAINED_RESULT_BYTES = 16 << 20;
+
+  /** Encoded size of one session's unanswered requests above which the client holds new ones. */
+  public static final int MAX_UNANSWERED_REQUEST_BYTES = 16 << 20;
+
+  /**
+   * Unanswered requests of one session for which {@link Operation#canPark} holds. It is below
+   * {@link #MAX_UNRELEASED_REQUESTS}, so that the requests that unpark them are still admitted.
+   */
+  public static final int MAX_PARKED_REQUESTS = 8192;
+
+  private Limits() {}
+}

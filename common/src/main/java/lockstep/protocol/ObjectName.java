@@ -1,0 +1,101 @@
+package lockstep.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
+import lockstep.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name of an atom, a ref or a channel, as UTF-8. The name selects the shard; if it contains a
+ * non-empty {@code {tag}}, only the first such tag does.
+ */
+public final class ObjectName implements Comparable<ObjectName> {
+  public static final Codec<ObjectName> CODEC =
+      new Codec<>() {
+        @Override
+        public void write(WireWriter writer, ObjectName name) {
+          writer.writeBytes(name.bytes);
+        }
+
+        @Override
+        public ObjectName read(WireReader reader) {
+          return new ObjectName(reader.readBytes());
+        }
+      };
+
+  private final byte[] bytes;
+  private final long hash;
+
+  /** Takes ownership of {@code bytes}. */
+  public ObjectName(byte[] bytes) {
+    if (bytes.length == 0 || bytes.length > Limits.MAX_NAME_BYTES) {
+      throw new IllegalArgumentException(
+          "an object name has 1 to " + Limits.MAX_NAME_BYTES + " bytes, not " + bytes.length);
+    }
+    this.bytes = bytes;
+    this.hash = computeHash(bytes, 0, bytes.length);
+  }
+
+  public static ObjectName of(String name) {
+    return new ObjectName(name.getBytes(UTF_8));
+  }
+
+  /** Returns the UTF-8 bytes, which the caller must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  /** Returns the shard that owns this name. The mapping is part of the disk format. */
+  public int getShard(int shardCount) {
+    int tagStart = findByte('{', 0) + 1;
+    int tagEnd = tagStart == 0 ? -1 : findByte('}', tagStart);
+    long shardHash = tagEnd > tagStart ? computeHash(bytes, tagStart, tagEnd) : hash;
+    return (int) (((shardHash >>> Integer.SIZE) * shardCount) >>> Integer.SIZE);
+  }
+
+  private int findByte(char expected, int start) {
+    for (int index = start; index < bytes.length; index++) {
+      if (bytes[index] == expected) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Computes 64-bit FNV-1a of a range, followed by the MurmurHash3 finalizer. */
+  public static long computeHash(byte[] bytes, int start, int end) {
+    long hash = 0xCBF29CE484222325L;
+    for (int index = start; index < end; index++) {
+      hash = (hash ^ (bytes[index] & 0xFF)) * 0x100000001B3L;
+    }
+    hash = (hash ^ (hash >>> 33)) * 0xFF51AFD7ED558CCDL;
+    hash = (hash ^ (hash >>> 33)) * 0xC4CEB9FE1A85EC53L;
+    return hash ^ (hash >>> 33);
+  }
+
+  /** Returns the low half of {@link #computeHash}, which is independent of the shard. */
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ObjectName name
+        && hash == name.hash
+        && Arrays.equals(bytes, name.bytes);
+  }
+
+  @Override
+  public int compareTo(ObjectName other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, UTF_8);
+  }
+}

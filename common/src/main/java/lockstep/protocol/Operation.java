@@ -1,0 +1,150 @@
+package lockstep.protocol;
+
+import java.util.List;
+import lockstep.wire.Tag;
+
+/**
+ * What a sequenced request asks of a shard. Each takes effect exactly once and has one {@link
+ * Result}. Any of them can end in {@link Result.Failed} or, if abandoned, {@link
+ * Result.NotApplied}.
+ */
+public sealed interface Operation {
+  /** Returns whether this operation counts toward {@link Limits#MAX_PARKED_REQUESTS}. */
+  default boolean canPark() {
+    return false;
+  }
+
+  /**
+   * Runs {@code call} atomically. Every write to an atom or a ref is a transaction: a swap, a
+   * creation, a deletion and a dosync alike. The receiving shard coordinates. Result: {@link
+   * Result.Returned}.
+   *
+   * @param keys the atoms and refs that the call is predicted to use; it may use others
+   * @param deliveries the deliveries that the call may acknowledge; it can acknowledge no others
+   * @param putChannels the channels that the call is predicted to put on; it may put on others
+   */
+  @Tag(0)
+  record Transact(
+      Call call, List<ObjectName> keys, List<DeliveryId> deliveries, List<ObjectName> putChannels)
+      implements Operation {}
+
+  /**
+   * Subscribes the session to {@link ServerMessage.WatchEvent}s of an atom or a ref. Idempotent.
+   * Result: {@link Result.Watching}.
+   */
+  @Tag(1)
+  record Watch(ObjectName name) implements Operation {}
+
+  /** Ends a {@link Watch}. Result: {@link Result.Done}. */
+  @Tag(2)
+  record Unwatch(ObjectName name) implements Operation {}
+
+  /** An operation on one channel. All but creation fail with {@code NOT_FOUND} if it is absent. */
+  sealed interface ChannelOperation extends Operation {
+    ObjectName channel();
+  }
+
+  /** Creates the channel unless it exists. Result: {@link Result.ChannelOpened}. */
+  @Tag(10)
+  record CreateChannel(ObjectName channel, ChannelBuffer buffer) implements ChannelOperation {}
+
+  /** Removes the channel with its values and deliveries. Result: {@link Result.Done}. */
+  @Tag(11)
+  record DeleteChannel(ObjectName channel) implements ChannelOperation {}
+
+  /** Refuses later puts. Parked puts stay, as in core.async. Result: {@link Result.Done}. */
+  @Tag(12)
+  record CloseChannel(ObjectName channel) implements ChannelOperation {}
+
+  /**
+   * Adds {@code value}, parking until it is in the buffer or matched to demand. Result: {@link
+   * Result.Done} or {@link Result.Closed}.
+   */
+  @Tag(13)
+  record Put(ObjectName channel, byte[] value) implements ChannelOperation {
+    @Override
+    public boolean canPark() {
+      return true;
+    }
+  }
+
+  /** A {@link Put} that ends in {@link Result.WouldBlock} instead of parking. */
+  @Tag(14)
+  record Offer(ObjectName channel, byte[] value) implements ChannelOperation {}
+
+  /**
+   * Reserves room for one value, for a put in {@code alts!}. The reservation is identified by this
+   * request's sequence number, and ends with the session's taker epoch. Result: {@link
+   * Result.Done}, {@link Result.Closed}, or without {@code canPark} {@link Result.WouldBlock}.
+   */
+  @Tag(15)
+  record Reserve(ObjectName channel, boolean canPark) implements ChannelOperation {}
+
+  /**
+   * Adds {@code value} in the room that request {@code reservationSequence} reserved, even if the
+   * channel was closed since. If the reservation has ended it acts as a {@link Put}.
+   */
+  @Tag(16)
+  record PutReserved(ObjectName channel, long reservationSequence, byte[] value)
+      implements ChannelOperation {}
+
+  /** Ends a reservation. Result: {@link Result.Done}. */
+  @Tag(17)
+  record CancelReservation(ObjectName channel, long reservationSequence)
+      implements ChannelOperation {}
+
+  /**
+   * Asks for {@code count} more {@link ServerMessage.Delivered} events. Takers with demand are
+   * served in turn. Result: {@link Result.Done}; it has no effect if {@code takerEpoch} has ended.
+   */
+  @Tag(18)
+  record AddDemand(ObjectName channel, long takerEpoch, int count) implements ChannelOperation {}
+
+  /**
+   * Sets the session's demand to 0. Result: {@link Result.Done}, which the client receives after
+   * every delivery that the demand caused.
+   */
+  @Tag(19)
+  record CancelDemand(ObjectName channel) implements ChannelOperation {}
+
+  /**
+   * Takes one value without waiting. Result: {@link Result.Taken}, {@link Result.WouldBlock}, or
+   * {@link Result.Closed} under the condition of {@link ServerMessage.ChannelDrained}.
+   */
+  @Tag(20)
+  record Poll(ObjectName channel) implements ChannelOperation {}
+
+  /**
+   * Parks until a {@link Poll} would not end in {@link Result.WouldBlock}, and takes nothing. While
+   * parked, the session counts as waiting on a take. Result: {@link Result.Done}.
+   */
+  @Tag(21)
+  record AwaitValue(ObjectName channel) implements ChannelOperation {
+    @Override
+    public boolean canPark() {
+      return true;
+    }
+  }
+
+  /** Finishes a delivery. Result: {@link Result.Done}, or failure {@code DELIVERY_REVOKED}. */
+  @Tag(22)
+  record Ack(DeliveryId delivery) implements ChannelOperation {
+    @Override
+    public ObjectName channel() {
+      return delivery.channel();
+    }
+  }
+
+  /**
+   * Returns a value to its original position. Results as for {@link Ack}.
+   *
+   * @param isFailure whether the application saw the value, which raises its delivery count
+   */
+  @Tag(23)
+  record Nack(DeliveryId delivery, boolean isFailure) implements ChannelOperation {
+    @Override
+    public ObjectName channel() {
+      return delivery.channel();
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package lockstep.protocol;
+
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of an {@link Operation}. */
+public sealed interface Result {
+  /** The operation took effect and has no value. */
+  @Tag(0)
+  record Done() implements Result {}
+
+  /** The transaction committed, and its call returned the encoded {@code value}. */
+  @Tag(1)
+  record Returned(byte[] value) implements Result {}
+
+  /**
+   * The operation changed nothing.
+   *
+   * @param exception for {@code THROWN}, the exception as an encoded value
+   */
+  @Tag(2)
+  record Failed(FailureKind kind, String message, byte @Nullable [] exception) implements Result {
+    public Failed(FailureKind kind, String message) {
+      this(kind, message, null);
+    }
+  }
+
+  /** The request was abandoned before it took effect, and never will. */
+  @Tag(3)
+  record NotApplied() implements Result {}
+
+  /** The channel is closed. */
+  @Tag(4)
+  record Closed() implements Result {}
+
+  /** The operation would have had to wait, and changed nothing. */
+  @Tag(5)
+  record WouldBlock() implements Result {}
+
+  /** The session holds {@code delivery}. */
+  @Tag(6)
+  record Taken(DeliveredValue delivery) implements Result {}
+
+  /** The channel exists with {@code buffer}, which is the one that it was first created with. */
+  @Tag(7)
+  record ChannelOpened(ChannelBuffer buffer) implements Result {}
+
+  /** The watch starts after {@code version}, at which the object had the encoded {@code value}. */
+  @Tag(8)
+  record Watching(long version, byte[] value) implements Result {}
+}

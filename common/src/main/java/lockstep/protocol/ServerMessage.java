@@ -1,0 +1,94 @@
+package lockstep.protocol;
+
+import java.util.List;
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server sends to a client after its {@link HandshakeReply}. The messages of one shard's
+ * leader arrive in the order in which its state machine produced them, and describe only committed
+ * state. When its term ends, the rest are dropped and a {@link RouteChanged} follows.
+ */
+public sealed interface ServerMessage {
+  /** Answers {@link ClientMessage.Heartbeat}. */
+  @Tag(0)
+  record HeartbeatReply() implements ServerMessage {}
+
+  /** Sent first on every connection, and again when the set of nodes changes. */
+  @Tag(1)
+  record ClusterView(List<NodeAddress> nodes, List<ShardRoute> routes) implements ServerMessage {}
+
+  /** Pushed to every client when this node learns that a shard's leader or replicas changed. */
+  @Tag(2)
+  record RouteChanged(ShardRoute route) implements ServerMessage {}
+
+  /** This node does not lead the shard and dropped a message; {@code route} is what it knows. */
+  @Tag(3)
+  record NotLeader(ShardRoute route) implements ServerMessage {}
+
+  /** The session is bound. Echoes {@link ClientMessage.Attach#attachId}. */
+  @Tag(4)
+  record Attached(int shard, long attachId, long sessionId, long takerEpoch)
+      implements ServerMessage {}
+
+  /**
+   * The leader dropped a session message, and drops later ones on this connection until the next
+   * {@link ClientMessage.Attach}.
+   *
+   * @param attachId the binding that ended, or 0 if the leader knew none on this connection
+   * @param missingBundle a bundle to send with {@link ClientMessage.InstallBundle} after attaching
+   */
+  @Tag(5)
+  record Detached(int shard, long attachId, @Nullable BundleId missingBundle)
+      implements ServerMessage {}
+
+  /** The session has ended, and the outcome of its unanswered requests is unknown. */
+  @Tag(6)
+  record SessionExpired(int shard, long sessionId) implements ServerMessage {}
+
+  /**
+   * The result of a request. Replies need not arrive in sequence order.
+   *
+   * @param index a committed log index that covers the result
+   * @param busyKeys the keys of a transaction that other transactions contend for
+   */
+  @Tag(7)
+  record Reply(
+      int shard, long sessionId, long sequence, long index, Result result, List<KeyLoad> busyKeys)
+      implements ServerMessage {}
+
+  /** Answers {@link ClientMessage.Read}; {@code object} is null if the name is absent. */
+  @Tag(8)
+  record ReadReply(int shard, long readId, long index, @Nullable StoredObject object)
+      implements ServerMessage {}
+
+  /** Uses one unit of demand. {@code deliveryNumber} increases per session, from 1. */
+  @Tag(9)
+  record Delivered(int shard, long sessionId, long deliveryNumber, DeliveredValue delivery)
+      implements ServerMessage {}
+
+  /**
+   * The session has demand on a channel that was deleted, or that is closed and empty while no
+   * other session holds a value without itself waiting on a take. The demand stays until cancelled.
+   */
+  @Tag(10)
+  record ChannelDrained(int shard, long sessionId, ObjectName channel) implements ServerMessage {}
+
+  /** The session's deliveries, demand and reservations from before {@code takerEpoch} are void. */
+  @Tag(11)
+  record TakerExpired(int shard, long sessionId, long takerEpoch) implements ServerMessage {}
+
+  /**
+   * A commit wrote a watched object. Versions increase. A watch that is too far behind skips to the
+   * current version.
+   *
+   * @param value the encoded value, or null if the object was deleted, which ends the watch
+   */
+  @Tag(12)
+  record WatchEvent(
+      int shard, long sessionId, ObjectName name, long version, byte @Nullable [] value)
+      implements ServerMessage {}
+
+  /** How contended a key is. The shard of the key with the highest load should coordinate. */
+  record KeyLoad(ObjectName name, int load) {}
+}

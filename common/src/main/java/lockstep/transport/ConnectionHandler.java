@@ -1,0 +1,16 @@
+package lockstep.transport;
+
+/** Receives the events of one connection, on that connection's event loop. */
+public interface ConnectionHandler {
+  /** Called once, before any frame, unless the connection attempt fails. */
+  void handleOpen(Connection connection);
+
+  /**
+   * Handles the first {@code length} bytes of {@code frame}, an array that is reused after the
+   * call. A {@link lockstep.wire.MalformedDataException} closes the connection.
+   */
+  void handleFrame(byte[] frame, int length);
+
+  /** Called once, last: the connection ended on either side, or the attempt to open it failed. */
+  void handleClose(String reason);
+}

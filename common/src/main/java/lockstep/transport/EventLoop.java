@@ -1,0 +1,19 @@
+package lockstep.transport;
+
+import java.util.concurrent.Executor;
+
+/** One thread of control and its clock. The simulator and Netty each implement it. */
+public interface EventLoop extends Executor {
+  /** Returns monotonic time. Only differences between readings on one process have meaning. */
+  long nanoTime();
+
+  /**
+   * Queues {@code task} behind the tasks already queued. Thread-safe. A task that a frame handler
+   * queues runs after the other frames that were read in the same poll, which is how batches form.
+   */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} on this loop once {@code delayNanos} have passed. Thread-safe. */
+  void schedule(long delayNanos, Runnable task);
+}

@@ -1,0 +1,66 @@
+package lockstep.admin;
+
+import java.util.List;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.protocol.ShardRoute;
+import lockstep.shard.ShardStatistics;
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** Answers an {@link AdminRequest}. */
+public sealed interface AdminReply {
+  /** The request was carried out. */
+  @Tag(0)
+  record Done() implements AdminReply {}
+
+  /** The request changed nothing, for {@code reason}. */
+  @Tag(1)
+  record Refused(String reason) implements AdminReply {}
+
+  /**
+   * One node's view.
+   *
+   * @param incarnation identifies the node's data directory; it changes when that is discarded
+   * @param descriptor null until the cluster is created
+   * @param walBytes size of the retained write-ahead log
+   */
+  @Tag(2)
+  record NodeStatus(
+      int nodeId,
+      long incarnation,
+      String zone,
+      @Nullable ClusterDescriptor descriptor,
+      long walBytes,
+      List<ShardRoute> routes,
+      List<ReplicaStatus> replicas)
+      implements AdminReply {}
+
+  /**
+   * A replica on the answering node.
+   *
+   * @param members the shard's replicas as the leader sees them; empty on other nodes
+   * @param statistics null while the state is being loaded
+   */
+  record ReplicaStatus(
+      int shard,
+      ReplicaRole role,
+      long term,
+      long lastIndex,
+      long commitIndex,
+      long appliedIndex,
+      List<MemberStatus> members,
+      @Nullable ShardStatistics statistics) {}
+
+  /** A replica as its leader sees it. {@code isCaughtUp}: it answers and its log is current. */
+  record MemberStatus(int nodeId, boolean isVoter, boolean isCaughtUp) {}
+
+  /** What a replica is doing. */
+  enum ReplicaRole {
+    /** Waits for its peers to confirm that its disk is current; neither votes nor answers. */
+    RECOVERING,
+    LEARNER,
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+}

@@ -1,0 +1,25 @@
+package lockstep.admin;
+
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.wire.Tag;
+
+/**
+ * What an administrator sends after its handshake: one request per frame, and the next only after
+ * the {@link AdminReply}.
+ */
+public sealed interface AdminRequest {
+  /** Answered with {@link AdminReply.NodeStatus}. */
+  @Tag(0)
+  record GetStatus() implements AdminRequest {}
+
+  /**
+   * Creates the cluster on a node that has none; the node passes it on to the others. Repeating it
+   * is harmless. Answered with {@link AdminReply.Done} or {@link AdminReply.Refused}.
+   */
+  @Tag(1)
+  record CreateCluster(ClusterDescriptor descriptor) implements AdminRequest {}
+
+  /** Asks the leader of {@code shard} to hand over to {@code targetNodeId}; does not wait. */
+  @Tag(2)
+  record TransferLeadership(int shard, int targetNodeId) implements AdminRequest {}
+}

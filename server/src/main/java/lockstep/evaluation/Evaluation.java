@@ -1,0 +1,41 @@
+package lockstep.evaluation;
+
+import java.util.List;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/** How one run of a call ended. */
+public sealed interface Evaluation {
+  /**
+   * The call returned and all validators passed.
+   *
+   * @param writes at most one per name. A validator in a write is either the object's previous one
+   *     or uses the call's bundle.
+   * @param acknowledgedDeliveries indexes into {@link TransactionInput#getDeliveries}
+   * @param result the encoded return value; the same array as a written value if it is that value
+   */
+  record Completed(
+      List<Write> writes, List<Integer> acknowledgedDeliveries, List<Put> puts, byte[] result)
+      implements Evaluation {}
+
+  /** The transaction ends with no effect. */
+  record Failed(Result.Failed failure) implements Evaluation {}
+
+  /**
+   * The run used a key or a channel that the transaction does not hold. Besides that one, {@code
+   * keys} may list others that the call is likely to use.
+   */
+  record NeedsKeys(List<ObjectName> keys, List<ObjectName> putChannels) implements Evaluation {}
+
+  /** The bundle of the call or of a validator is not loaded. */
+  record NeedsBundle(BundleId id) implements Evaluation {}
+
+  /** Sets the state of {@code name}, or deletes it if {@code object} is null. */
+  record Write(ObjectName name, @Nullable StoredObject object) {}
+
+  /** Appends an encoded {@code value} to {@code channel}. */
+  record Put(ObjectName channel, byte[] value) {}
+}

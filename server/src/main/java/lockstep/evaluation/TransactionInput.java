@@ -1,0 +1,37 @@
+package lockstep.evaluation;
+
+import java.util.List;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/** The state that one run of a call may read. */
+public interface TransactionInput {
+  /**
+   * Returns whether the run may use the atom or ref {@code name}: the transaction holds it, or it
+   * is on the coordinator's shard and free. Otherwise the run ends in {@link Evaluation.NeedsKeys}.
+   */
+  boolean isAvailable(ObjectName name);
+
+  /** Returns the state of an available key, or null if no such object exists. */
+  @Nullable StoredObject getObject(ObjectName name);
+
+  /** Returns the deliveries of {@link lockstep.protocol.Operation.Transact}, in order. */
+  List<DeliveryId> getDeliveries();
+
+  /** Returns whether delivery {@code index} was acknowledged or given to another taker. */
+  boolean isDeliveryRevoked(int index);
+
+  PutAccess getPutAccess(ObjectName channel);
+
+  /** Whether a run may put on a channel. */
+  enum PutAccess {
+    OPEN,
+    CLOSED,
+    NOT_FOUND,
+
+    /** The transaction has no reservation, so the run ends in {@link Evaluation.NeedsKeys}. */
+    NOT_RESERVED
+  }
+}

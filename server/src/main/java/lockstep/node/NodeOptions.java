@@ -1,0 +1,31 @@
+package lockstep.node;
+
+import java.time.Duration;
+import java.util.List;
+import lockstep.transport.Address;
+
+/**
+ * The settings of one server.
+ *
+ * @param clusterName must match the name recorded in the data directory
+ * @param seedAddresses servers to ask for the cluster's descriptor while the node has none
+ * @param failureTimeout silence after which a peer counts as failed and its shards elect
+ * @param walSegmentBytes size of one preallocated WAL file
+ * @param minWalBytes WAL size below which no snapshot is taken to shorten it
+ * @param logCacheBytes memory per replica for committed entries that a follower still needs
+ */
+public record NodeOptions(
+    String clusterName,
+    int nodeId,
+    String zone,
+    Address listenAddress,
+    List<Address> seedAddresses,
+    Duration failureTimeout,
+    int walSegmentBytes,
+    long minWalBytes,
+    int logCacheBytes) {
+  public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMillis(250);
+  public static final int DEFAULT_WAL_SEGMENT_BYTES = 64 << 20;
+  public static final long DEFAULT_MIN_WAL_BYTES = 512L << 20;
+  public static final int DEFAULT_LOG_CACHE_BYTES = 4 << 20;
+}

@@ -1,0 +1,35 @@
+package lockstep.shard;
+
+import lockstep.protocol.ServerMessage;
+
+/**
+ * What a {@link ShardLeader} may do to the outside world.
+ *
+ * <p>Outputs leave in the order of the calls. Each is held until every command applied up to the
+ * end of the current input has committed and a majority has confirmed the leader since that input
+ * arrived. Outputs that are still held when the term ends are dropped.
+ */
+public interface LeaderContext {
+  /** Returns the time of the current input, for timeouts only. */
+  long nanoTime();
+
+  /** Returns the index that the open entry will have. */
+  long getOpenEntryIndex();
+
+  /** Returns the index of the last entry that was closed. */
+  long getLastIndex();
+
+  void sendToClient(ClientEndpoint client, ServerMessage message);
+
+  /**
+   * Sends {@code message} to the leader of {@code shard}. Without a fault messages arrive once and
+   * in order; with one they can be lost, duplicated, reordered, or come from a deposed leader.
+   */
+  void sendToShard(int shard, LinkMessage message);
+
+  /** Returns false once {@code shard} has had no reachable leader for longer than an election. */
+  boolean isShardReachable(int shard);
+
+  /** Runs {@code task} as an input of its own, unless the term ends first. Thread-safe. */
+  void execute(Runnable task);
+}

@@ -1,0 +1,29 @@
+package lockstep.shard;
+
+import lockstep.protocol.ClientMessage;
+
+/**
+ * Turns a leader's inputs into commands. Each command is applied to the state at once and added to
+ * the open log entry. Everything else that it knows is lost with the term.
+ */
+public interface ShardLeader {
+  void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message);
+
+  /** Handles a message that the leader of {@code sourceShard} passed to {@code sendToShard}. */
+  void handleLinkMessage(int sourceShard, LinkMessage message);
+
+  /** Reports that {@code shard} has a new leader, or that messages to it may have been lost. */
+  void handleLinkReset(int shard);
+
+  /** Runs timers. Called about every 50 ms. */
+  void handleTick();
+
+  /** Returns the size of the open entry, 0 if it has no command. */
+  int getEntryBytes();
+
+  /** Closes the open entry and returns it. May be called between any two inputs. */
+  byte[] takeEntry();
+
+  /** Ends the term. The open entry is empty. */
+  void stop();
+}

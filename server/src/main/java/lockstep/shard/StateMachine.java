@@ -1,0 +1,32 @@
+package lockstep.shard;
+
+import java.io.IOException;
+import java.io.OutputStream;
+
+/**
+ * The replicated state of one shard: a deterministic function of its log entries. It has no thread,
+ * socket, file or clock, and one thread uses it at a time.
+ */
+public interface StateMachine {
+  /** Applies an entry that {@link ShardLeader#takeEntry} produced. Never runs a function. */
+  void applyEntry(long index, byte[] entry);
+
+  /** Captures the current state in time that does not depend on the size of the stored values. */
+  Snapshot captureSnapshot();
+
+  /**
+   * Starts a term as leader. The state includes every entry of the log, committed or not. Until
+   * {@link ShardLeader#stop}, only the result changes the state.
+   */
+  ShardLeader startLeading(LeaderContext context);
+
+  /** Starts loading the shard's bundles, so that a failover does not wait for them. */
+  void preloadBundles();
+
+  ShardStatistics getStatistics();
+
+  /** Immutable state, which any thread may write out. Equal states write equal bytes. */
+  interface Snapshot {
+    void writeTo(OutputStream output) throws IOException;
+  }
+}
