@@ -1,0 +1,32 @@
+package lockstep.harness;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** Entry point of the {@code bin/lockstep} commands that measure and check a cluster. */
+@Command(
+    name = "lockstep",
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class HarnessMain {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print this help.")
+  boolean isHelpRequested;
+
+  private HarnessMain() {}
+
+  /** Returns the parser and executor of the commands. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new HarnessMain()).setCaseInsensitiveEnumValuesAllowed(true);
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+}
