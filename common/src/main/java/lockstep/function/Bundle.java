@@ -1,0 +1,52 @@
+package lockstep.function;
+
+import java.util.List;
+import lockstep.wire.Codec;
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The code and data that a call reaches. Its classes have no static initializer: {@link
+ * LinkedBundle} assigns their static fields from {@code constants}.
+ *
+ * @param definitions what encoded values, in the bundle and in its calls, refer to by index
+ * @param builtInVars the built-in Vars that the bundle's data names. The list serves error
+ *     messages; {@link LinkPolicy#resolveVar} enforces the allowlist.
+ */
+public record Bundle(
+    List<ShippedClass> classes,
+    List<Definition> definitions,
+    List<Constant> constants,
+    List<BuiltInVar> builtInVars) {
+  public static final Codec<Bundle> CODEC = Codec.of(Bundle.class);
+
+  /**
+   * A normalized class file.
+   *
+   * @param name the binary name, with dots
+   * @param path how the call reaches the class, such as {@code #'app/f -> #'app/g}
+   */
+  public record ShippedClass(String name, String path, byte[] bytes) {}
+
+  /** The encoded {@code value} of a static field. */
+  public record Constant(String className, String fieldName, byte[] value) {}
+
+  /** A Var that the server supplies, such as {@code clojure.core/inc}, and how it is reached. */
+  public record BuiltInVar(String name, String path) {}
+
+  /** An object that exists once per linked bundle. */
+  public sealed interface Definition {}
+
+  /** One of {@link #classes}. */
+  @Tag(0)
+  public record ClassDefinition(String name) implements Definition {}
+
+  /** An application Var with its encoded {@code root}, which is null if the Var is unbound. */
+  @Tag(1)
+  public record VarDefinition(String name, boolean isDynamic, byte @Nullable [] root)
+      implements Definition {}
+
+  /** An encoded object with identity: a multimethod, a protocol method or a sentinel. */
+  @Tag(2)
+  public record ObjectDefinition(byte[] value) implements Definition {}
+}

@@ -1,0 +1,16 @@
+package lockstep.value;
+
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** Supplies the application code that values refer to: record classes and comparators. */
+public interface CodeResolver {
+  /** Returns the application class {@code name} without initializing it, or null if it is absent. */
+  @Nullable Class<?> findClass(String name);
+
+  /** Returns a self-contained encoding of {@code comparator}, including its code. */
+  byte[] encodeComparator(Comparator<?> comparator);
+
+  /** Loads the result of {@link #encodeComparator}. */
+  Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver);
+}
