@@ -5,6 +5,7 @@ import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes functions and their arguments on a client. Thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class CallEncoder {
   public CallEncoder(CodeVerifier verifier) {}
 

@@ -5,6 +5,7 @@ import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /** A bundle whose classes are loaded and whose data is decoded. Thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class LinkedBundle {
   private LinkedBundle() {}
 

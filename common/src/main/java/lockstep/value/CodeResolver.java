@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Supplies the application code that values refer to: record classes and comparators. */
 public interface CodeResolver {
-  /** Returns the application class {@code name} without initializing it, or null if it is absent. */
+  /**
+   * Returns the application class {@code name} without initializing it, or null if it is absent.
+   */
   @Nullable Class<?> findClass(String name);
 
   /** Returns a self-contained encoding of {@code comparator}, including its code. */

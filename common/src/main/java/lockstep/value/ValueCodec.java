@@ -3,6 +3,7 @@ package lockstep.value;
 import org.jspecify.annotations.Nullable;
 
 /** Converts state values to and from bytes. Thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class ValueCodec {
   public ValueCodec(HandleResolver handleResolver, CodeResolver codeResolver) {}
 
