@@ -1,0 +1,33 @@
+package lockstep.client.core;
+
+import java.util.concurrent.CompletableFuture;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a request has no result.
+ *
+ * @param message the cause; it does not name the object
+ * @param resolution present exactly for {@code OUTCOME_UNKNOWN}. It completes on the event loop
+ *     with the request's result or {@link Result.NotApplied} once the shard answers, and
+ *     exceptionally if the session ends first.
+ */
+public record RequestFailure(
+    Kind kind, String message, @Nullable CompletableFuture<Result> resolution) {
+  /** Whether the request may have taken effect. */
+  public enum Kind {
+    /** Definitely not applied: timed out, cancelled, or the client is closed. */
+    UNAVAILABLE,
+    /** Definitely not applied: the request is too large, or too many are pending. */
+    LIMIT_EXCEEDED,
+    OUTCOME_UNKNOWN
+  }
+
+  static RequestFailure createUnavailable(String message) {
+    return new RequestFailure(Kind.UNAVAILABLE, message, null);
+  }
+
+  static RequestFailure createLimitExceeded(String message) {
+    return new RequestFailure(Kind.LIMIT_EXCEEDED, message, null);
+  }
+}

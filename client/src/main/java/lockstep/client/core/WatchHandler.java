@@ -1,0 +1,16 @@
+package lockstep.client.core;
+
+/** Receives the events of one watch, in commit order, on the event loop. Values are encoded. */
+public interface WatchHandler {
+  /** Called first: every commit after {@code version} will be reported. */
+  void handleStart(long version, byte[] value);
+
+  /** One commit, or several if the watch fell too far behind or its session expired. */
+  void handleChange(long version, byte[] oldValue, byte[] newValue);
+
+  /** Called last: the object was deleted or, before {@link #handleStart}, does not exist. */
+  void handleAbsent();
+
+  /** Called last: the watch could not start, or the client was closed. */
+  void handleFailure(RequestFailure failure);
+}
