@@ -25,7 +25,10 @@ public sealed interface ClientMessage {
    * <p>The leader answers {@link ServerMessage.Attached} or {@link ServerMessage.SessionExpired}.
    * After {@code Attached} it sends again the deliveries numbered above {@code lastDeliveryNumber}
    * that the session still holds, each {@link ServerMessage.ChannelDrained} that applies, and the
-   * watch events after {@code watches}. The client sends all its unanswered requests again.
+   * watch events after {@code watches}. The client sends all its unanswered requests again, in
+   * order: a new leader needs that copy to resume a transaction, because calls are not logged. It
+   * also repeats the {@link Release} of every range that {@code releaseBelow} does not cover, since
+   * a release can be lost.
    *
    * @param attachId increases with each attach of this client and shard; the leader ignores an
    *     attach that is older than the session's current binding

@@ -38,5 +38,8 @@ public final class Limits {
    */
   public static final int MAX_PARKED_REQUESTS = 8192;
 
+  /** Largest sum of one session's demand and unacknowledged deliveries on a shard. */
+  public static final int MAX_HELD_DELIVERIES = 1 << 20;
+
   private Limits() {}
 }

@@ -74,8 +74,9 @@ public sealed interface Operation {
 
   /**
    * Reserves room for one value, for a put in {@code alts!}. The reservation is identified by this
-   * request's sequence number, and ends with the session's taker epoch. Result: {@link
-   * Result.Done}, {@link Result.Closed}, or without {@code canPark} {@link Result.WouldBlock}.
+   * request's sequence number, and ends with the session's taker epoch. An unbuffered channel has
+   * room while a taker waits. Result: {@link Result.Done}, {@link Result.Closed}, or without {@code
+   * canPark} {@link Result.WouldBlock}.
    */
   @Tag(15)
   record Reserve(ObjectName channel, boolean canPark) implements ChannelOperation {}

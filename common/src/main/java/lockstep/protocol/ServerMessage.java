@@ -69,7 +69,8 @@ public sealed interface ServerMessage {
 
   /**
    * The session has demand on a channel that was deleted, or that is closed and empty while no
-   * other session holds a value without itself waiting on a take. The demand stays until cancelled.
+   * other session holds a value without itself waiting on a take. The demand stays until cancelled;
+   * on a deleted channel it is never served.
    */
   @Tag(10)
   record ChannelDrained(int shard, long sessionId, ObjectName channel) implements ServerMessage {}
