@@ -1,0 +1,16 @@
+package lockstep.handle;
+
+import lockstep.value.Handle;
+import org.jspecify.annotations.Nullable;
+
+/** The operations on a channel that can be part of a transaction. */
+public interface ChannelHandle extends Handle {
+  /** Finishes the delivery of {@code value} that the client holds. */
+  void acknowledge(@Nullable Object value);
+
+  /**
+   * Puts {@code value} when the running transaction commits, or outside a transaction at once,
+   * waiting while the buffer is full. Returns false if the channel is closed.
+   */
+  boolean putInTransaction(Object value);
+}

@@ -1,0 +1,61 @@
+package lockstep.handle;
+
+import clojure.lang.ISeq;
+import clojure.lang.RT;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import lockstep.value.Handle;
+import org.jspecify.annotations.Nullable;
+
+/** Functions on handles that the client and the transaction runtime share. */
+public final class Handles {
+  private Handles() {}
+
+  /** Returns the kind and the name for a message, as in {@code atom "driver/7"}. */
+  public static String describe(Handle handle) {
+    return describe(handle.getKind(), handle.getName());
+  }
+
+  public static String describe(ObjectKind kind, ObjectName name) {
+    return kind.name().toLowerCase(Locale.ROOT) + " \"" + name + '"';
+  }
+
+  /** Returns the error for an object of which {@code actualKind} is absent or another kind. */
+  public static LockstepException createNotFoundException(
+      Handle handle, @Nullable ObjectKind actualKind) {
+    String cause =
+        actualKind == null
+            ? "it was never created or has been deleted; create it first"
+            : "the name belongs to " + describe(actualKind, handle.getName());
+    return new LockstepException(
+        ErrorType.NOT_FOUND, describe(handle) + " does not exist: " + cause);
+  }
+
+  /** Returns {@code object} if it is what {@code handle} refers to, and throws otherwise. */
+  public static StoredObject requireObject(Handle handle, @Nullable StoredObject object) {
+    if (object == null || object.kind() != handle.getKind()) {
+      throw createNotFoundException(handle, object == null ? null : object.kind());
+    }
+    return object;
+  }
+
+  /** Returns the arguments of a procedure that takes a function and its further arguments. */
+  public static @Nullable Object[] toArguments(Object function, @Nullable ISeq arguments) {
+    return RT.seqToArray(RT.cons(function, arguments));
+  }
+
+  static ObjectName parseName(@Nullable String name) {
+    if (name == null) {
+      throw new IllegalArgumentException("an object name must be a string, not nil");
+    }
+    return ObjectName.of(name);
+  }
+
+  @SuppressWarnings("unchecked")
+  static <T extends @Nullable Object> CompletableFuture<T> castResult(CompletableFuture<?> result) {
+    return (CompletableFuture<T>) result;
+  }
+}

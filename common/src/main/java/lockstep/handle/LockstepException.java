@@ -1,0 +1,47 @@
+package lockstep.handle;
+
+import clojure.lang.ExceptionInfo;
+import clojure.lang.Keyword;
+import clojure.lang.PersistentArrayMap;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An error of Lockstep itself, as opposed to one thrown by an application's function. In Clojure it
+ * is an {@code ex-info} whose data has {@code :type}.
+ */
+public class LockstepException extends ExceptionInfo {
+  private static final long serialVersionUID = 1;
+  private static final Keyword TYPE_KEY = Keyword.intern("type");
+  private static final Keyword CATEGORY_KEY = Keyword.intern("cognitect.anomalies", "category");
+
+  private final ErrorType type;
+
+  public LockstepException(ErrorType type, String message) {
+    this(type, message, null);
+  }
+
+  public LockstepException(ErrorType type, String message, @Nullable Throwable cause) {
+    super(
+        message,
+        new PersistentArrayMap(
+            new Object[] {TYPE_KEY, type.getKeyword(), CATEGORY_KEY, type.getAnomalyCategory()}),
+        cause);
+    this.type = type;
+  }
+
+  public ErrorType getType() {
+    return type;
+  }
+
+  /** Returns the exception for a failure of any kind but {@link FailureKind#THROWN}. */
+  public static LockstepException fromFailure(FailureKind kind, String message) {
+    return new LockstepException(ErrorType.valueOf(kind.name()), message);
+  }
+
+  /** Returns the protocol form of an exception that was thrown on a server. */
+  public Result.Failed toFailure() {
+    return new Result.Failed(FailureKind.valueOf(type.name()), String.valueOf(getMessage()));
+  }
+}

@@ -1,0 +1,98 @@
+package lockstep.handle;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a call asks for. The values of a call are the procedure's ordinal, the target handle and
+ * then the arguments listed here, so the order of the constants is part of the wire format.
+ */
+public enum Procedure {
+  /** Arguments: a function and its further arguments. Returns the new value. */
+  SWAP,
+
+  /** As {@link #SWAP}, but returns a vector of the old and the new value. */
+  SWAP_VALUES,
+
+  /** Arguments: the new value. Returns nil. */
+  RESET,
+
+  /** Arguments: the new value. Returns a vector of the old and the new value. */
+  RESET_VALUES,
+
+  /** Arguments: the expected and the new value. Returns whether the expected one was equal. */
+  COMPARE_AND_SET,
+
+  /** Arguments: initial value, validator and metadata. Returns whether the object was absent. */
+  CREATE,
+
+  /** No arguments. Returns nil. */
+  DELETE,
+
+  /** Arguments: a validator or nil. Returns nil. */
+  SET_VALIDATOR,
+
+  /** Arguments: a value. Returns the result of the stored validator for that value. */
+  CALL_VALIDATOR,
+
+  /** Arguments: a function and its further arguments. Returns the new metadata. */
+  ALTER_METADATA,
+
+  /** Arguments: the new metadata. Returns nil. */
+  RESET_METADATA,
+
+  /**
+   * Has no target. Arguments: a function of no arguments, then the value of each of the request's
+   * deliveries. Returns the function's result.
+   */
+  DOSYNC,
+
+  /** Inside {@link #DOSYNC} only. Arguments and result as for {@link #SWAP}. */
+  ALTER,
+
+  /** Inside {@link #DOSYNC} only. Arguments and result as for {@link #SWAP}. */
+  COMMUTE,
+
+  /** Inside {@link #DOSYNC} only. Arguments and result as for {@link #RESET}. */
+  REF_SET,
+
+  /** Inside {@link #DOSYNC} only. No arguments. Returns nil. */
+  ENSURE;
+
+  /** Index of the target handle in the values of a call. */
+  public static final int TARGET_INDEX = 1;
+
+  private static final int FIRST_ARGUMENT_INDEX = 2;
+  private static final Procedure[] PROCEDURES = values();
+
+  /** Returns whether Clojure allows this operation only while a transaction is running. */
+  public boolean requiresDosync() {
+    return compareTo(DOSYNC) > 0;
+  }
+
+  /** Returns the values of a call of this procedure. */
+  public @Nullable Object[] toCallValues(
+      @Nullable ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    @Nullable Object[] values = new Object[FIRST_ARGUMENT_INDEX + arguments.length];
+    values[0] = (long) ordinal();
+    values[TARGET_INDEX] = target;
+    System.arraycopy(arguments, 0, values, FIRST_ARGUMENT_INDEX, arguments.length);
+    return values;
+  }
+
+  /** Returns the procedure of a call, or throws {@link IllegalArgumentException}. */
+  public static Procedure fromCallValues(@Nullable Object[] values) {
+    if (values.length >= FIRST_ARGUMENT_INDEX
+        && values[0] instanceof Long ordinal
+        && ordinal >= 0
+        && ordinal < PROCEDURES.length) {
+      return PROCEDURES[ordinal.intValue()];
+    }
+    throw new IllegalArgumentException("the call does not start with a procedure and a target");
+  }
+
+  /** Returns the arguments in the values of a call. */
+  public static @Nullable Object[] getArguments(@Nullable Object[] values) {
+    return Arrays.copyOfRange(values, FIRST_ARGUMENT_INDEX, values.length);
+  }
+}

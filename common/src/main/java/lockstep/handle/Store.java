@@ -1,0 +1,44 @@
+package lockstep.handle;
+
+import clojure.lang.IFn;
+import clojure.lang.IPersistentMap;
+import java.util.concurrent.CompletableFuture;
+import lockstep.value.StoreMarker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a handle delegates to: a client in the application, and the running transaction inside a
+ * shipped function. Applications use only {@link #atom} and {@link #ref}.
+ */
+public interface Store extends StoreMarker {
+  /** Returns a handle to the atom {@code name}, with no I/O. */
+  default <T extends @Nullable Object> AtomHandle<T> atom(String name) {
+    return new AtomHandle<>(this, Handles.parseName(name));
+  }
+
+  /** Returns a handle to the ref {@code name}, with no I/O. */
+  default <T extends @Nullable Object> RefHandle<T> ref(String name) {
+    return new RefHandle<>(this, Handles.parseName(name));
+  }
+
+  @Nullable Object readValue(ReferenceHandle<?> target);
+
+  CompletableFuture<@Nullable Object> readValueAsync(ReferenceHandle<?> target);
+
+  @Nullable IPersistentMap readMetadata(ReferenceHandle<?> target);
+
+  boolean hasValidator(ReferenceHandle<?> target);
+
+  /** Runs {@code procedure} on {@code target} and returns its result. */
+  @Nullable Object execute(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments);
+
+  CompletableFuture<@Nullable Object> executeAsync(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments);
+
+  void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback);
+
+  void removeWatch(ReferenceHandle<?> target, @Nullable Object key);
+
+  IPersistentMap getWatches(ReferenceHandle<?> target);
+}
