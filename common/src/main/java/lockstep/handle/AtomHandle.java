@@ -37,9 +37,8 @@ public final class AtomHandle<T extends @Nullable Object> implements ReferenceHa
   }
 
   /** Replaces the value with the result of {@code function}, exactly once, and returns it. */
-  @SuppressWarnings("unchecked")
   public T update(UpdateFunction<T> function) {
-    return (T) store.execute(Procedure.SWAP, this, function);
+    return Handles.castValue(store.execute(Procedure.SWAP, this, function));
   }
 
   public CompletableFuture<T> updateAsync(UpdateFunction<T> function) {
@@ -47,9 +46,8 @@ public final class AtomHandle<T extends @Nullable Object> implements ReferenceHa
   }
 
   /** As {@link #update}, but returns the previous value. */
-  @SuppressWarnings("unchecked")
   public T getAndUpdate(UpdateFunction<T> function) {
-    return (T) executeForValues(Procedure.SWAP_VALUES, function).nth(0);
+    return Handles.castValue(executeForValues(Procedure.SWAP_VALUES, function).nth(0));
   }
 
   @Override

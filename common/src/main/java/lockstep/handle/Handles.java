@@ -54,8 +54,15 @@ public final class Handles {
     return ObjectName.of(name);
   }
 
+  /** Casts a value to the type that the application declared, which may be nullable. */
+  @SuppressWarnings({"unchecked", "NullAway", "TypeParameterUnusedInFormals"})
+  public static <T extends @Nullable Object> T castValue(@Nullable Object value) {
+    return (T) value;
+  }
+
   @SuppressWarnings("unchecked")
-  static <T extends @Nullable Object> CompletableFuture<T> castResult(CompletableFuture<?> result) {
+  public static <T extends @Nullable Object> CompletableFuture<T> castResult(
+      CompletableFuture<?> result) {
     return (CompletableFuture<T>) result;
   }
 }

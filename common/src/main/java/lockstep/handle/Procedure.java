@@ -71,6 +71,7 @@ public enum Procedure {
   }
 
   /** Returns the values of a call of this procedure. */
+  @SuppressWarnings("UnsafeFinalization") // Enum.finalize is empty.
   public @Nullable Object[] toCallValues(
       @Nullable ReferenceHandle<?> target, @Nullable Object[] arguments) {
     @Nullable Object[] values = new Object[FIRST_ARGUMENT_INDEX + arguments.length];

@@ -41,9 +41,8 @@ public final class RefHandle<T extends @Nullable Object> extends Ref implements 
   }
 
   /** In a transaction, replaces the value with the result of {@code function} and returns it. */
-  @SuppressWarnings("unchecked")
   public T update(UpdateFunction<T> function) {
-    return (T) store.execute(Procedure.ALTER, this, function);
+    return Handles.castValue(store.execute(Procedure.ALTER, this, function));
   }
 
   /** In a transaction, sets and returns {@code newValue}. */

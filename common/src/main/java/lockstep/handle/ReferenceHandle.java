@@ -21,9 +21,8 @@ public interface ReferenceHandle<T extends @Nullable Object> extends Handle, IRe
   Store getStore();
 
   /** Returns the current value, by a linearizable read. */
-  @SuppressWarnings("unchecked")
   default T getValue() {
-    return (T) deref();
+    return Handles.castValue(deref());
   }
 
   default CompletableFuture<T> getValueAsync() {

@@ -1,0 +1,155 @@
+package lockstep.client.runtime;
+
+import clojure.lang.Util;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import lockstep.client.core.ClientCore;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueCodec;
+import lockstep.value.ValueLimitException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the APIs for atoms, refs and channels share: values in place of bytes, exceptions in place
+ * of failures, and threads for the application's callbacks. Thread-safe.
+ *
+ * <p>A {@code subject} names an operation in error messages, as in {@code a put on channel "a"}.
+ */
+public final class ClientRuntime {
+  private final ClientCore core;
+  private final ValueCodec codec;
+  private final long timeoutNanos;
+  private final CallbackExecutor callbackExecutor = new CallbackExecutor();
+
+  public ClientRuntime(ClientCore core, ValueCodec codec, long timeoutNanos) {
+    this.core = core;
+    this.codec = codec;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  public ClientCore getCore() {
+    return core;
+  }
+
+  public long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  public Executor getCallbackExecutor() {
+    return callbackExecutor;
+  }
+
+  /** Encodes {@code value}, or throws {@link LockstepException}. */
+  public byte[] encodeValue(@Nullable Object value, Supplier<String> subject) {
+    try {
+      return codec.encode(value);
+    } catch (UnencodableValueException | ValueLimitException e) {
+      throw createEncodingException(e, subject.get());
+    }
+  }
+
+  public @Nullable Object decodeValue(byte[] bytes) {
+    return codec.decode(bytes);
+  }
+
+  public <T extends @Nullable Object> PendingResult<T> createPendingResult() {
+    return new PendingResult<>(callbackExecutor);
+  }
+
+  /**
+   * Runs {@code operation} with the client's timeout. {@code decoder} runs off the event loop, and
+   * never gets {@link Result.Failed}.
+   */
+  public <T extends @Nullable Object> PendingResult<T> submit(
+      Operation operation,
+      byte @Nullable [] bundle,
+      Supplier<String> subject,
+      Function<Result, T> decoder) {
+    PendingResult<T> pending = createPendingResult();
+    core.submit(
+        operation,
+        bundle,
+        timeoutNanos,
+        new ResultHandler() {
+          @Override
+          public void handleResult(Result result) {
+            pending.complete(() -> decoder.apply(requireSuccess(result)));
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            pending.complete(
+                () -> {
+                  throw createException(failure, subject.get(), decoder);
+                });
+          }
+        });
+    return pending;
+  }
+
+  /** Returns {@code result}, or throws the exception that it describes. */
+  public Result requireSuccess(Result result) {
+    if (!(result instanceof Result.Failed failure)) {
+      return result;
+    }
+    if (failure.kind() != FailureKind.THROWN) {
+      throw LockstepException.fromFailure(failure.kind(), failure.message());
+    }
+    byte[] exception = failure.exception();
+    if (exception != null && decodeValue(exception) instanceof Throwable thrown) {
+      throw Util.sneakyThrow(thrown);
+    }
+    throw new IllegalStateException(failure.message());
+  }
+
+  /**
+   * Returns the exception for {@code failure}; {@code decoder} serves an outcome resolved later.
+   */
+  public LockstepException createException(
+      RequestFailure failure,
+      String subject,
+      Function<Result, ? extends @Nullable Object> decoder) {
+    CompletableFuture<Result> resolution = failure.resolution();
+    if (resolution == null) {
+      return createException(failure, subject);
+    }
+    return new OutcomeUnknownException(
+        subject,
+        failure.message(),
+        timeoutNanos,
+        resolution,
+        result -> decoder.apply(requireSuccess(result)));
+  }
+
+  /** Returns the exception for a {@code failure} that definitely changed nothing. */
+  public static LockstepException createException(RequestFailure failure, String subject) {
+    ErrorType type =
+        failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED
+            ? ErrorType.LIMIT_EXCEEDED
+            : ErrorType.UNAVAILABLE;
+    return new LockstepException(type, subject + " failed with no effect: " + failure.message());
+  }
+
+  /** Returns the exception for a value or a function that the encoder refused. */
+  public static LockstepException createEncodingException(RuntimeException cause, String subject) {
+    ErrorType type =
+        cause instanceof ValueLimitException
+            ? ErrorType.LIMIT_EXCEEDED
+            : ErrorType.FUNCTION_REJECTED;
+    return new LockstepException(type, subject + " was refused: " + cause.getMessage(), cause);
+  }
+
+  /** Lets the callback threads end. Call it after the core has closed. */
+  public void shutDown() {
+    callbackExecutor.shutDown();
+  }
+}

@@ -1,0 +1,26 @@
+package lockstep.sandbox.transaction;
+
+import lockstep.function.DecodedCall;
+import lockstep.protocol.Call;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/** The code of one call, as the sandbox has loaded it. */
+public interface CallRuntime {
+  /**
+   * Decodes the call itself, or a stored validator, which may belong to another bundle.
+   *
+   * @throws BundleNotLoadedException if the bundle of {@code call} is not loaded
+   */
+  DecodedCall decodeCall(Call call);
+
+  /** Encodes {@code values}, which may be closures, against the bundle of the call. */
+  Call encodeCall(@Nullable Object[] values);
+
+  @Nullable Object decodeValue(byte[] bytes);
+
+  byte[] encodeValue(@Nullable Object value);
+
+  /** Returns the failure for anything that a run throws, the sandbox's own errors included. */
+  Result.Failed describeFailure(Throwable thrown);
+}
