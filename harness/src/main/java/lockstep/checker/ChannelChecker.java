@@ -1,0 +1,176 @@
+package lockstep.checker;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import lockstep.checker.HistoryEvent.ChannelEmptied;
+import lockstep.checker.HistoryEvent.Delivered;
+import lockstep.checker.HistoryEvent.Revoked;
+import lockstep.checker.RecordedOperation.Outcome;
+import lockstep.checker.ValueHistory.Settlement;
+
+/**
+ * Checks that each value that was put has one holder at a time, is redelivered only after a nack or
+ * a fault of its holder, is acknowledged once, and is not lost.
+ */
+final class ChannelChecker {
+  private final History history;
+  private final Collection<ValueHistory> values;
+  private final TakerFaults faults;
+  private final Set<Integer> emptiedChannels;
+
+  /** Per channel, when the first close that may have taken effect started. */
+  private final Map<Integer, Long> closeStartTimes = new HashMap<>();
+
+  /** Per channel, when the first close completed. */
+  private final Map<Integer, Long> closeEndTimes = new HashMap<>();
+
+  /** Indexes {@code history}, and marks the operations whose puts or acks were observed. */
+  ChannelChecker(History history) {
+    this.history = history;
+    values = ValueHistory.groupByValue(history);
+    faults = new TakerFaults(history);
+    emptiedChannels =
+        history.getEvents(ChannelEmptied.class).stream()
+            .map(ChannelEmptied::channel)
+            .collect(Collectors.toSet());
+    for (RecordedOperation operation : history.operations) {
+      for (Effect effect : operation.invocation.effects()) {
+        if (effect instanceof Effect.Close close && operation.outcome != Outcome.NOT_APPLIED) {
+          closeStartTimes.merge(close.channel(), operation.getStartTime(), Math::min);
+          closeEndTimes.merge(close.channel(), operation.endTime, Math::min);
+        }
+      }
+    }
+    for (ValueHistory value : values) {
+      List<Settlement> finalAcks = getFinalAcks(value);
+      if (finalAcks.size() == 1 && emptiedChannels.contains(value.put.channel())) {
+        finalAcks.get(0).operation().markObserved("the removal of value " + value.put.value());
+      }
+    }
+  }
+
+  /** Returns the acks that may have removed {@code value}: those of its last delivery. */
+  private static List<Settlement> getFinalAcks(ValueHistory value) {
+    return value.acks.stream().filter(ack -> ack.attempt() == value.getLastAttempt()).toList();
+  }
+
+  void checkChannels() {
+    Map<Integer, List<ValueHistory>> valuesByChannel = new TreeMap<>();
+    for (ValueHistory value : values) {
+      checkDeliveries(value);
+      checkAcks(value);
+      checkClose(value);
+      checkNotLost(value);
+      valuesByChannel.computeIfAbsent(value.put.channel(), channel -> new ArrayList<>()).add(value);
+    }
+    valuesByChannel.values().forEach(ChannelOrderChecker::checkChannel);
+    for (Revoked revoked : history.getEvents(Revoked.class)) {
+      if (!faults.hasFault(revoked.clientId(), Long.MIN_VALUE, revoked.time())) {
+        throw new ViolationException("redelivery", "the client had no fault before " + revoked);
+      }
+    }
+  }
+
+  private void checkDeliveries(ValueHistory value) {
+    Delivered previous = null;
+    for (Delivered delivery : value.deliveries) {
+      if (delivery.time() < value.putter.getStartTime()) {
+        throw new ViolationException("channel", delivery + " precedes " + value.putter);
+      }
+      if (previous != null) {
+        checkRedelivery(value, previous, delivery);
+      }
+      int unobservedCount = delivery.attempt() - 1 - (previous == null ? 0 : previous.attempt());
+      if (unobservedCount > 0 && !faults.hasAnyFaultBefore(delivery.time())) {
+        throw new ViolationException(
+            "redelivery", "no client had a fault or received the attempt before " + delivery);
+      }
+      previous = delivery;
+    }
+  }
+
+  private void checkRedelivery(ValueHistory value, Delivered previous, Delivered delivery) {
+    if (previous.position() != delivery.position()) {
+      throw new ViolationException(
+          "exactly-once", value.putter + " was applied twice: " + previous + " and " + delivery);
+    }
+    if (previous.attempt() == delivery.attempt()) {
+      throw new ViolationException("one holder", previous + " is repeated by " + delivery);
+    }
+    boolean isReturned =
+        value.nacks.stream()
+            .anyMatch(
+                nack ->
+                    nack.attempt() == previous.attempt()
+                        && nack.operation().getStartTime() <= delivery.time());
+    long heldFrom = Math.min(previous.time(), delivery.time());
+    if (!isReturned && !faults.hasFault(previous.clientId(), heldFrom, delivery.time())) {
+      throw new ViolationException(
+          "redelivery", delivery + " follows " + previous + " with no nack and no fault");
+    }
+  }
+
+  private static void checkAcks(ValueHistory value) {
+    Settlement appliedAck = null;
+    for (Settlement ack : value.acks) {
+      if (!ack.operation().isApplied()) {
+        continue;
+      }
+      if (appliedAck != null) {
+        throw new ViolationException(
+            "one holder",
+            appliedAck.operation() + " and " + ack.operation() + " acknowledged the same value");
+      }
+      appliedAck = ack;
+      if (ack.attempt() < value.getLastAttempt()) {
+        throw new ViolationException(
+            "one holder", ack.operation() + " acknowledged an old attempt of " + value.deliveries);
+      }
+      for (Settlement nack : value.nacks) {
+        if (nack.attempt() == ack.attempt() && nack.operation().isApplied()) {
+          throw new ViolationException(
+              "one holder", ack.operation() + " and " + nack.operation() + " both took effect");
+        }
+      }
+    }
+  }
+
+  private void checkClose(ValueHistory value) {
+    int channel = value.put.channel();
+    RecordedOperation putter = value.putter;
+    if (value.isRefused()) {
+      if (putter.endTime < closeStartTimes.getOrDefault(channel, RecordedOperation.NEVER)) {
+        throw new ViolationException("close", putter + " was refused by an open channel");
+      }
+    } else if (isAccepted(value)
+        && putter.getStartTime() > closeEndTimes.getOrDefault(channel, RecordedOperation.NEVER)) {
+      throw new ViolationException("close", putter + " was accepted by a closed channel");
+    }
+  }
+
+  private boolean isAccepted(ValueHistory value) {
+    return switch (value.putter.outcome) {
+      case COMMITTED -> !value.isRefused();
+      case OBSERVED ->
+          !value.deliveries.isEmpty() || !closeStartTimes.containsKey(value.put.channel());
+      case UNKNOWN, NOT_APPLIED -> false;
+    };
+  }
+
+  private void checkNotLost(ValueHistory value) {
+    if (isAccepted(value)
+        && emptiedChannels.contains(value.put.channel())
+        && getFinalAcks(value).isEmpty()) {
+      throw new ViolationException(
+          "no loss",
+          "value %d of %s left its channel with no ack; deliveries: %s"
+              .formatted(value.put.value(), value.putter, value.deliveries));
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package lockstep.checker;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.checker.HistoryEvent.Delivered;
+
+/**
+ * Checks FIFO order on one channel. The position that a delivery reports serves as the witness: the
+ * order of the puts and the order of the first deliveries must both agree with it.
+ */
+final class ChannelOrderChecker {
+  private static final String GUARANTEE = "FIFO";
+
+  private ChannelOrderChecker() {}
+
+  /** Checks the delivered ones among {@code values}, which all belong to one channel. */
+  static void checkChannel(List<ValueHistory> values) {
+    List<ValueHistory> delivered = new ArrayList<>(values);
+    delivered.removeIf(value -> value.deliveries.isEmpty());
+    delivered.sort(Comparator.comparingLong(value -> value.deliveries.get(0).position()));
+
+    RealTimeOrder putOrder = new RealTimeOrder();
+    RealTimeOrder takeOrder = new RealTimeOrder();
+    Map<Integer, RecordedOperation> lastPipelinedPuts = new HashMap<>();
+    Map<Integer, Delivered> lastStreamedDeliveries = new HashMap<>();
+    Delivered previous = null;
+    for (ValueHistory value : delivered) {
+      Delivered first = value.deliveries.get(0);
+      if (previous != null && previous.position() == first.position()) {
+        throw new ViolationException(GUARANTEE, previous + " has the position of " + first);
+      }
+      previous = first;
+
+      RecordedOperation putter = value.putter;
+      putOrder.addInterval(first.position(), putter.getStartTime(), putter.endTime, putter);
+      if (value.put.isPipelined()) {
+        RecordedOperation earlier = lastPipelinedPuts.put(putter.invocation.clientId(), putter);
+        if (earlier != null && earlier.getStartTime() > putter.getStartTime()) {
+          throw new ViolationException(GUARANTEE, earlier + " overtook " + putter);
+        }
+      }
+
+      if (first.attempt() == 1) {
+        long earliestMatchTime = Math.max(first.requestTime(), putter.getStartTime());
+        takeOrder.addInterval(first.position(), earliestMatchTime, first.time(), first);
+        Delivered earlier =
+            first.isPolled() ? null : lastStreamedDeliveries.put(first.clientId(), first);
+        if (earlier != null && earlier.time() > first.time()) {
+          throw new ViolationException(GUARANTEE, first + " overtook " + earlier);
+        }
+      }
+    }
+    putOrder.checkOrder(GUARANTEE, "the channel");
+    takeOrder.checkOrder(GUARANTEE, "the channel");
+  }
+}

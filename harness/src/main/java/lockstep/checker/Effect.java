@@ -1,0 +1,31 @@
+package lockstep.checker;
+
+import lockstep.wire.Tag;
+
+/** A change that an operation asks for. An operation makes all its changes or none. */
+public sealed interface Effect {
+  /** Writes the next version of {@code key}; unless {@code isCertain}, depending on its reads. */
+  @Tag(0)
+  record Write(long key, boolean isCertain) implements Effect {}
+
+  /**
+   * Puts {@code value}, unless the channel is closed.
+   *
+   * @param isPipelined whether it must follow the client's earlier pipelined puts on the channel,
+   *     even those that have not completed
+   */
+  @Tag(1)
+  record Put(int channel, long value, boolean isPipelined) implements Effect {}
+
+  /** Acknowledges a delivery. */
+  @Tag(2)
+  record Ack(long value, int attempt) implements Effect {}
+
+  /** Gives a delivery back. */
+  @Tag(3)
+  record Nack(long value, int attempt) implements Effect {}
+
+  /** Closes a channel. */
+  @Tag(4)
+  record Close(int channel) implements Effect {}
+}

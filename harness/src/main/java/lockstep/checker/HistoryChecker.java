@@ -1,0 +1,28 @@
+package lockstep.checker;
+
+import java.util.Collection;
+import java.util.List;
+
+/** Checks a recorded history against every guarantee, in O(n log n) time for n events. */
+public final class HistoryChecker {
+  private HistoryChecker() {}
+
+  /**
+   * Checks linearizability, exactly-once, atomicity, strict serializability, watches and channels.
+   *
+   * @param minWatchSkipDistance how many versions a watch must be behind to skip to the current one
+   * @throws ViolationException describing the first violation found
+   */
+  public static void checkHistory(List<HistoryEvent> events, long minWatchSkipDistance) {
+    // Both indexes mark the operations whose effects they see, so the checks come after both.
+    History history = new History(events);
+    Collection<KeyHistory> keys = KeyHistory.groupByKey(history);
+    ChannelChecker channelChecker = new ChannelChecker(history);
+
+    keys.forEach(ExactlyOnceChecker::checkKey);
+    keys.forEach(LinearizabilityChecker::checkKey);
+    StrictSerializabilityChecker.checkHistory(history, keys);
+    WatchChecker.checkHistory(history, keys, minWatchSkipDistance);
+    channelChecker.checkChannels();
+  }
+}

@@ -1,0 +1,39 @@
+package lockstep.checker;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import lockstep.checker.HistoryEvent.TakerFault;
+
+/** Answers in logarithmic time whether a client had a fault in an interval. */
+final class TakerFaults {
+  /** Per client and start time, the latest end of the faults that have started by then. */
+  private final Map<Integer, NavigableMap<Long, Long>> latestEndTimes = new HashMap<>();
+
+  private final long firstStartTime;
+
+  TakerFaults(History history) {
+    List<TakerFault> faults = history.getEvents(TakerFault.class);
+    faults.sort(Comparator.comparingLong(TakerFault::startTime));
+    firstStartTime = faults.isEmpty() ? Long.MAX_VALUE : faults.get(0).startTime();
+    for (TakerFault fault : faults) {
+      NavigableMap<Long, Long> endTimes =
+          latestEndTimes.computeIfAbsent(fault.clientId(), clientId -> new TreeMap<>());
+      long previousEnd = endTimes.isEmpty() ? Long.MIN_VALUE : endTimes.lastEntry().getValue();
+      endTimes.put(fault.startTime(), Math.max(previousEnd, fault.endTime()));
+    }
+  }
+
+  boolean hasFault(int clientId, long startTime, long endTime) {
+    NavigableMap<Long, Long> endTimes = latestEndTimes.get(clientId);
+    Map.Entry<Long, Long> entry = endTimes == null ? null : endTimes.floorEntry(endTime);
+    return entry != null && entry.getValue() >= startTime;
+  }
+
+  boolean hasAnyFaultBefore(long time) {
+    return firstStartTime <= time;
+  }
+}
