@@ -21,6 +21,12 @@ public interface CallRuntime {
 
   byte[] encodeValue(@Nullable Object value);
 
+  /**
+   * Returns {@code value} as the bundle of {@code validator} sees it. Each bundle has its own
+   * record classes, so a value that may hold records is encoded, and decoded again by that bundle.
+   */
+  @Nullable Object convertValue(@Nullable Object value, Call validator);
+
   /** Returns the failure for anything that a run throws, the sandbox's own errors included. */
   Result.Failed describeFailure(Throwable thrown);
 }

@@ -1,0 +1,139 @@
+package lockstep.sandbox.transaction;
+
+import clojure.lang.PersistentVector;
+import clojure.lang.Util;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.TransactionInput;
+import lockstep.handle.ChannelHandle;
+import lockstep.handle.ErrorType;
+import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/** The acknowledgements and puts of one run. */
+final class ChannelEffects {
+  final List<Integer> acknowledgedDeliveries = new ArrayList<>(1);
+  final List<Evaluation.Put> puts = new ArrayList<>();
+  final List<ObjectName> unreservedChannels = new ArrayList<>();
+
+  private final TransactionInput input;
+  private final CallRuntime runtime;
+  private final @Nullable Object[] deliveryValues;
+
+  /** Alternating channels and values of the acknowledgements that matched no delivery. */
+  private final List<@Nullable Object> unmatchedAcknowledgements = new ArrayList<>();
+
+  private @Nullable ChannelHandle revokedChannel;
+
+  /** {@code deliveryValues} has the value of each of the input's deliveries. */
+  ChannelEffects(TransactionInput input, CallRuntime runtime, @Nullable Object[] deliveryValues) {
+    this.input = input;
+    this.runtime = runtime;
+    this.deliveryValues = deliveryValues;
+  }
+
+  void acknowledge(ChannelHandle channel, @Nullable Object value) {
+    int index = findDelivery(channel, value, ObjectState::isSame);
+    if (index < 0) {
+      index = findDelivery(channel, value, Util::equiv);
+    }
+    if (index < 0) {
+      index = findDelivery(channel, value, this::hasSameEncoding);
+    }
+    if (index < 0) {
+      unmatchedAcknowledgements.add(channel);
+      unmatchedAcknowledgements.add(value);
+    } else if (input.isDeliveryRevoked(index)) {
+      revokedChannel = channel;
+      throw LockstepException.fromFailure(FailureKind.DELIVERY_REVOKED, describeRevoked(channel));
+    } else {
+      acknowledgedDeliveries.add(index);
+    }
+  }
+
+  private int findDelivery(
+      ChannelHandle channel,
+      @Nullable Object value,
+      BiPredicate<@Nullable Object, @Nullable Object> isMatch) {
+    List<DeliveryId> deliveries = input.getDeliveries();
+    for (int index = 0; index < Math.min(deliveries.size(), deliveryValues.length); index++) {
+      if (deliveries.get(index).channel().equals(channel.getName())
+          && isMatch.test(deliveryValues[index], value)
+          && !acknowledgedDeliveries.contains(index)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Matches copies of a value that are not equal, such as those that hold an array or NaN. */
+  private boolean hasSameEncoding(@Nullable Object first, @Nullable Object second) {
+    return Arrays.equals(runtime.encodeValue(first), runtime.encodeValue(second));
+  }
+
+  boolean put(ChannelHandle channel, @Nullable Object value) {
+    if (value == null) {
+      throw new IllegalArgumentException("Can't put nil on channel");
+    }
+    switch (input.getPutAccess(channel.getName())) {
+      case CLOSED -> {
+        return false;
+      }
+      case NOT_FOUND -> throw Handles.createNotFoundException(channel, null);
+      case NOT_RESERVED -> {
+        if (!unreservedChannels.contains(channel.getName())) {
+          unreservedChannels.add(channel.getName());
+        }
+      }
+      case OPEN -> {
+        if (puts.size() == Limits.MAX_TRANSACTION_PUTS) {
+          throw new LockstepException(
+              ErrorType.LIMIT_EXCEEDED,
+              "a transaction puts more than "
+                  + Limits.MAX_TRANSACTION_PUTS
+                  + " values, at "
+                  + channel
+                  + "; split it into smaller transactions");
+        }
+        puts.add(new Evaluation.Put(channel.getName(), runtime.encodeValue(value)));
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the failure of a run that acknowledged a delivery that it does not hold, whether or not
+   * it caught the exception. Unmatched acknowledgements are returned to the client, which looks for
+   * their deliveries and submits the transaction again.
+   */
+  Result.@Nullable Failed findFailure() {
+    if (revokedChannel != null) {
+      return new Result.Failed(FailureKind.DELIVERY_REVOKED, describeRevoked(revokedChannel));
+    }
+    if (unmatchedAcknowledgements.isEmpty()) {
+      return null;
+    }
+    return new Result.Failed(
+        FailureKind.DELIVERY_REVOKED,
+        "the transaction had no effect: this client holds no delivery of the value that it"
+            + " acknowledges on "
+            + unmatchedAcknowledgements.get(0)
+            + "; acknowledge each value once, as it was taken",
+        runtime.encodeValue(PersistentVector.create(unmatchedAcknowledgements)));
+  }
+
+  private static String describeRevoked(ChannelHandle channel) {
+    return "the transaction had no effect: its delivery from "
+        + channel
+        + " was already acknowledged or given to another taker; drop the value";
+  }
+}

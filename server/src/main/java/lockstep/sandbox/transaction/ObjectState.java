@@ -1,0 +1,193 @@
+package lockstep.sandbox.transaction;
+
+import clojure.lang.IFn;
+import clojure.lang.IPersistentMap;
+import clojure.lang.RT;
+import java.util.concurrent.Callable;
+import lockstep.handle.Validator;
+import lockstep.protocol.Call;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/** One name as a run sees it: the stored object, decoded on demand, with the run's changes. */
+final class ObjectState {
+  final ObjectName name;
+
+  /** Whether the ref was commuted, after which Clojure forbids setting it. */
+  boolean isCommuted;
+
+  /** Whether the ref was written, and so must be validated at the commit. */
+  boolean needsValidation;
+
+  private final WorkingSet workingSet;
+  private final CallRuntime runtime;
+  private final boolean wasPresent;
+  private @Nullable ObjectKind kind;
+  private boolean isChanged;
+  private boolean isValueChanged;
+
+  // Each part has an encoded form, a decoded form, or both. A write clears the encoded form.
+  private byte @Nullable [] encodedValue;
+  private @Nullable Object value;
+  private boolean isValueDecoded;
+  private @Nullable Call encodedValidator;
+  private @Nullable Object validator;
+  private byte @Nullable [] encodedMetadata;
+  private @Nullable IPersistentMap metadata;
+
+  ObjectState(ObjectName name, @Nullable StoredObject stored, WorkingSet workingSet) {
+    this.name = name;
+    this.workingSet = workingSet;
+    this.runtime = workingSet.runtime;
+    this.wasPresent = stored != null;
+    if (stored != null) {
+      kind = stored.kind();
+      encodedValue = stored.value();
+      encodedValidator = stored.validator();
+      encodedMetadata = stored.metadata();
+    }
+  }
+
+  /** Returns the kind of the object, or null if it is absent. */
+  @Nullable ObjectKind getKind() {
+    return kind;
+  }
+
+  /**
+   * Creates the object with no validator and no metadata, or deletes it if {@code kind} is null.
+   */
+  void replaceObject(@Nullable ObjectKind newKind, @Nullable Object initialValue) {
+    kind = newKind;
+    isCommuted = false;
+    needsValidation = false;
+    setValue(initialValue);
+    setValidator(null);
+    setMetadata(null);
+  }
+
+  @Nullable Object getValue() {
+    if (!isValueDecoded && encodedValue != null) {
+      value = runtime.decodeValue(encodedValue);
+      isValueDecoded = true;
+    }
+    return value;
+  }
+
+  void setValue(@Nullable Object newValue) {
+    value = newValue;
+    isValueDecoded = true;
+    encodedValue = null;
+    isValueChanged = true;
+    isChanged = true;
+  }
+
+  @Nullable IPersistentMap getMetadata() {
+    if (metadata == null && encodedMetadata != null) {
+      metadata = (IPersistentMap) runtime.decodeValue(encodedMetadata);
+    }
+    return metadata;
+  }
+
+  void setMetadata(@Nullable IPersistentMap newMetadata) {
+    metadata = newMetadata;
+    encodedMetadata = null;
+    isChanged = true;
+  }
+
+  boolean hasValidator() {
+    return validator != null || encodedValidator != null;
+  }
+
+  void setValidator(@Nullable Object newValidator) {
+    validator = newValidator;
+    encodedValidator = null;
+    isChanged = true;
+  }
+
+  /** Returns the validator's result for {@code candidate}, or true if there is no validator. */
+  @Nullable Object callValidator(@Nullable Object candidate) {
+    if (encodedValidator == null) {
+      return validator == null ? Boolean.TRUE : invokeValidator(validator, candidate);
+    }
+    if (validator == null) {
+      try {
+        validator = runtime.decodeCall(encodedValidator).values()[0];
+      } catch (BundleNotLoadedException e) {
+        workingSet.missingBundle = e.getId();
+        throw e;
+      }
+    }
+    return invokeValidator(validator, runtime.convertValue(candidate, encodedValidator));
+  }
+
+  /** Throws what Clojure throws if the object's validator refuses {@code candidate}. */
+  void validate(@Nullable Object candidate) {
+    if (hasValidator()) {
+      requireValid(() -> callValidator(candidate));
+    }
+  }
+
+  /** As {@link #validate(Object)}, for a validator that is not installed yet. */
+  static void validate(@Nullable Object newValidator, @Nullable Object candidate) {
+    if (newValidator != null) {
+      requireValid(() -> invokeValidator(newValidator, candidate));
+    }
+  }
+
+  private static void requireValid(Callable<@Nullable Object> check) {
+    boolean isValid;
+    try {
+      isValid = RT.booleanCast(check.call());
+    } catch (RuntimeException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new IllegalStateException("Invalid reference state", e);
+    }
+    if (!isValid) {
+      throw new IllegalStateException("Invalid reference state");
+    }
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"}) // A malformed call fails with an exception.
+  private static @Nullable Object invokeValidator(
+      @Nullable Object function, @Nullable Object candidate) {
+    return function instanceof Validator<?> predicate
+        ? (Object) ((Validator<Object>) predicate).isValid(candidate)
+        : ((IFn) function).invoke(candidate);
+  }
+
+  /** Returns whether the stored state must be replaced. */
+  boolean needsWrite() {
+    return isChanged && (wasPresent || kind != null);
+  }
+
+  boolean isValueChanged() {
+    return isValueChanged;
+  }
+
+  /**
+   * Returns the new stored state, or null for a deletion. If the value is {@code result}, it shares
+   * {@code encodedResult}.
+   */
+  @Nullable StoredObject encode(@Nullable Object result, byte[] encodedResult) {
+    if (kind == null) {
+      return null;
+    }
+    if (encodedValue == null) {
+      encodedValue = isSame(value, result) ? encodedResult : runtime.encodeValue(value);
+    }
+    if (encodedValidator == null && validator != null) {
+      encodedValidator = runtime.encodeCall(new Object[] {validator});
+    }
+    if (encodedMetadata == null && metadata != null) {
+      encodedMetadata = runtime.encodeValue(metadata);
+    }
+    return new StoredObject(kind, encodedValue, encodedValidator, encodedMetadata);
+  }
+
+  static boolean isSame(@Nullable Object first, @Nullable Object second) {
+    return first == second;
+  }
+}

@@ -1,0 +1,330 @@
+package lockstep.sandbox.transaction;
+
+import clojure.lang.ArraySeq;
+import clojure.lang.IFn;
+import clojure.lang.IPersistentMap;
+import clojure.lang.LockingTransaction;
+import clojure.lang.PersistentVector;
+import clojure.lang.Tuple;
+import clojure.lang.Util;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.TransactionInput;
+import lockstep.handle.ErrorType;
+import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
+import lockstep.handle.Procedure;
+import lockstep.handle.ReferenceHandle;
+import lockstep.handle.TransactionBody;
+import lockstep.handle.Transactions;
+import lockstep.handle.UpdateFunction;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a call. It implements each {@link Procedure} with Clojure's rules, whether the call
+ * consists of that procedure or a shipped function reaches it through a handle.
+ */
+final class Transaction {
+  private final TransactionInput input;
+  private final CallRuntime runtime;
+  private final WorkingSet workingSet;
+
+  /** Present from the start of a dosync. */
+  private @Nullable ChannelEffects channelEffects;
+
+  private boolean isInDosync;
+  private boolean isEncodingWrites;
+
+  Transaction(TransactionInput input, CallRuntime runtime) {
+    this.input = input;
+    this.runtime = runtime;
+    this.workingSet = new WorkingSet(input, runtime);
+  }
+
+  /** Runs the call that has {@code values}. {@link #findOverridingOutcome} takes precedence. */
+  Evaluation run(@Nullable Object[] values) throws Exception {
+    Procedure procedure = Procedure.fromCallValues(values);
+    @Nullable Object[] arguments = Procedure.getArguments(values);
+    Object result;
+    if (procedure == Procedure.DOSYNC) {
+      result = runDosync(arguments);
+    } else if (values[Procedure.TARGET_INDEX] instanceof ReferenceHandle<?> target) {
+      result = execute(procedure, target, arguments);
+    } else {
+      throw new IllegalArgumentException("the target of " + procedure + " is no atom or ref");
+    }
+    Evaluation outcome = findOverridingOutcome();
+    if (outcome != null) {
+      return outcome;
+    }
+    // Encoding realizes lazy values, which may use further keys.
+    Evaluation completed = encodeEffects(result);
+    outcome = findOverridingOutcome();
+    return outcome != null ? outcome : completed;
+  }
+
+  /** Returns the outcome that holds whatever the run returned or threw, if there is one. */
+  @Nullable Evaluation findOverridingOutcome() {
+    List<ObjectName> missingKeys = workingSet.getMissingKeys();
+    List<ObjectName> channels =
+        channelEffects == null ? List.of() : channelEffects.unreservedChannels;
+    if (!missingKeys.isEmpty() || !channels.isEmpty()) {
+      return new Evaluation.NeedsKeys(missingKeys, channels);
+    }
+    if (workingSet.missingBundle != null) {
+      return new Evaluation.NeedsBundle(workingSet.missingBundle);
+    }
+    Result.Failed failure = channelEffects == null ? null : channelEffects.findFailure();
+    return failure == null ? null : new Evaluation.Failed(failure);
+  }
+
+  private @Nullable Object runDosync(@Nullable Object[] arguments) throws Exception {
+    ChannelEffects effects =
+        new ChannelEffects(input, runtime, Arrays.copyOfRange(arguments, 1, arguments.length));
+    channelEffects = effects;
+    Object result;
+    isInDosync = true;
+    try {
+      // Clojure's own transaction holds no refs. It makes io! throw.
+      result = LockingTransaction.runInTransaction(() -> invokeBody(arguments[0]));
+    } finally {
+      isInDosync = false;
+    }
+    List<ObjectState> states = workingSet.getStates();
+    for (int index = 0; index < states.size(); index++) {
+      ObjectState state = states.get(index);
+      if (state.needsValidation) {
+        state.validate(state.getValue());
+      }
+    }
+    return arguments.length == 1
+        ? result
+        : Tuple.create(result, PersistentVector.create(effects.acknowledgedDeliveries));
+  }
+
+  @Nullable Object runNestedDosync(Object body) {
+    requireDosync("ls/dosync");
+    return invokeBody(body);
+  }
+
+  ChannelEffects getChannelEffects(String operation) {
+    requireDosync(operation);
+    return Objects.requireNonNull(channelEffects);
+  }
+
+  private void requireDosync(String operation) {
+    if (!isInDosync) {
+      throw new LockstepException(
+          ErrorType.FUNCTION_REJECTED,
+          operation
+              + " was called by an update function, a validator or a lazy sequence outside a"
+              + " transaction; call it in the body of ls/dosync, and force lazy sequences there");
+    }
+  }
+
+  @Nullable Object readValue(ReferenceHandle<?> target) {
+    ObjectState state = findPresentState(target);
+    return state == null ? workingSet.readSubstituteValue() : state.getValue();
+  }
+
+  /** Returns the state of {@code target}, or null if the run has missed its key. */
+  @Nullable ObjectState findPresentState(ReferenceHandle<?> target) {
+    ObjectState state = workingSet.findState(target.getName());
+    if (state != null && state.getKind() != target.getKind()) {
+      throw Handles.createNotFoundException(target, state.getKind());
+    }
+    return state;
+  }
+
+  @Nullable Object execute(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    if (procedure.requiresDosync() && !isInDosync) {
+      throw Transactions.createNoTransactionException(target);
+    }
+    if (isEncodingWrites) {
+      throw new IllegalStateException(
+          "a lazy sequence that is being stored writes to " + target + "; force it with doall");
+    }
+    ObjectState state =
+        procedure == Procedure.CREATE
+            ? workingSet.findState(target.getName())
+            : findPresentState(target);
+    if (state == null) {
+      return guessResult(procedure);
+    }
+    switch (procedure) {
+      case SWAP, SWAP_VALUES -> {
+        return swap(state, arguments, procedure == Procedure.SWAP_VALUES);
+      }
+      case RESET -> setAtom(state, arguments[0]);
+      case RESET_VALUES -> {
+        Object oldValue = state.getValue();
+        setAtom(state, arguments[0]);
+        return Tuple.create(oldValue, arguments[0]);
+      }
+      case COMPARE_AND_SET -> {
+        state.validate(arguments[1]);
+        boolean isEqual = Util.equiv(state.getValue(), arguments[0]);
+        if (isEqual) {
+          state.setValue(arguments[1]);
+        }
+        return isEqual;
+      }
+      case CREATE -> {
+        return create(state, target, arguments);
+      }
+      case DELETE -> state.replaceObject(null, null);
+      case SET_VALIDATOR -> {
+        ObjectState.validate(arguments[0], state.getValue());
+        state.setValidator(arguments[0]);
+      }
+      case CALL_VALIDATOR -> {
+        return state.callValidator(arguments[0]);
+      }
+      case ALTER_METADATA -> {
+        state.setMetadata((IPersistentMap) invokeUpdate(state.getMetadata(), arguments));
+        return state.getMetadata();
+      }
+      case RESET_METADATA -> state.setMetadata((IPersistentMap) arguments[0]);
+      case ALTER -> {
+        return setRef(state, invokeUpdate(state.getValue(), arguments));
+      }
+      case COMMUTE -> {
+        // Transactions on a ref run one at a time, so there is nothing to repeat at the commit.
+        state.isCommuted = true;
+        state.setValue(invokeUpdate(state.getValue(), arguments));
+        state.needsValidation = true;
+        return state.getValue();
+      }
+      case REF_SET -> setRef(state, arguments[0]);
+      case ENSURE -> {}
+      case DOSYNC -> throw new IllegalArgumentException("DOSYNC has no target, but got " + target);
+    }
+    return null;
+  }
+
+  /** Returns a plausible result for a missing object, one that ends loops that retry. */
+  private @Nullable Object guessResult(Procedure procedure) {
+    Object value = workingSet.getSubstituteValue();
+    return switch (procedure) {
+      case SWAP, ALTER, COMMUTE -> value;
+      case SWAP_VALUES, RESET_VALUES -> Tuple.create(value, value);
+      case COMPARE_AND_SET, CREATE, CALL_VALIDATOR -> true;
+      default -> null;
+    };
+  }
+
+  private static @Nullable Object swap(
+      ObjectState state, @Nullable Object[] arguments, boolean returnsOldValue) {
+    while (true) {
+      Object oldValue = state.getValue();
+      Object newValue = invokeUpdate(oldValue, arguments);
+      state.validate(newValue);
+      // As in Clojure, a function that itself writes the atom runs again.
+      if (ObjectState.isSame(oldValue, state.getValue())) {
+        state.setValue(newValue);
+        return returnsOldValue ? Tuple.create(oldValue, newValue) : newValue;
+      }
+    }
+  }
+
+  private static void setAtom(ObjectState state, @Nullable Object newValue) {
+    state.validate(newValue);
+    state.setValue(newValue);
+  }
+
+  private static @Nullable Object setRef(ObjectState state, @Nullable Object newValue) {
+    if (state.isCommuted) {
+      throw new IllegalStateException("Can't set after commute");
+    }
+    state.setValue(newValue);
+    state.needsValidation = true;
+    return newValue;
+  }
+
+  private static boolean create(
+      ObjectState state, ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    if (state.getKind() == target.getKind()) {
+      return false;
+    }
+    if (state.getKind() != null) {
+      throw new IllegalArgumentException(
+          "cannot create "
+              + target
+              + ": the name belongs to "
+              + Handles.describe(state.getKind(), state.name)
+              + "; choose another name or delete that object");
+    }
+    IPersistentMap metadata = (IPersistentMap) arguments[2];
+    ObjectState.validate(arguments[1], arguments[0]);
+    state.replaceObject(target.getKind(), arguments[0]);
+    state.setValidator(arguments[1]);
+    state.setMetadata(metadata);
+    return true;
+  }
+
+  @SuppressWarnings("NullAway") // As in Clojure, calling nil throws NullPointerException.
+  private static @Nullable Object invokeBody(@Nullable Object body) {
+    return body instanceof TransactionBody<?> javaBody ? javaBody.run() : ((IFn) body).invoke();
+  }
+
+  /** Calls the function {@code arguments[0]} with {@code value} and the further arguments. */
+  @SuppressWarnings({"unchecked", "NullAway"})
+  private static @Nullable Object invokeUpdate(
+      @Nullable Object value, @Nullable Object[] arguments) {
+    if (!(arguments[0] instanceof IFn function)) {
+      return ((UpdateFunction<Object>) arguments[0]).apply(value);
+    }
+    return switch (arguments.length) {
+      case 1 -> function.invoke(value);
+      case 2 -> function.invoke(value, arguments[1]);
+      case 3 -> function.invoke(value, arguments[1], arguments[2]);
+      default -> {
+        Object[] allArguments = arguments.clone();
+        allArguments[0] = value;
+        yield function.applyTo(ArraySeq.create(allArguments));
+      }
+    };
+  }
+
+  private Evaluation encodeEffects(@Nullable Object result) {
+    byte[] encodedResult = runtime.encodeValue(result);
+    isEncodingWrites = true;
+    List<ObjectState> states = workingSet.getStates();
+    List<Evaluation.Write> writes = new ArrayList<>(states.size());
+    long byteCount = 0;
+    for (int index = 0; index < states.size(); index++) {
+      ObjectState state = states.get(index);
+      if (state.needsWrite()) {
+        StoredObject object = state.encode(result, encodedResult);
+        writes.add(new Evaluation.Write(state.name, object));
+        byteCount += object == null ? 0 : object.value().length;
+      }
+    }
+    List<Evaluation.Put> puts = channelEffects == null ? List.of() : channelEffects.puts;
+    for (int index = 0; index < puts.size(); index++) {
+      byteCount += puts.get(index).value().length;
+    }
+    if (byteCount > Limits.MAX_TRANSACTION_BYTES) {
+      throw new LockstepException(
+          ErrorType.LIMIT_EXCEEDED,
+          "a transaction writes "
+              + byteCount
+              + " bytes, over the limit of "
+              + Limits.MAX_TRANSACTION_BYTES
+              + "; split it into smaller transactions");
+    }
+    return new Evaluation.Completed(
+        writes,
+        channelEffects == null ? List.of() : channelEffects.acknowledgedDeliveries,
+        puts,
+        encodedResult);
+  }
+}

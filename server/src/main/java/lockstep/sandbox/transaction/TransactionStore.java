@@ -1,0 +1,157 @@
+package lockstep.sandbox.transaction;
+
+import clojure.lang.IFn;
+import clojure.lang.IPersistentMap;
+import java.util.concurrent.CompletableFuture;
+import lockstep.handle.AtomHandle;
+import lockstep.handle.ChannelHandle;
+import lockstep.handle.ErrorType;
+import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
+import lockstep.handle.Procedure;
+import lockstep.handle.RefHandle;
+import lockstep.handle.ReferenceHandle;
+import lockstep.handle.Store;
+import lockstep.handle.Transactions;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
+import lockstep.value.Handle;
+import lockstep.value.HandleResolver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store of every handle in the sandbox. Handles outlive a run when a bundle holds them, so it
+ * delegates to the transaction of the calling thread.
+ */
+final class TransactionStore implements Store, HandleResolver, Transactions.Runner {
+  @SuppressWarnings("ThreadLocalUsage") // There is one instance.
+  private final ThreadLocal<@Nullable Transaction> currentTransaction = new ThreadLocal<>();
+
+  void setCurrentTransaction(@Nullable Transaction transaction) {
+    currentTransaction.set(transaction);
+  }
+
+  private Transaction getTransaction() {
+    Transaction transaction = currentTransaction.get();
+    if (transaction == null) {
+      throw new LockstepException(
+          ErrorType.FUNCTION_REJECTED, "shipped code uses a handle while its bundle is loading");
+    }
+    return transaction;
+  }
+
+  @Override
+  public Handle resolveHandle(ObjectKind kind, ObjectName name) {
+    return switch (kind) {
+      case ATOM -> new AtomHandle<>(this, name);
+      case REF -> new RefHandle<>(this, name);
+      case CHANNEL -> new Channel(this, name);
+    };
+  }
+
+  @Override
+  public Store getStore() {
+    return this;
+  }
+
+  @Override
+  public @Nullable Object run(Object body, @Nullable Object predictions) {
+    return getTransaction().runNestedDosync(body);
+  }
+
+  @Override
+  public @Nullable Object readValue(ReferenceHandle<?> target) {
+    return getTransaction().readValue(target);
+  }
+
+  @Override
+  public @Nullable IPersistentMap readMetadata(ReferenceHandle<?> target) {
+    ObjectState state = getTransaction().findPresentState(target);
+    return state == null ? null : state.getMetadata();
+  }
+
+  @Override
+  public boolean hasValidator(ReferenceHandle<?> target) {
+    ObjectState state = getTransaction().findPresentState(target);
+    return state != null && state.hasValidator();
+  }
+
+  @Override
+  public @Nullable Object execute(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
+    return getTransaction().execute(procedure, target, arguments);
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Object> readValueAsync(ReferenceHandle<?> target) {
+    throw createRefusal("an asynchronous read", target);
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Object> executeAsync(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
+    throw createRefusal("an asynchronous write", target);
+  }
+
+  @Override
+  public void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    throw createRefusal("adding a watch", target);
+  }
+
+  @Override
+  public void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
+    throw createRefusal("removing a watch", target);
+  }
+
+  @Override
+  public IPersistentMap getWatches(ReferenceHandle<?> target) {
+    throw createRefusal("listing the watches", target);
+  }
+
+  private static LockstepException createRefusal(String operation, ReferenceHandle<?> target) {
+    return new LockstepException(
+        ErrorType.FUNCTION_REJECTED,
+        target
+            + ": "
+            + operation
+            + " is possible only in a client; move it out of the shipped function");
+  }
+
+  /** A channel as a shipped function sees it. */
+  private record Channel(TransactionStore store, ObjectName name) implements ChannelHandle {
+    @Override
+    public ObjectKind getKind() {
+      return ObjectKind.CHANNEL;
+    }
+
+    @Override
+    public ObjectName getName() {
+      return name;
+    }
+
+    @Override
+    public void acknowledge(@Nullable Object value) {
+      store.getTransaction().getChannelEffects("lsa/ack!").acknowledge(this, value);
+    }
+
+    @Override
+    public boolean putInTransaction(Object value) {
+      return store.getTransaction().getChannelEffects("lsa/put!").put(this, value);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Channel channel && name.equals(channel.name);
+    }
+
+    @Override
+    public int hashCode() {
+      return name.hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return Handles.describe(this);
+    }
+  }
+}
