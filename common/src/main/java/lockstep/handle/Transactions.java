@@ -16,21 +16,16 @@ public final class Transactions {
 
   /** Runs transaction bodies. */
   public interface Runner {
-    @Nullable Object run(Object body, @Nullable Object predictions);
+    @Nullable Object run(Object body, @Nullable Prediction prediction);
   }
 
   public static void setRunner(Runner newRunner) {
     runner = newRunner;
   }
 
-  /**
-   * Runs {@code body}, a function of no arguments, in a transaction.
-   *
-   * @param predictions null, or a sequence of values among which are handles that {@code body} will
-   *     probably use. A channel predicts a put.
-   */
-  public static @Nullable Object run(Object body, @Nullable Object predictions) {
-    return Objects.requireNonNull(runner, "lockstep.core is not loaded").run(body, predictions);
+  /** Runs {@code body}, a function of no arguments or a {@link TransactionBody}, atomically. */
+  public static @Nullable Object run(Object body, @Nullable Prediction prediction) {
+    return Objects.requireNonNull(runner, "lockstep.core is not loaded").run(body, prediction);
   }
 
   /** Returns the error for an operation on {@code target} that needs a Lockstep transaction. */

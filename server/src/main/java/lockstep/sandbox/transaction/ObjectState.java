@@ -109,7 +109,7 @@ final class ObjectState {
   /** Returns the validator's result for {@code candidate}, or true if there is no validator. */
   @Nullable Object callValidator(@Nullable Object candidate) {
     if (encodedValidator == null) {
-      return validator == null ? Boolean.TRUE : invokeValidator(validator, candidate);
+      return validator == null ? true : invokeValidator(validator, candidate);
     }
     if (validator == null) {
       try {

@@ -8,6 +8,7 @@ import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
+import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
 import lockstep.handle.RefHandle;
 import lockstep.handle.ReferenceHandle;
@@ -55,7 +56,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   }
 
   @Override
-  public @Nullable Object run(Object body, @Nullable Object predictions) {
+  public @Nullable Object run(Object body, @Nullable Prediction prediction) {
     return getTransaction().runNestedDosync(body);
   }
 
