@@ -1,0 +1,171 @@
+package lockstep.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import lockstep.protocol.Limits;
+import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** The last handler of a channel's pipeline: adapts the channel to {@link Connection}. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in channelInactive.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final int MIN_READ_BYTES = 2048;
+  private static final int INITIAL_READ_BYTES = 16 * 1024;
+
+  private final Channel channel;
+  private final NettyEventLoop loop;
+  private final ConnectionHandler handler;
+  private final FrameDecoder decoder;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** The first reason for closing, or null while the connection is usable. */
+  private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
+
+  private boolean isOpened;
+  private boolean isCloseReported;
+
+  NettyConnection(Channel channel, NettyEventLoop loop, ConnectionHandler handler) {
+    this.channel = channel;
+    this.loop = loop;
+    this.handler = handler;
+    decoder = new FrameDecoder(Limits.MAX_FRAME_BYTES, loop.getFrameBuffer(), handler::handleFrame);
+  }
+
+  /** Sets the options of {@code channel}, before its first read. */
+  static void configureChannel(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    // After a failed write, the frames that the peer sent before it closed are still to be read.
+    channel.config().setAutoClose(false);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(
+                    MIN_READ_BYTES, INITIAL_READ_BYTES, NettyEventLoop.MAX_READ_BYTES)
+                .maxMessagesPerRead(4));
+  }
+
+  /** Tells the handler that the connection is open. Called on the loop. */
+  void open() {
+    if (closeReason.get() == null) {
+      isOpened = true;
+      loop.runTask(() -> handler.handleOpen(this));
+    }
+  }
+
+  boolean isOpened() {
+    return isOpened;
+  }
+
+  @Override
+  public void send(byte[] frame, int length) {
+    if (length > Limits.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "frame length " + length + " exceeds the limit of " + Limits.MAX_FRAME_BYTES + " bytes");
+    }
+    if (closeReason.get() != null || loop.getExecutor().isShutdown()) {
+      return;
+    }
+    ByteBuf buffer = channel.alloc().directBuffer(FrameDecoder.HEADER_BYTES + length);
+    buffer.writeInt(length).writeBytes(frame, 0, length);
+    queuedBytes.addAndGet(length);
+    channel
+        .writeAndFlush(buffer)
+        .addListener(
+            write -> {
+              queuedBytes.addAndGet(-length);
+              // A socket error fails all later writes too. Any other would leave a gap.
+              if (!write.isSuccess() && !(write.cause() instanceof IOException)) {
+                close(describeFailure(write.cause()));
+              }
+            });
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
+  @Override
+  public void setReadingPaused(boolean isPaused) {
+    // Netty applies a change from another thread later, possibly after a newer one from the loop.
+    if (loop.isCurrentThread()) {
+      channel.config().setAutoRead(!isPaused);
+    } else {
+      loop.execute(() -> setReadingPaused(isPaused));
+    }
+  }
+
+  @Override
+  public @Nullable String getPeerPrincipal() {
+    return null;
+  }
+
+  @Override
+  public void close() {
+    close("closed locally");
+  }
+
+  /** Closes the channel and reports {@code reason}, unless it is already closed. */
+  void close(String reason) {
+    if (closeReason.compareAndSet(null, reason)) {
+      // A task of its own, so that it follows queued writes and no handler is entered twice.
+      loop.execute(
+          () -> {
+            if (channel.isRegistered()) {
+              channel.close();
+            } else {
+              channel.unsafe().closeForcibly();
+            }
+            reportClose();
+          });
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      while (input.isReadable() && closeReason.get() == null) {
+        decoder.decodeNext(input);
+      }
+    } catch (MalformedDataException malformed) {
+      close("malformed frame: " + malformed.getMessage());
+    } catch (Throwable failure) {
+      close("the frame handler failed: " + failure);
+      loop.reportFailure(failure);
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeReason.compareAndSet(null, "closed by the peer");
+    reportClose();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(describeFailure(cause));
+  }
+
+  private void reportClose() {
+    if (!isCloseReported) {
+      isCloseReported = true;
+      loop.runTask(() -> handler.handleClose(Objects.requireNonNull(closeReason.get())));
+    }
+  }
+
+  static String describeFailure(Throwable failure) {
+    return Objects.requireNonNullElseGet(failure.getMessage(), failure::toString);
+  }
+}

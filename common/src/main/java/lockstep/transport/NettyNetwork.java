@@ -1,0 +1,180 @@
+package lockstep.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** TCP connections whose handlers run on {@link NettyEventLoop}s. Holds no resource of its own. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach the connection's handler.
+public final class NettyNetwork implements Network {
+  /** Covers name resolution and the TCP handshake. */
+  public static final Duration DEFAULT_CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Runs the blocking name lookups: one daemon thread for each lookup in progress. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("lockstep-resolver", true));
+
+  private final Duration connectTimeout;
+
+  public NettyNetwork() {
+    this(DEFAULT_CONNECT_TIMEOUT);
+  }
+
+  public NettyNetwork(Duration connectTimeout) {
+    this.connectTimeout = connectTimeout;
+  }
+
+  /** {@inheritDoc} {@code loop} must be a {@link NettyEventLoop}. */
+  @Override
+  public void connect(Address address, int lane, EventLoop loop, ConnectionHandler handler) {
+    Preamble preamble = new Preamble(lane);
+    NettyEventLoop nettyLoop = (NettyEventLoop) loop;
+    loop.execute(() -> startConnecting(address, preamble, nettyLoop, handler));
+  }
+
+  private void startConnecting(
+      Address address, Preamble preamble, NettyEventLoop loop, ConnectionHandler handler) {
+    if (loop.getExecutor().isShuttingDown()) {
+      handler.handleClose("the event loop is closed");
+      return;
+    }
+    Channel channel;
+    try {
+      channel = new NioSocketChannel();
+    } catch (ChannelException failure) {
+      handler.handleClose("cannot create a socket: " + failure.getCause());
+      return;
+    }
+    NettyConnection.configureChannel(channel);
+    channel.config().setConnectTimeoutMillis(0);
+    NettyConnection connection = new NettyConnection(channel, loop, handler);
+    channel.pipeline().addLast(connection);
+    loop.getExecutor().register(channel);
+    loop.schedule(
+        connectTimeout.toNanos(),
+        () -> {
+          if (!connection.isOpened()) {
+            connection.close("connection timed out after " + connectTimeout.toMillis() + " ms");
+          }
+        });
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+    if (literal != null) {
+      connectChannel(channel, new InetSocketAddress(literal, address.port()), preamble, connection);
+      return;
+    }
+    RESOLVER.execute(
+        () -> {
+          try {
+            InetSocketAddress resolved = resolveAddress(address);
+            loop.execute(() -> connectChannel(channel, resolved, preamble, connection));
+          } catch (UnknownHostException unknown) {
+            connection.close(NettyConnection.describeFailure(unknown));
+          }
+        });
+  }
+
+  private void connectChannel(
+      Channel channel, InetSocketAddress target, Preamble preamble, NettyConnection connection) {
+    channel
+        .connect(target)
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                connection.close(NettyConnection.describeFailure(attempt.cause()));
+              } else if (channel.localAddress().equals(channel.remoteAddress())) {
+                // TCP connects a socket to itself if its ephemeral port equals an unused target.
+                channel.config().setOption(ChannelOption.SO_LINGER, 0);
+                connection.close("Connection refused: " + target);
+              } else {
+                channel.writeAndFlush(preamble.encode());
+                connection.open();
+              }
+            });
+  }
+
+  /** {@inheritDoc} {@code acceptor} must select {@link NettyEventLoop}s. */
+  @Override
+  public Closeable listen(Address address, Acceptor acceptor) throws IOException {
+    InetSocketAddress resolved = resolveAddress(address);
+    NettyEventLoop acceptLoop =
+        new NettyEventLoop(
+            "lockstep-acceptor",
+            NettyEventLoop.DEFAULT_STACK_BYTES,
+            /* isDaemon= */ true,
+            Throwable::printStackTrace);
+    PreambleHandler.Receiver receiver =
+        (channel, preamble, remainder) -> registerAccepted(channel, preamble, remainder, acceptor);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(acceptLoop.getExecutor())
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    NettyConnection.configureChannel(channel);
+                    channel.pipeline().addLast(new PreambleHandler(receiver));
+                  }
+                })
+            .bind(resolved)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      acceptLoop.close();
+      throw new IOException(
+          "cannot listen on " + address + ": " + NettyConnection.describeFailure(binding.cause()),
+          binding.cause());
+    }
+    return acceptLoop::close;
+  }
+
+  private void registerAccepted(
+      Channel channel, Preamble preamble, ByteBuf remainder, Acceptor acceptor) {
+    NettyEventLoop loop = (NettyEventLoop) acceptor.selectLoop(preamble.lane());
+    if (loop.getExecutor().isShuttingDown()) {
+      channel.close();
+      return;
+    }
+    loop.execute(
+        () -> {
+          // On the loop, registration is synchronous.
+          if (loop.getExecutor().isShuttingDown()
+              || !channel.isActive()
+              || !loop.getExecutor().register(channel).isSuccess()) {
+            channel.unsafe().closeForcibly();
+            return;
+          }
+          NettyConnection connection =
+              new NettyConnection(channel, loop, acceptor.createHandler(preamble.lane()));
+          channel.pipeline().addLast(connection);
+          channel.config().setAutoRead(true);
+          connection.open();
+          channel.pipeline().fireChannelRead(remainder).fireChannelReadComplete();
+        });
+  }
+
+  private static InetSocketAddress resolveAddress(Address address) throws UnknownHostException {
+    InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+    if (resolved.isUnresolved()) {
+      throw new UnknownHostException("cannot resolve the host name \"" + address.host() + "\"");
+    }
+    return resolved;
+  }
+}

@@ -1,0 +1,73 @@
+package lockstep.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads the {@link Preamble} of an accepted channel, then deregisters the channel from the
+ * accepting loop and passes it on. Closes a channel whose preamble is late or invalid.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on a rejected channel.
+final class PreambleHandler extends ChannelInboundHandlerAdapter {
+  private static final long TIMEOUT_SECONDS = 10;
+
+  /** Takes over a channel that is registered on no loop. */
+  interface Receiver {
+    /** {@code remainder} holds the bytes that were read after the preamble. */
+    void receiveChannel(Channel channel, Preamble preamble, ByteBuf remainder);
+  }
+
+  private final Receiver receiver;
+  private byte[] received = {};
+
+  PreambleHandler(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    Runnable closeIfIncomplete =
+        () -> {
+          if (!context.isRemoved()) {
+            context.close();
+          }
+        };
+    context.executor().schedule(closeIfIncomplete, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    context.read();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    int offset = received.length;
+    received = Arrays.copyOf(received, offset + input.readableBytes());
+    input.readBytes(received, offset, received.length - offset).release();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (received.length < Preamble.BYTES) {
+      context.read();
+      return;
+    }
+    Channel channel = context.channel();
+    context.pipeline().remove(this);
+    ByteBuf input = Unpooled.wrappedBuffer(received);
+    Preamble preamble = Preamble.read(input);
+    if (preamble == null) {
+      channel.close();
+    } else {
+      channel.deregister().addListener(done -> receiver.receiveChannel(channel, preamble, input));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+}

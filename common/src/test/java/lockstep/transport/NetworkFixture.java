@@ -1,0 +1,64 @@
+package lockstep.transport;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+
+/** A listener on a free loopback port with two loops, and one loop for connecting to it. */
+final class NetworkFixture implements Closeable, Network.Acceptor {
+  final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  final NettyEventLoop clientLoop = createLoop("client");
+  final List<NettyEventLoop> serverLoops = List.of(createLoop("server-0"), createLoop("server-1"));
+  final Address address = findFreeAddress();
+  final Closeable listener;
+  volatile Supplier<RecordingHandler> handlerFactory = RecordingHandler::new;
+  private final BlockingQueue<RecordingHandler> accepted = new LinkedBlockingQueue<>();
+
+  NetworkFixture(Network network) throws IOException {
+    listener = network.listen(address, this);
+  }
+
+  static Address findFreeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    }
+  }
+
+  private NettyEventLoop createLoop(String name) {
+    return new NettyEventLoop(name, 0, /* isDaemon= */ true, failures::add);
+  }
+
+  RecordingHandler connect(Network network, Address target, int lane) {
+    RecordingHandler handler = new RecordingHandler();
+    network.connect(target, lane, clientLoop, handler);
+    return handler;
+  }
+
+  RecordingHandler awaitAccepted() throws InterruptedException {
+    return RecordingHandler.takeElement(accepted);
+  }
+
+  @Override
+  public EventLoop selectLoop(int lane) {
+    return serverLoops.get(lane % serverLoops.size());
+  }
+
+  @Override
+  public ConnectionHandler createHandler(int lane) {
+    RecordingHandler handler = handlerFactory.get();
+    accepted.add(handler);
+    return handler;
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    clientLoop.close();
+    serverLoops.forEach(NettyEventLoop::close);
+  }
+}
