@@ -1,8 +1,13 @@
 package lockstep.client.core;
 
+import java.net.ConnectException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.transport.Address;
@@ -13,58 +18,208 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes-level client: routing, sessions, resending, takers and watches.
  *
- * <p>All public methods are thread-safe and never block. Calls from one thread take effect in
- * order. Handlers and futures complete on the event loop, and must not block it.
+ * <p>All public methods are thread-safe and never block. Calls from one thread are sent in order.
+ * Handlers and futures complete on the event loop, and must not block it.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ClientCore {
   /** The timeout of an operation that may wait forever. */
-  public static final long NO_TIMEOUT = Long.MAX_VALUE;
+  public static final long NO_TIMEOUT = Scheduler.NEVER;
 
-  /** Creates a client; {@code random} supplies session nonces, lanes and jitter. */
-  public ClientCore(EventLoop loop, Network network, List<Address> seeds, RandomGenerator random) {}
+  static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * Starts connecting. The future completes when a server has described the cluster, or fails with
-   * a {@link java.net.ConnectException} that lists each server's error after {@code timeoutNanos}.
-   * The client keeps trying until it is closed, and accepts operations at any time.
-   */
-  public CompletableFuture<Void> connect(long timeoutNanos) {
-    throw new UnsupportedOperationException();
+  private static final RequestFailure CLOSED =
+      RequestFailure.createUnavailable("the client is closed");
+
+  private final EventLoop loop;
+  private final Scheduler scheduler;
+  private final CommandQueue commands;
+  private final Router router;
+
+  /** Commands that wait for the shard count. */
+  private final ArrayDeque<Command> earlyCommands = new ArrayDeque<>();
+
+  private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private boolean isStarted;
+  private boolean isClosing;
+  private boolean isClosed;
+
+  /** Creates a client; {@code random} supplies session nonces, the lane and jitter. */
+  public ClientCore(EventLoop loop, Network network, List<Address> seeds, RandomGenerator random) {
+    this.loop = loop;
+    this.scheduler = new Scheduler(loop, this::scanDeadlines);
+    this.commands = new CommandQueue(scheduler, this::startCommand);
+    this.router = new Router(commands, network, seeds, random, this::handleProgress);
   }
 
   /**
-   * Runs {@code operation} exactly once. Cancelling it acts as an early timeout.
+   * Starts connecting. The future completes when a server has described the cluster, or fails with
+   * a {@link ConnectException} that lists each server's error after {@code timeoutNanos}. The
+   * client keeps trying until it is closed, and accepts operations at any time.
+   */
+  public CompletableFuture<Void> connect(long timeoutNanos) {
+    loop.execute(
+        () -> {
+          if (!isStarted) {
+            isStarted = true;
+            router.pool.connectToNeededServers();
+            loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::handleHeartbeatInterval);
+          }
+          if (timeoutNanos != NO_TIMEOUT) {
+            loop.schedule(timeoutNanos, this::failConnecting);
+          }
+        });
+    return connected;
+  }
+
+  /**
+   * Runs {@code operation} exactly once. Cancelling it acts as an early timeout. Takes, polls,
+   * reservations and watches have their own methods.
    *
    * @param bundle the encoded bundle that the operation's call refers to, if any
    */
   public Cancellable submit(
       Operation operation, byte @Nullable [] bundle, long timeoutNanos, ResultHandler handler) {
-    throw new UnsupportedOperationException();
+    Request request = new Request(commands, operation, bundle, timeoutNanos, handler);
+    String excess = describeExcess(operation, bundle);
+    if (excess != null) {
+      commands.refuse(request, excess);
+    } else if (operation instanceof Operation.Ack || operation instanceof Operation.Nack) {
+      // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
+      commands.add(request);
+    } else {
+      commands.addBounded(request, request.encodedBytes);
+    }
+    return request;
+  }
+
+  private static @Nullable String describeExcess(Operation operation, byte @Nullable [] bundle) {
+    boolean isCall = operation instanceof Operation.Transact;
+    int payloadBytes = Request.getPayloadBytes(operation);
+    int maxBytes = isCall ? Limits.MAX_CALL_BYTES : Limits.MAX_VALUE_BYTES;
+    if (payloadBytes > maxBytes) {
+      return describeExcess(isCall ? "call" : "value", payloadBytes, maxBytes);
+    }
+    return bundle != null && bundle.length > Limits.MAX_BUNDLE_BYTES
+        ? describeExcess("bundle", bundle.length, Limits.MAX_BUNDLE_BYTES)
+        : null;
+  }
+
+  private static String describeExcess(String subject, int byteCount, int maxBytes) {
+    return "the encoded " + subject + " has " + byteCount + " bytes; the limit is " + maxBytes;
   }
 
   /** Reads an atom or a ref, linearizably. */
   public void read(ObjectName name, long timeoutNanos, ReadHandler handler) {
-    throw new UnsupportedOperationException();
+    commands.addBounded(new Read(commands, name, timeoutNanos, handler), 0);
   }
 
   /** Takes one value, waiting without a timeout. Takes on one channel are served in order. */
   public Cancellable take(ObjectName channel, TakeHandler handler) {
-    throw new UnsupportedOperationException();
+    Take take = new Take(commands, channel, handler);
+    commands.addBounded(take, 0);
+    return take;
   }
 
   /** Takes one value if the channel has one. */
   public void poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
-    throw new UnsupportedOperationException();
+    commands.addBounded(new Poll(commands, channel, timeoutNanos, handler), 0);
+  }
+
+  /** Reserves room for one value, without a timeout; waits for room only if {@code canPark}. */
+  public Cancellable reserve(ObjectName channel, boolean canPark, Reservation.Handler handler) {
+    Reservation reservation = new Reservation(commands, channel, canPark, handler);
+    commands.addBounded(reservation.request, 0);
+    return reservation;
   }
 
   /** Watches an atom or a ref. The timeout applies until {@link WatchHandler#handleStart}. */
   public Cancellable watch(ObjectName name, long timeoutNanos, WatchHandler handler) {
-    throw new UnsupportedOperationException();
+    Watch watch = new Watch(commands, name, timeoutNanos, handler);
+    commands.addBounded(watch, 0);
+    return watch;
+  }
+
+  /** Runs {@code task} on the event loop after {@code delayNanos}. */
+  public void schedule(long delayNanos, Runnable task) {
+    loop.schedule(delayNanos, task);
   }
 
   /** Finishes submitted requests, ends all sessions and disconnects, within two seconds. */
   public CompletableFuture<Void> close() {
-    throw new UnsupportedOperationException();
+    loop.execute(this::startClosing);
+    return closed;
+  }
+
+  private void startCommand(Command command) {
+    if (isClosing) {
+      command.fail(CLOSED);
+    } else if (router.getShards().isEmpty()) {
+      earlyCommands.add(command);
+    } else {
+      command.start(router);
+    }
+  }
+
+  private void handleProgress() {
+    while (!earlyCommands.isEmpty()) {
+      earlyCommands.remove().start(router);
+    }
+    connected.complete(null);
+    if (isClosing && router.getShards().stream().noneMatch(ShardClient::isInUse)) {
+      loop.execute(this::finishClosing);
+    }
+  }
+
+  private void failConnecting() {
+    if (!connected.isDone()) {
+      connected.completeExceptionally(new ConnectException(describeConnectErrors()));
+    }
+  }
+
+  private String describeConnectErrors() {
+    return "no server is reachable: " + router.pool.describeErrors();
+  }
+
+  private void handleHeartbeatInterval() {
+    if (!isClosed) {
+      loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::handleHeartbeatInterval);
+      router.pool.sendHeartbeats();
+      router.forEachSession(Session::releaseIfIdle);
+    }
+  }
+
+  private void scanDeadlines(long now) {
+    List<Command> expired = new ArrayList<>();
+    scheduler.removeExpired(earlyCommands, now, expired);
+    for (Command command : expired) {
+      command.fail(RequestFailure.createUnavailable(describeConnectErrors()));
+    }
+    router.getShards().forEach(shard -> shard.scanDeadlines(now));
+  }
+
+  private void startClosing() {
+    if (isClosing) {
+      return;
+    }
+    commands.drain();
+    isClosing = true;
+    while (!earlyCommands.isEmpty()) {
+      earlyCommands.remove().fail(CLOSED);
+    }
+    connected.completeExceptionally(new ConnectException(CLOSED.message()));
+    router.forEachSession(session -> session.startClosing(CLOSED));
+    loop.schedule(CLOSE_TIMEOUT_NANOS, this::finishClosing);
+    handleProgress();
+  }
+
+  private void finishClosing() {
+    if (!isClosed) {
+      isClosed = true;
+      router.getShards().forEach(shard -> shard.finishClosing(CLOSED));
+      router.pool.close();
+      closed.complete(null);
+    }
   }
 }

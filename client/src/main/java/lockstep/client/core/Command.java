@@ -1,0 +1,32 @@
+package lockstep.client.core;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A call to {@link ClientCore}, on its way from the calling thread to the event loop. */
+abstract class Command {
+  /** The neighbour in the {@link CommandQueue}. */
+  @Nullable Command next;
+
+  /** The share of the queue's capacity that this command uses until it completes. */
+  int reservedBytes;
+
+  final long timeoutNanos;
+
+  /** In the time of {@link Scheduler}; set when the command reaches the loop. */
+  long deadline = Scheduler.NEVER;
+
+  Command(long timeoutNanos) {
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /** Runs on the loop, once the shard count is known. */
+  abstract void start(Router router);
+
+  /** Tells the handler that the command ended without a result. */
+  abstract void fail(RequestFailure failure);
+
+  final String describeTimeout() {
+    return "no result within " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms";
+  }
+}

@@ -1,0 +1,109 @@
+package lockstep.client.core;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries commands from any thread to the event loop, in order. A producer pays one
+ * compare-and-set, and wakes the loop only if the queue was empty. The queue also bounds the memory
+ * of all commands that have not completed.
+ */
+final class CommandQueue {
+  static final long MAX_PENDING_BYTES = 512L << 20;
+
+  /** Estimated heap use of a command, its handler and its future, apart from the payload. */
+  private static final int COMMAND_OVERHEAD_BYTES = 256;
+
+  final Scheduler scheduler;
+  private final Consumer<Command> consumer;
+  private final AtomicReference<@Nullable Command> newest = new AtomicReference<>();
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final Runnable drainTask = this::drain;
+
+  CommandQueue(Scheduler scheduler, Consumer<Command> consumer) {
+    this.scheduler = scheduler;
+    this.consumer = consumer;
+  }
+
+  /** Adds {@code command}, or fails it if the pending commands have reached their bound. */
+  void addBounded(Command command, int payloadBytes) {
+    command.reservedBytes = COMMAND_OVERHEAD_BYTES + payloadBytes;
+    if (pendingBytes.addAndGet(command.reservedBytes) <= MAX_PENDING_BYTES) {
+      add(command);
+    } else {
+      refuse(
+          command,
+          "the pending operations of this client exceed "
+              + (MAX_PENDING_BYTES >> 20)
+              + " MiB; wait for some to complete before starting more");
+    }
+  }
+
+  /** Fails {@code command}, on the loop, for exceeding the limit that {@code message} describes. */
+  void refuse(Command command, String message) {
+    release(command);
+    scheduler.loop.execute(() -> command.fail(RequestFailure.createLimitExceeded(message)));
+  }
+
+  void add(Command command) {
+    Command previous;
+    do {
+      previous = newest.get();
+      command.next = previous;
+    } while (!newest.compareAndSet(previous, command));
+    if (previous == null) {
+      scheduler.loop.execute(drainTask);
+    }
+  }
+
+  /** Runs {@code action} after the commands already added, unless the client is closed by then. */
+  void addAction(Runnable action) {
+    add(
+        new Command(Scheduler.NEVER) {
+          @Override
+          void start(Router router) {
+            action.run();
+          }
+
+          @Override
+          void fail(RequestFailure failure) {}
+        });
+  }
+
+  /** Returns the capacity that {@code command} used. Idempotent. */
+  void release(Command command) {
+    if (command.reservedBytes != 0) {
+      pendingBytes.addAndGet(-command.reservedBytes);
+      command.reservedBytes = 0;
+    }
+  }
+
+  /** Releases {@code command} and makes the last call to its handler. */
+  void complete(Command command, Runnable handlerCall) {
+    release(command);
+    scheduler.callHandler(handlerCall);
+  }
+
+  /** Hands all added commands to the consumer. Runs on the loop. */
+  void drain() {
+    Command oldest = null;
+    Command command = newest.getAndSet(null);
+    while (command != null) {
+      Command older = command.next;
+      command.next = oldest;
+      oldest = command;
+      command = older;
+    }
+    long now = scheduler.getTime();
+    while (oldest != null) {
+      command = oldest;
+      oldest = command.next;
+      command.next = null;
+      command.deadline = Scheduler.computeDeadline(now, command.timeoutNanos);
+      scheduler.registerDeadline(command.deadline);
+      consumer.accept(command);
+    }
+  }
+}

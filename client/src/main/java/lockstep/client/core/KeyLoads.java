@@ -1,0 +1,46 @@
+package lockstep.client.core;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ServerMessage;
+
+/** What recent replies said about contended keys. A load halves with age until it is forgotten. */
+final class KeyLoads {
+  private static final int MAX_KEY_COUNT = 4096;
+  private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private record Sample(int load, long time) {}
+
+  /** Least recently reported first. */
+  private final Map<ObjectName, Sample> samples = new LinkedHashMap<>();
+
+  void record(List<ServerMessage.KeyLoad> keyLoads, long now) {
+    for (ServerMessage.KeyLoad keyLoad : keyLoads) {
+      samples.remove(keyLoad.name());
+      samples.put(keyLoad.name(), new Sample(keyLoad.load(), now));
+      if (samples.size() > MAX_KEY_COUNT) {
+        samples.remove(samples.keySet().iterator().next());
+      }
+    }
+  }
+
+  /** Returns the first of the keys with the highest load. */
+  ObjectName findBusiestKey(List<ObjectName> keys, long now) {
+    ObjectName busiestKey = keys.get(0);
+    long highestLoad = 0;
+    for (ObjectName key : keys) {
+      Sample sample = samples.get(key);
+      if (sample != null) {
+        long load = sample.load() >> Math.min((now - sample.time()) / HALF_LIFE_NANOS, 31);
+        if (load > highestLoad) {
+          highestLoad = load;
+          busiestKey = key;
+        }
+      }
+    }
+    return busiestKey;
+  }
+}

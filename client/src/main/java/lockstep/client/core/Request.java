@@ -1,0 +1,134 @@
+package lockstep.client.core;
+
+import java.util.concurrent.CompletableFuture;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link Operation}, from its submission until the shard answers it. */
+final class Request extends Command implements Cancellable {
+  /** Upper estimate of the encoded size of a message without payload or names. */
+  private static final int HEADER_BYTES = 48;
+
+  private final CommandQueue commands;
+  final boolean canPark;
+  final int encodedBytes;
+  final byte @Nullable [] bundle;
+  Operation operation;
+
+  /** Null once it has been called. */
+  private @Nullable ResultHandler handler;
+
+  private @Nullable CompletableFuture<Result> resolution;
+
+  @Nullable Session session;
+
+  /** 0 until the request is first sent. */
+  long sequence;
+
+  boolean wasResent;
+  boolean isAbandoned;
+
+  Request(
+      CommandQueue commands,
+      Operation operation,
+      byte @Nullable [] bundle,
+      long timeoutNanos,
+      ResultHandler handler) {
+    super(timeoutNanos);
+    this.commands = commands;
+    this.operation = operation;
+    this.bundle = bundle;
+    this.handler = handler;
+    this.canPark = operation.canPark();
+    this.encodedBytes = HEADER_BYTES + getPayloadBytes(operation) + countNameBytes(operation);
+  }
+
+  /** Returns the size of the call or the channel value in {@code operation}. */
+  static int getPayloadBytes(Operation operation) {
+    if (operation instanceof Operation.Transact transact) {
+      return transact.call().payload().length;
+    } else if (operation instanceof Operation.Put put) {
+      return put.value().length;
+    } else if (operation instanceof Operation.Offer offer) {
+      return offer.value().length;
+    }
+    return operation instanceof Operation.PutReserved put ? put.value().length : 0;
+  }
+
+  private static int countNameBytes(Operation operation) {
+    if (operation instanceof Operation.Transact transact) {
+      int byteCount = 0;
+      for (int index = 0; index < transact.keys().size(); index++) {
+        byteCount += transact.keys().get(index).getBytes().length + Short.BYTES;
+      }
+      return byteCount;
+    }
+    return operation instanceof Operation.ChannelOperation channelOperation
+        ? channelOperation.channel().getBytes().length
+        : 0;
+  }
+
+  @Override
+  void start(Router router) {
+    router.selectShard(operation).getSession().submit(this);
+  }
+
+  @Override
+  public void cancel() {
+    commands.addAction(
+        () -> {
+          if (session != null && handler != null) {
+            session.cancel(this);
+          }
+        });
+  }
+
+  boolean isHandlerPending() {
+    return handler != null;
+  }
+
+  /** Passes the shard's answer to the handler or, if that was told "unknown", to the resolution. */
+  void complete(Result result) {
+    ResultHandler pendingHandler = handler;
+    if (resolution != null) {
+      resolution.complete(result);
+    } else if (result instanceof Result.NotApplied) {
+      fail(RequestFailure.createUnavailable(describeAbandonment()));
+    } else if (pendingHandler != null) {
+      handler = null;
+      commands.complete(this, () -> pendingHandler.handleResult(result));
+    }
+  }
+
+  private String describeAbandonment() {
+    return isAbandoned && timeoutNanos != Scheduler.NEVER
+        ? describeTimeout()
+        : "the request was cancelled, or the client was closed";
+  }
+
+  @Override
+  void fail(RequestFailure failure) {
+    ResultHandler pendingHandler = handler;
+    if (pendingHandler != null) {
+      handler = null;
+      commands.complete(this, () -> pendingHandler.handleFailure(failure));
+    }
+  }
+
+  /** Tells the handler that the outcome is unknown; {@link #complete} may still resolve it. */
+  void failAsUnknown(String message) {
+    if (handler != null) {
+      resolution = new CompletableFuture<>();
+      fail(new RequestFailure(RequestFailure.Kind.OUTCOME_UNKNOWN, message, resolution));
+    }
+  }
+
+  /** Reports that the outcome will never be known. */
+  void failAsUnresolvable(String message) {
+    failAsUnknown(message);
+    if (resolution != null) {
+      resolution.completeExceptionally(new IllegalStateException(message));
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package lockstep.client.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ShardRoute;
+import lockstep.transport.Address;
+import lockstep.transport.Network;
+import lockstep.wire.MalformedDataException;
+
+/** Directs operations and server messages to their shards. */
+final class Router implements ConnectionPool.Listener {
+  private final CommandQueue commands;
+  private final RandomGenerator random;
+  private final Runnable progressListener;
+  private final KeyLoads keyLoads = new KeyLoads();
+  final ConnectionPool pool;
+
+  /** Empty until a server has described the cluster. */
+  private final List<ShardClient> shards = new ArrayList<>();
+
+  /** The shard that coordinates transactions with no predicted key, while it is reachable. */
+  private int defaultShardIndex;
+
+  /** {@code progressListener} runs when a connection is ready, a read ends or a session ends. */
+  Router(
+      CommandQueue commands,
+      Network network,
+      List<Address> seeds,
+      RandomGenerator random,
+      Runnable progressListener) {
+    this.commands = commands;
+    this.random = random;
+    this.progressListener = progressListener;
+    this.pool = new ConnectionPool(commands.scheduler.loop, network, seeds, random, this);
+  }
+
+  List<ShardClient> getShards() {
+    return shards;
+  }
+
+  void forEachSession(Consumer<Session> action) {
+    for (ShardClient shard : shards) {
+      Session session = shard.findSession();
+      if (session != null) {
+        action.accept(session);
+      }
+    }
+  }
+
+  ShardClient getShard(ObjectName name) {
+    return shards.get(name.getShard(shards.size()));
+  }
+
+  ShardClient selectShard(Operation operation) {
+    if (operation instanceof Operation.Transact transact) {
+      return selectCoordinator(transact);
+    } else if (operation instanceof Operation.ChannelOperation channelOperation) {
+      return getShard(channelOperation.channel());
+    } else if (operation instanceof Operation.Watch watch) {
+      return getShard(watch.name());
+    }
+    return getShard(((Operation.Unwatch) operation).name());
+  }
+
+  /**
+   * A channel's shard coordinates only if no atom or ref is predicted: it is a hot spot already.
+   */
+  private ShardClient selectCoordinator(Operation.Transact transact) {
+    List<ObjectName> keys = transact.keys();
+    if (keys.size() == 1) {
+      return getShard(keys.get(0));
+    } else if (!keys.isEmpty()) {
+      return getShard(keyLoads.findBusiestKey(keys, commands.scheduler.getTime()));
+    } else if (!transact.putChannels().isEmpty()) {
+      return getShard(transact.putChannels().get(0));
+    } else if (!transact.deliveries().isEmpty()) {
+      return getShard(transact.deliveries().get(0).channel());
+    }
+    for (int count = shards.size(); count > 0; count--) {
+      if (shards.get(defaultShardIndex).isReachable()) {
+        break;
+      }
+      defaultShardIndex = (defaultShardIndex + 1) % shards.size();
+    }
+    return shards.get(defaultShardIndex);
+  }
+
+  @Override
+  public boolean needsNode(int nodeId) {
+    return shards.stream().anyMatch(shard -> shard.needsNode(nodeId));
+  }
+
+  @Override
+  public void handleMessage(ServerConnection source, ServerMessage message) {
+    if (message instanceof ServerMessage.Reply reply) {
+      ShardClient shard = getCheckedShard(reply.shard());
+      shard.recordIndex(reply.index());
+      if (!reply.busyKeys().isEmpty()) {
+        keyLoads.record(reply.busyKeys(), commands.scheduler.getTime());
+      }
+      shard.handleSessionMessage(source, reply);
+    } else if (message instanceof ServerMessage.ReadReply reply) {
+      getCheckedShard(reply.shard()).handleReadReply(reply);
+      progressListener.run();
+    } else if (message instanceof ServerMessage.Delivered delivered) {
+      getCheckedShard(delivered.shard()).handleSessionMessage(source, message);
+    } else if (message instanceof ServerMessage.WatchEvent event) {
+      getCheckedShard(event.shard()).handleSessionMessage(source, message);
+    } else if (message instanceof ServerMessage.ChannelDrained drained) {
+      getCheckedShard(drained.shard()).handleSessionMessage(source, message);
+    } else if (message instanceof ServerMessage.TakerExpired expired) {
+      getCheckedShard(expired.shard()).handleSessionMessage(source, message);
+    } else if (message instanceof ServerMessage.Attached attached) {
+      getCheckedShard(attached.shard()).handleSessionMessage(source, message);
+    } else if (message instanceof ServerMessage.Detached detached) {
+      getCheckedShard(detached.shard()).handleSessionMessage(source, message);
+    } else if (message instanceof ServerMessage.SessionExpired expired) {
+      getCheckedShard(expired.shard()).handleSessionMessage(source, message);
+      progressListener.run();
+    } else if (message instanceof ServerMessage.RouteChanged changed) {
+      getCheckedShard(changed.route().shard()).handleRoute(source, changed.route(), false);
+    } else if (message instanceof ServerMessage.NotLeader refusal) {
+      getCheckedShard(refusal.route().shard()).handleRoute(source, refusal.route(), true);
+    } else if (message instanceof ServerMessage.ClusterView view) {
+      handleClusterView(source, view);
+    }
+  }
+
+  private void handleClusterView(ServerConnection source, ServerMessage.ClusterView view) {
+    if (shards.isEmpty()) {
+      for (int index = 0; index < pool.getShardCount(); index++) {
+        shards.add(new ShardClient(index, pool, commands, random));
+      }
+      defaultShardIndex = random.nextInt(shards.size());
+    }
+    for (ShardRoute route : view.routes()) {
+      getCheckedShard(route.shard()).handleRoute(source, route, false);
+    }
+  }
+
+  private ShardClient getCheckedShard(int index) {
+    if (index < 0 || index >= shards.size()) {
+      throw new MalformedDataException("shard " + index + " is not in 0.." + (shards.size() - 1));
+    }
+    return shards.get(index);
+  }
+
+  @Override
+  public void handleReady(ServerConnection connection) {
+    shards.forEach(shard -> shard.handleConnectionReady(connection));
+    progressListener.run();
+  }
+
+  @Override
+  public void handleClosed(ServerConnection connection) {
+    shards.forEach(shard -> shard.handleConnectionClosed(connection));
+  }
+}

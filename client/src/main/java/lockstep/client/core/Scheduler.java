@@ -1,0 +1,85 @@
+package lockstep.client.core;
+
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import lockstep.transport.EventLoop;
+
+/**
+ * The client's view of its event loop: a clock that starts at 0, and one timer for all deadlines.
+ */
+final class Scheduler {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** Deadlines that are closer together than this are handled by one scan. */
+  private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  final EventLoop loop;
+  private final long originNanos;
+  private final LongConsumer deadlineScan;
+  private long nextScanTime = NEVER;
+  private long earliestScanTime;
+
+  /** {@code deadlineScan} gets the time, and must register again each deadline that remains. */
+  Scheduler(EventLoop loop, LongConsumer deadlineScan) {
+    this.loop = loop;
+    this.originNanos = loop.nanoTime();
+    this.deadlineScan = deadlineScan;
+  }
+
+  long getTime() {
+    return loop.nanoTime() - originNanos;
+  }
+
+  static long computeDeadline(long now, long timeoutNanos) {
+    return timeoutNanos >= NEVER - now ? NEVER : now + timeoutNanos;
+  }
+
+  /** Ensures that a scan runs at {@code deadline} or shortly after it. */
+  void registerDeadline(long deadline) {
+    long scanTime = Math.max(deadline, earliestScanTime);
+    if (scanTime < nextScanTime) {
+      nextScanTime = scanTime;
+      loop.schedule(Math.max(0, scanTime - getTime()), () -> runScan(scanTime));
+    }
+  }
+
+  private void runScan(long scanTime) {
+    if (scanTime == nextScanTime) {
+      long now = getTime();
+      nextScanTime = NEVER;
+      earliestScanTime = now + MIN_SCAN_INTERVAL_NANOS;
+      deadlineScan.accept(now);
+    }
+  }
+
+  /** Moves the commands whose deadline has passed to {@code expired}, and registers the others. */
+  <C extends Command> void removeExpired(
+      Collection<C> commands, long now, Collection<? super C> expired) {
+    for (C command : commands) {
+      if (command.deadline <= now) {
+        expired.add(command);
+      } else {
+        registerDeadline(command.deadline);
+      }
+    }
+    commands.removeIf(command -> command.deadline <= now);
+  }
+
+  /** Throws a handler's exception from a task of its own, where it cannot corrupt client state. */
+  void reportHandlerException(RuntimeException exception) {
+    loop.execute(
+        () -> {
+          throw exception;
+        });
+  }
+
+  /** Calls a handler that the application supplied. */
+  void callHandler(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException e) {
+      reportHandlerException(e);
+    }
+  }
+}

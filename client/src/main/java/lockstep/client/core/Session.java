@@ -1,0 +1,390 @@
+package lockstep.client.core;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+
+/**
+ * The client's session on one shard. It sends each request under one sequence number until the
+ * shard answers. When the shard expires the session, this object opens another for later requests.
+ */
+final class Session {
+  /**
+   * How long the handler of a request that timed out waits for a definite answer to the abandon.
+   */
+  static final long ABANDON_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int MAX_REMEMBERED_BUNDLES = 1024;
+
+  /** For requests of the client's own whose result changes nothing. */
+  static final ResultHandler IGNORING_HANDLER =
+      new ResultHandler() {
+        @Override
+        public void handleResult(Result result) {}
+
+        @Override
+        public void handleFailure(RequestFailure failure) {}
+      };
+
+  private enum State {
+    DETACHED,
+    ATTACHING,
+    ATTACHED
+  }
+
+  private final ShardClient shard;
+  private final CommandQueue commands;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  final Takers takers;
+  final Watches watches;
+
+  /** For each bundle, the request before which it was sent. The two are resent together. */
+  private final Map<BundleId, Long> installSequences = new HashMap<>();
+
+  private RequestWindow window = new RequestWindow();
+  private State state = State.DETACHED;
+  private ClientMessage.SessionNonce nonce;
+
+  /** 0 until the shard has opened the session. */
+  private long id;
+
+  private long attachId;
+  private boolean hasRecentReply;
+  private boolean isClosing;
+  private boolean isCloseSent;
+  private boolean areParkedRequestsAbandoned;
+
+  Session(ShardClient shard, CommandQueue commands, RandomGenerator random) {
+    this.shard = shard;
+    this.commands = commands;
+    this.scheduler = commands.scheduler;
+    this.random = random;
+    this.nonce = createNonce(random);
+    this.takers = new Takers(this, scheduler);
+    this.watches = new Watches(this);
+  }
+
+  private static ClientMessage.SessionNonce createNonce(RandomGenerator random) {
+    return new ClientMessage.SessionNonce(random.nextLong(), random.nextLong());
+  }
+
+  long getId() {
+    return id;
+  }
+
+  /** Returns whether the session exists on the shard, or is about to. */
+  boolean isInUse() {
+    return id != 0 || state != State.DETACHED || window.hasUnsent();
+  }
+
+  void submit(Request request) {
+    if (isClosing && (isCloseSent || !isInUse())) {
+      // Only follow-up requests of the client's own arrive now, and closing makes them redundant.
+      request.fail(RequestFailure.createUnavailable("the client is closed"));
+      return;
+    }
+    takers.sendDemandBefore(request.operation);
+    request.session = this;
+    window.add(request);
+    sendAdmissible();
+  }
+
+  /** Submits an operation that the client itself needs. It does not count as pending memory. */
+  Request submitInternal(Operation operation, long deadline, ResultHandler handler) {
+    long timeoutNanos = deadline == Scheduler.NEVER ? deadline : deadline - scheduler.getTime();
+    Request request = new Request(commands, operation, null, timeoutNanos, handler);
+    request.deadline = deadline;
+    scheduler.registerDeadline(deadline);
+    submit(request);
+    return request;
+  }
+
+  private void sendAdmissible() {
+    if (state == State.ATTACHED) {
+      Request request;
+      while (!isCloseSent && (request = window.admitNext()) != null) {
+        send(request);
+      }
+      if (isClosing) {
+        continueClosing();
+      }
+    } else if (state == State.DETACHED && isInUse()) {
+      attach();
+    }
+  }
+
+  private void send(Request request) {
+    if (request.bundle != null
+        && request.operation instanceof Operation.Transact transact
+        && transact.call().bundleId() != null) {
+      installBundle(transact.call().bundleId(), request.bundle, request.sequence);
+    }
+    shard.send(
+        request.isAbandoned
+            ? new ClientMessage.Abandon(shard.index, request.sequence)
+            : new ClientMessage.Request(
+                shard.index, request.sequence, window.releasePrefix(), request.operation));
+  }
+
+  private void installBundle(BundleId bundleId, byte[] bundle, long sequence) {
+    Long installSequence = installSequences.get(bundleId);
+    if (installSequence == null || installSequence == sequence) {
+      if (installSequences.size() >= MAX_REMEMBERED_BUNDLES) {
+        installSequences.clear();
+      }
+      installSequences.put(bundleId, sequence);
+      shard.send(new ClientMessage.InstallBundle(shard.index, bundle));
+    }
+  }
+
+  /** Binds the session to the leader's connection, or does so when there is one. */
+  void attach() {
+    if (!shard.isConnected()) {
+      shard.connect();
+      return;
+    }
+    state = State.ATTACHING;
+    shard.send(
+        new ClientMessage.Attach(
+            shard.index,
+            ++attachId,
+            nonce,
+            id,
+            shard.getHighestIndex(),
+            takers.getLastDeliveryNumber(),
+            watches.listPositions()));
+  }
+
+  void handleDisconnect() {
+    state = State.DETACHED;
+  }
+
+  /** Handles a message that arrived on the connection to the leader. */
+  void handleMessage(ServerMessage message) {
+    if (message instanceof ServerMessage.Reply reply) {
+      if (isAttachedAs(reply.sessionId())) {
+        handleReply(reply);
+      }
+    } else if (message instanceof ServerMessage.Delivered delivered) {
+      if (isAttachedAs(delivered.sessionId())) {
+        takers.handleDelivered(delivered);
+      }
+    } else if (message instanceof ServerMessage.WatchEvent event) {
+      if (isAttachedAs(event.sessionId())) {
+        watches.handleEvent(event);
+      }
+    } else if (message instanceof ServerMessage.ChannelDrained drained) {
+      if (isAttachedAs(drained.sessionId())) {
+        takers.handleDrained(drained.channel());
+      }
+    } else if (message instanceof ServerMessage.TakerExpired expired) {
+      if (isAttachedAs(expired.sessionId())) {
+        takers.advanceEpoch(expired.takerEpoch());
+      }
+    } else if (message instanceof ServerMessage.Attached attached) {
+      handleAttached(attached);
+    } else if (message instanceof ServerMessage.Detached detached) {
+      handleDetached(detached);
+    } else if (message instanceof ServerMessage.SessionExpired expired) {
+      handleExpired(expired.sessionId());
+    }
+  }
+
+  /** Messages of an earlier binding are dropped: the current one repeats them in order. */
+  private boolean isAttachedAs(long sessionId) {
+    return state == State.ATTACHED && sessionId == id;
+  }
+
+  private void handleReply(ServerMessage.Reply reply) {
+    Request request = window.removeAnswered(reply.sequence(), reply.result());
+    if (request == null) {
+      return;
+    }
+    hasRecentReply = true;
+    if (window.isReleaseDue()) {
+      sendRelease();
+    }
+    request.complete(reply.result());
+    sendAdmissible();
+  }
+
+  private void handleAttached(ServerMessage.Attached attached) {
+    if (state != State.ATTACHING || attached.attachId() != attachId) {
+      return;
+    }
+    state = State.ATTACHED;
+    isCloseSent = false;
+    shard.resetRetryDelay();
+    sendRelease();
+    for (Request request : window.getUnanswered()) {
+      request.wasResent = true;
+      send(request);
+    }
+    if (id == 0) {
+      id = attached.sessionId();
+      takers.handleSessionOpened(attached.takerEpoch(), window.listUnsent());
+    } else {
+      takers.handleReattached(attached.takerEpoch());
+    }
+    sendAdmissible();
+  }
+
+  private void handleDetached(ServerMessage.Detached detached) {
+    if (detached.missingBundle() != null) {
+      installSequences.remove(detached.missingBundle());
+    }
+    if (state != State.DETACHED && detached.attachId() == attachId) {
+      attach();
+    } else if (state == State.ATTACHED && detached.attachId() == 0) {
+      attach();
+    }
+  }
+
+  private void handleExpired(long sessionId) {
+    if (sessionId != id || state == State.DETACHED) {
+      return;
+    }
+    if (id == 0) {
+      shard.disconnect();
+      return;
+    }
+    RequestWindow expiredWindow = reset();
+    expiredWindow.listUnsent().forEach(this::carryOver);
+    String message = "the session on shard " + shard.index + " ended before the result arrived";
+    expiredWindow.getUnanswered().forEach(request -> request.failAsUnresolvable(message));
+    watches.handleSessionExpired();
+    sendAdmissible();
+  }
+
+  /** Forgets the shard's session, and returns its requests. */
+  private RequestWindow reset() {
+    RequestWindow oldWindow = window;
+    window = new RequestWindow();
+    state = State.DETACHED;
+    id = 0;
+    nonce = createNonce(random);
+    installSequences.clear();
+    takers.handleSessionEnded();
+    return oldWindow;
+  }
+
+  /** Moves an unsent request to the next session, unless it refers to state of the last one. */
+  private void carryOver(Request request) {
+    if (request.operation instanceof Operation.AddDemand
+        || request.operation instanceof Operation.CancelDemand
+        || request.operation instanceof Operation.CancelReservation) {
+      request.fail(RequestFailure.createUnavailable("the session ended"));
+      return;
+    }
+    if (request.operation instanceof Operation.PutReserved put) {
+      request.operation = new Operation.PutReserved(put.channel(), 0, put.value());
+    }
+    window.add(request);
+  }
+
+  private void sendRelease() {
+    List<ClientMessage.SequenceRange> ranges = window.releaseAll();
+    if (!ranges.isEmpty()) {
+      shard.send(new ClientMessage.Release(shard.index, ranges));
+    }
+  }
+
+  /** Releases retained results if no reply has arrived since the last call. */
+  void releaseIfIdle() {
+    if (!hasRecentReply && state == State.ATTACHED && window.hasRetainedResults()) {
+      sendRelease();
+    }
+    hasRecentReply = false;
+  }
+
+  void cancel(Request request) {
+    if (request.sequence == 0) {
+      window.removeUnsent(request);
+      request.fail(RequestFailure.createUnavailable("the request was cancelled"));
+      sendAdmissible();
+    } else {
+      abandon(request);
+    }
+  }
+
+  private void abandon(Request request) {
+    if (!request.isAbandoned) {
+      request.isAbandoned = true;
+      if (state == State.ATTACHED) {
+        shard.send(new ClientMessage.Abandon(shard.index, request.sequence));
+      }
+    }
+  }
+
+  void scanDeadlines(long now) {
+    List<Request> unsent = window.removeExpiredUnsent(scheduler, now);
+    List<Request> unknown = new ArrayList<>();
+    for (Request request : window.getUnanswered()) {
+      if (!request.isHandlerPending()) {
+        continue;
+      }
+      if (request.deadline <= now) {
+        boolean canAnswerSoon = !request.isAbandoned && state == State.ATTACHED;
+        abandon(request);
+        if (!canAnswerSoon) {
+          unknown.add(request);
+          continue;
+        }
+        request.deadline = now + ABANDON_GRACE_NANOS;
+      }
+      scheduler.registerDeadline(request.deadline);
+    }
+    for (Request request : unsent) {
+      request.fail(RequestFailure.createUnavailable(shard.describeTimeout(request)));
+    }
+    for (Request request : unknown) {
+      request.failAsUnknown(shard.describeTimeout(request));
+    }
+    sendAdmissible();
+  }
+
+  /** Ends takes and watches, lets submitted requests finish, and then ends the session. */
+  void startClosing(RequestFailure failure) {
+    takers.failAll(failure);
+    watches.failAll(failure);
+    isClosing = true;
+    sendAdmissible();
+  }
+
+  private void continueClosing() {
+    if (window.hasUnsent() || isCloseSent) {
+      return;
+    }
+    if (!areParkedRequestsAbandoned) {
+      areParkedRequestsAbandoned = true;
+      window.getUnanswered().stream().filter(request -> request.canPark).forEach(this::abandon);
+    }
+    if (window.getUnanswered().isEmpty()) {
+      sendClose();
+    }
+  }
+
+  private void sendClose() {
+    isCloseSent = true;
+    shard.send(new ClientMessage.CloseSession(shard.index));
+  }
+
+  /** Stops waiting for the shard, and fails every request. */
+  void finishClosing(RequestFailure failure) {
+    if (state == State.ATTACHED && !isCloseSent) {
+      sendClose();
+    }
+    RequestWindow closedWindow = reset();
+    closedWindow.listUnsent().forEach(request -> request.fail(failure));
+    closedWindow.getUnanswered().forEach(request -> request.failAsUnresolvable(failure.message()));
+  }
+}

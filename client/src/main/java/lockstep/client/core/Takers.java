@@ -1,0 +1,266 @@
+package lockstep.client.core;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The takes of one session. Each waiting take is one unit of demand, so the client holds no value
+ * that the application has not asked for. A value that arrives for a cancelled take is given back.
+ */
+final class Takers {
+  /** Stands for the first epoch in demand that is submitted before the session is open. */
+  private static final long UNKNOWN_EPOCH = -1;
+
+  private final Session session;
+  private final Scheduler scheduler;
+  private final Map<ObjectName, Taker> takers = new LinkedHashMap<>();
+
+  /** Takers whose demand may differ from their count of takes. */
+  private final ArrayDeque<Taker> changedTakers = new ArrayDeque<>();
+
+  private final Runnable sendDemandTask = this::sendDemand;
+  private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
+  private long lastDeliveryNumber;
+  private boolean isSendingDemand;
+
+  Takers(Session session, Scheduler scheduler) {
+    this.session = session;
+    this.scheduler = scheduler;
+  }
+
+  long getLastDeliveryNumber() {
+    return lastDeliveryNumber;
+  }
+
+  void add(Take take) {
+    Taker taker = takers.computeIfAbsent(take.channel, Taker::new);
+    taker.takes.add(take);
+    markChanged(taker);
+  }
+
+  void cancel(Take take) {
+    Taker taker = takers.get(take.channel);
+    if (taker != null && taker.takes.remove(take)) {
+      markChanged(taker);
+      take.complete(TakeHandler::handleEmpty);
+    }
+  }
+
+  private void markChanged(Taker taker) {
+    if (!taker.isChanged) {
+      if (changedTakers.isEmpty()) {
+        scheduler.loop.execute(sendDemandTask);
+      }
+      taker.isChanged = true;
+      changedTakers.add(taker);
+    }
+  }
+
+  /** Keeps takes in order with later operations whose result depends on them. */
+  void sendDemandBefore(Operation operation) {
+    if (!changedTakers.isEmpty()
+        && operation instanceof Operation.ChannelOperation
+        && !(operation instanceof Operation.Ack)) {
+      sendDemand();
+    }
+  }
+
+  private void sendDemand() {
+    if (isSendingDemand) {
+      return;
+    }
+    isSendingDemand = true;
+    Taker taker;
+    while ((taker = changedTakers.poll()) != null) {
+      taker.isChanged = false;
+      taker.adjustDemand();
+    }
+    isSendingDemand = false;
+  }
+
+  void handleDelivered(ServerMessage.Delivered message) {
+    if (message.deliveryNumber() <= lastDeliveryNumber) {
+      return;
+    }
+    lastDeliveryNumber = message.deliveryNumber();
+    DeliveredValue delivery = message.delivery();
+    TakerEpoch deliveryEpoch = findEpoch(delivery);
+    if (deliveryEpoch == null) {
+      return;
+    }
+    Taker taker = takers.get(delivery.id().channel());
+    Take take = null;
+    if (taker != null) {
+      taker.demand = Math.max(0, taker.demand - 1);
+      take = taker.takes.poll();
+      if (taker.takes.isEmpty()) {
+        markChanged(taker);
+      }
+    }
+    if (take == null) {
+      giveBack(delivery);
+    } else {
+      take.complete(handler -> handler.handleDelivery(delivery, deliveryEpoch));
+    }
+  }
+
+  /** Returns the epoch of {@code delivery}, or null if the delivery is already revoked. */
+  @Nullable TakerEpoch findEpoch(DeliveredValue delivery) {
+    advanceEpoch(delivery.takerEpoch());
+    return delivery.takerEpoch() == epoch.number ? epoch : null;
+  }
+
+  /** Returns a value that the application has not seen to its position in the channel. */
+  void giveBack(DeliveredValue delivery) {
+    session.submitInternal(
+        new Operation.Nack(delivery.id(), false), Scheduler.NEVER, Session.IGNORING_HANDLER);
+  }
+
+  void handleDrained(ObjectName channel) {
+    Taker taker = takers.get(channel);
+    // While demand is being cancelled the notice is for earlier takes; new demand gets its own.
+    if (taker != null && !taker.isCancelling) {
+      taker.endRequestedTakes(TakeHandler::handleDrained);
+    }
+  }
+
+  /** Revokes the deliveries and the demand from before epoch {@code number}, if that is new. */
+  void advanceEpoch(long number) {
+    if (number > epoch.number) {
+      replaceEpoch(number);
+    }
+  }
+
+  private void replaceEpoch(long number) {
+    epoch.end();
+    epoch = new TakerEpoch(number);
+    for (Taker taker : takers.values()) {
+      taker.demand = 0;
+      markChanged(taker);
+    }
+  }
+
+  void handleSessionOpened(long epochNumber, List<Request> unsentRequests) {
+    epoch = new TakerEpoch(epochNumber);
+    for (Request request : unsentRequests) {
+      if (request.operation instanceof Operation.AddDemand demand) {
+        request.operation = new Operation.AddDemand(demand.channel(), epochNumber, demand.count());
+      }
+    }
+  }
+
+  /** Counts demand afresh, because a lost delivery of a promise channel is not sent again. */
+  void handleReattached(long epochNumber) {
+    advanceEpoch(epochNumber);
+    for (Taker taker : takers.values()) {
+      taker.isDemandUncertain = taker.demand > 0;
+      markChanged(taker);
+    }
+  }
+
+  void handleSessionEnded() {
+    lastDeliveryNumber = 0;
+    replaceEpoch(UNKNOWN_EPOCH);
+  }
+
+  void failAll(RequestFailure failure) {
+    for (Taker taker : takers.values()) {
+      taker.takes.forEach(take -> take.fail(failure));
+      taker.takes.clear();
+      markChanged(taker);
+    }
+    sendDemand();
+  }
+
+  /** The takes on one channel. */
+  private final class Taker {
+    final ObjectName channel;
+    final ArrayDeque<Take> takes = new ArrayDeque<>();
+
+    /** Units of demand that were submitted in this epoch, less the deliveries received. */
+    int demand;
+
+    boolean isDemandUncertain;
+    boolean isCancelling;
+    boolean isChanged;
+
+    Taker(ObjectName channel) {
+      this.channel = channel;
+    }
+
+    void adjustDemand() {
+      if (isCancelling) {
+        return;
+      }
+      if (takes.size() < demand || isDemandUncertain) {
+        cancelDemand();
+      } else if (takes.size() > demand) {
+        addDemand(takes.size() - demand);
+      } else if (takes.isEmpty()) {
+        takers.remove(channel, this);
+      }
+    }
+
+    /** Ends the takes that the shard has been told of. Later takes are asked for again. */
+    void endRequestedTakes(Consumer<TakeHandler> handlerCall) {
+      for (int count = Math.min(demand, takes.size()); count > 0; count--) {
+        takes.remove().complete(handlerCall);
+      }
+      isDemandUncertain = true;
+      markChanged(this);
+    }
+
+    private void addDemand(int count) {
+      demand += count;
+      session.submitInternal(
+          new Operation.AddDemand(channel, epoch.number, count),
+          Scheduler.NEVER,
+          new ResultHandler() {
+            @Override
+            public void handleResult(Result result) {
+              if (result instanceof Result.Failed failed && !isCancelling) {
+                endRequestedTakes(handler -> Take.reportFailed(handler, failed));
+              }
+            }
+
+            /** The session ended, which resets all demand. */
+            @Override
+            public void handleFailure(RequestFailure failure) {}
+          });
+    }
+
+    private void cancelDemand() {
+      isCancelling = true;
+      session.submitInternal(
+          new Operation.CancelDemand(channel),
+          Scheduler.NEVER,
+          new ResultHandler() {
+            @Override
+            public void handleResult(Result result) {
+              finishCancelling();
+            }
+
+            @Override
+            public void handleFailure(RequestFailure failure) {
+              finishCancelling();
+            }
+          });
+    }
+
+    private void finishCancelling() {
+      isCancelling = false;
+      isDemandUncertain = false;
+      demand = 0;
+      markChanged(this);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package lockstep.client.core;
+
+import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
+
+/** One subscription to an atom or a ref, and the last state that its handler has seen. */
+final class Watch extends Command implements Cancellable {
+  private final CommandQueue commands;
+  private final WatchHandler handler;
+  final ObjectName name;
+  private @Nullable Watches watches;
+  private long version;
+
+  /** Null until the watch has started. */
+  private byte @Nullable [] value;
+
+  Watch(CommandQueue commands, ObjectName name, long timeoutNanos, WatchHandler handler) {
+    super(timeoutNanos);
+    this.commands = commands;
+    this.name = name;
+    this.handler = handler;
+  }
+
+  @Override
+  void start(Router router) {
+    watches = router.getShard(name).getSession().watches;
+    watches.add(this);
+  }
+
+  @Override
+  public void cancel() {
+    commands.addAction(
+        () -> {
+          if (watches != null) {
+            watches.remove(this);
+            commands.release(this);
+          }
+        });
+  }
+
+  boolean hasStarted() {
+    return value != null;
+  }
+
+  /** Starts the watch at {@code newVersion}, or reports the change to it. */
+  void advance(long newVersion, byte[] newValue) {
+    byte[] oldValue = value;
+    if (oldValue != null && newVersion <= version) {
+      return;
+    }
+    version = newVersion;
+    value = newValue;
+    commands.scheduler.callHandler(
+        oldValue == null
+            ? () -> handler.handleStart(newVersion, newValue)
+            : () -> handler.handleChange(newVersion, oldValue, newValue));
+  }
+
+  void reportAbsent() {
+    commands.complete(this, handler::handleAbsent);
+  }
+
+  @Override
+  void fail(RequestFailure failure) {
+    commands.complete(this, () -> handler.handleFailure(failure));
+  }
+}
