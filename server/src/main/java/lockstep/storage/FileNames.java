@@ -1,0 +1,54 @@
+package lockstep.storage;
+
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/**
+ * The names of the files of one incarnation of a data directory. Every name contains the
+ * incarnation, so files of different incarnations never collide or mix.
+ */
+record FileNames(long incarnation) {
+  static final String METADATA = "node.meta";
+  static final String TEMPORARY_SUFFIX = ".tmp";
+  static final String QUARANTINE_PREFIX = "quarantine-";
+
+  private static final Pattern DATA_FILE = Pattern.compile("(wal|snapshot)-[0-9a-f]{16}-.+");
+
+  /** Returns whether {@code name} is a WAL or snapshot file of any incarnation. */
+  static boolean isDataFile(String name) {
+    return DATA_FILE.matcher(name).matches();
+  }
+
+  boolean isOwnFile(String name) {
+    return name.startsWith(getWalPrefix()) || name.startsWith(getSnapshotPrefix());
+  }
+
+  String getManifestName() {
+    return getWalPrefix() + "manifest";
+  }
+
+  String getTailCopyName() {
+    return getWalPrefix() + "tail";
+  }
+
+  String getSegmentPrefix() {
+    return getWalPrefix() + "segment-";
+  }
+
+  String getSnapshotPrefix() {
+    return "snapshot-" + formatIncarnation() + "-";
+  }
+
+  /** Returns the name under which this incarnation keeps the metadata of the one it replaced. */
+  String getReplacedMetadataName() {
+    return QUARANTINE_PREFIX + "before-" + formatIncarnation() + "-" + METADATA;
+  }
+
+  private String getWalPrefix() {
+    return "wal-" + formatIncarnation() + "-";
+  }
+
+  private String formatIncarnation() {
+    return HexFormat.of().toHexDigits(incarnation);
+  }
+}

@@ -1,0 +1,170 @@
+package lockstep.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's data directory: its WAL, its snapshots, and the identity by which peers recognize an old
+ * disk. Thread-safe. Methods that throw {@link IOException} block on the disk; the others never do.
+ */
+public final class NodeStorage implements Closeable {
+  /**
+   * Identifies the directory's owner.
+   *
+   * @param walSegmentBytes size of new WAL files, rounded up to 4 KiB; may change between starts
+   */
+  public record Options(String clusterName, int nodeId, int walSegmentBytes) {
+    public static final int MAX_WAL_SEGMENT_BYTES = 1 << 30;
+
+    public Options {
+      if (walSegmentBytes < 1 || walSegmentBytes > MAX_WAL_SEGMENT_BYTES) {
+        throw new IllegalArgumentException(
+            "walSegmentBytes " + walSegmentBytes + " is not in 1.." + MAX_WAL_SEGMENT_BYTES);
+      }
+    }
+  }
+
+  /** Receives the WAL's records in order, on the thread that calls {@link #open}. */
+  public interface ReplayVisitor {
+    /** {@code buffer} is reused after the call. */
+    void visitRecord(long position, byte[] buffer, int offset, int length);
+
+    /** The WAL turned out to be damaged: forget the records visited so far. None follows. */
+    void discardRecords();
+  }
+
+  private final Disk disk;
+  private final AtomicFile<NodeMetadata> metadataFile;
+  private final SegmentedWal wal;
+  private final SnapshotStore snapshots;
+  private volatile NodeMetadata metadata;
+  private volatile boolean hasQuarantine;
+
+  private NodeStorage(
+      AtomicFile<NodeMetadata> metadataFile, NodeMetadata metadata, SegmentedWal wal) {
+    this.disk = metadataFile.disk();
+    this.metadataFile = metadataFile;
+    this.metadata = metadata;
+    this.wal = wal;
+    snapshots = new ChunkedSnapshotStore(disk, new FileNames(metadata.incarnation()));
+  }
+
+  /**
+   * Replays the WAL to {@code visitor}, makes it durable, and durably records a new boot. A
+   * directory that is empty, damaged, copied or marked suspect gets a new incarnation with no
+   * records and no snapshots; its files go into quarantine, and its descriptor is kept if readable.
+   *
+   * @throws IOException without changing any file, if the directory belongs to another node or
+   *     cluster or has another format version
+   */
+  public static NodeStorage open(
+      Disk disk,
+      Options options,
+      Executor walExecutor,
+      Executor backgroundExecutor,
+      RandomGenerator random,
+      WriteAheadLog.Listener listener,
+      ReplayVisitor visitor)
+      throws IOException {
+    AtomicFile<NodeMetadata> metadataFile =
+        new AtomicFile<>(disk, FileNames.METADATA, NodeMetadata.FILE_CODEC);
+    StorageOpener.OpenedDirectory directory =
+        new StorageOpener(metadataFile, options, random).open(visitor);
+    NodeMetadata metadata = directory.metadata();
+    SegmentedWal wal =
+        new SegmentedWal(
+            directory.segments(),
+            metadata.incarnation(),
+            metadata.getLastBoot().counter(),
+            metadata.getLastBoot().recoveredPosition(),
+            walExecutor,
+            backgroundExecutor,
+            listener);
+    NodeStorage storage = new NodeStorage(metadataFile, metadata, wal);
+    storage.hasQuarantine = !storage.listQuarantinedFiles().isEmpty();
+    wal.scheduleMaintenance();
+    return storage;
+  }
+
+  public WriteAheadLog getWal() {
+    return wal;
+  }
+
+  public SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  /** Returns the positive random number that changes whenever the directory is discarded. */
+  public long getIncarnation() {
+    return metadata.incarnation();
+  }
+
+  /** Returns the number of starts of this incarnation, including the current one. */
+  public long getBootCounter() {
+    return metadata.getLastBoot().counter();
+  }
+
+  /** Returns the positive random number that identifies the current start. */
+  public long getBootId() {
+    return metadata.getLastBoot().id();
+  }
+
+  /**
+   * Returns whether a witness that saw this incarnation at the given boot and synced position
+   * proves that the directory has been rolled back.
+   */
+  public boolean isBehind(long bootCounter, long bootId, long syncedPosition) {
+    return metadata.isBehind(bootCounter, bootId, syncedPosition, wal.getSyncedPosition());
+  }
+
+  /** Returns the bytes last passed to {@link #saveDescriptor}, or null. */
+  public byte @Nullable [] getDescriptor() {
+    byte[] descriptor = metadata.descriptor();
+    return descriptor == null ? null : descriptor.clone();
+  }
+
+  /** Durably replaces the descriptor. */
+  public synchronized void saveDescriptor(byte[] descriptor) throws IOException {
+    saveMetadata(metadata.withDescriptor(descriptor.clone()));
+  }
+
+  /** Durably makes the next {@link #open} discard this incarnation and log {@code reason}. */
+  public synchronized void markSuspect(String reason) throws IOException {
+    saveMetadata(metadata.withSuspectReason(reason));
+  }
+
+  private void saveMetadata(NodeMetadata next) throws IOException {
+    metadataFile.write(next);
+    metadata = next;
+  }
+
+  /** Returns whether files of a discarded incarnation exist. */
+  public boolean hasQuarantine() {
+    return hasQuarantine;
+  }
+
+  /** Deletes the files of all discarded incarnations. */
+  public synchronized void deleteQuarantine() throws IOException {
+    for (String name : listQuarantinedFiles()) {
+      disk.deleteFile(name);
+    }
+    disk.syncDirectory();
+    hasQuarantine = false;
+  }
+
+  private List<String> listQuarantinedFiles() throws IOException {
+    return disk.listFiles().stream()
+        .filter(name -> name.startsWith(FileNames.QUARANTINE_PREFIX))
+        .toList();
+  }
+
+  /** Closes the WAL's files. Records that are not yet synced may be lost. */
+  @Override
+  public void close() throws IOException {
+    wal.close();
+  }
+}

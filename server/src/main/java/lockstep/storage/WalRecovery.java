@@ -1,0 +1,162 @@
+package lockstep.storage;
+
+import static lockstep.storage.WalPages.HEADER_BYTES;
+import static lockstep.storage.WalPages.LENGTH_BYTES;
+import static lockstep.storage.WalPages.PAGE_BYTES;
+
+import java.io.IOException;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a WAL, finds its end, and makes everything below that end durable.
+ *
+ * <p>The log ends at the first page that is invalid, or that lies above the position at which the
+ * last boot started and was not written by that boot. The second rule excludes what a torn write
+ * left beyond a hole, so nothing has to be erased. If any page records a synced position above that
+ * end, the log is damaged.
+ */
+final class WalRecovery {
+  private static final Codec<TailCopy> TAIL_COPY_CODEC = Codec.of(TailCopy.class);
+
+  /** The pages from {@code position} to the end of the log, saved while they are rewritten. */
+  record TailCopy(long position, byte[] pages) {}
+
+  private final Disk disk;
+  private final long incarnation;
+  private final NodeMetadata.Boot lastBoot;
+  private final WalSegments segments;
+  private final NodeStorage.ReplayVisitor visitor;
+  private final AtomicFile<TailCopy> tailCopyFile;
+  private long endPosition;
+  private long recordedSyncedPosition;
+
+  private byte @Nullable [] partialRecord;
+  private int partialLength;
+  private long partialPosition;
+
+  WalRecovery(
+      Disk disk, NodeMetadata metadata, WalSegments segments, NodeStorage.ReplayVisitor visitor) {
+    this.disk = disk;
+    this.incarnation = metadata.incarnation();
+    this.lastBoot = metadata.getLastBoot();
+    this.segments = segments;
+    this.visitor = visitor;
+    tailCopyFile =
+        new AtomicFile<>(disk, new FileNames(incarnation).getTailCopyName(), TAIL_COPY_CODEC);
+  }
+
+  /** Returns the end of the log. */
+  long recover() throws IOException {
+    if (tailCopyFile.exists()) {
+      TailCopy copy = tailCopyFile.readOriginal();
+      if (copy.position() >= segments.getStartPosition()) {
+        segments.writeDurably(copy.position(), copy.pages(), copy.pages().length);
+      }
+      disk.deleteFile(tailCopyFile.name());
+    }
+    endPosition = segments.getStartPosition();
+    recordedSyncedPosition = Math.max(endPosition, lastBoot.recoveredPosition());
+    scanPages();
+    if (recordedSyncedPosition > endPosition) {
+      throw new DamagedStorageException(
+          "the WAL page at position "
+              + endPosition
+              + " is invalid, although the log was synced up to position "
+              + recordedSyncedPosition);
+    }
+    if (recordedSyncedPosition < endPosition) {
+      rewriteTail();
+    }
+    return endPosition;
+  }
+
+  private void scanPages() throws IOException {
+    long capacityPosition = segments.getCapacityPosition();
+    byte[] bytes =
+        new byte[(int) Math.min(WalSegments.MAX_TRANSFER_BYTES, capacityPosition - endPosition)];
+    for (long position = endPosition; position < capacityPosition; position += bytes.length) {
+      int length = (int) Math.min(bytes.length, capacityPosition - position);
+      segments.read(position, bytes, length);
+      for (int page = 0; page < length; page += PAGE_BYTES) {
+        scanPage(bytes, page, position + page);
+      }
+    }
+  }
+
+  private void scanPage(byte[] bytes, int page, long position) throws IOException {
+    long syncedPosition = WalPages.getSyncedPosition(bytes, page);
+    long bootCounter = WalPages.getBootCounter(bytes, page);
+    if (position == endPosition
+        && WalPages.isValidAt(bytes, page, incarnation, position)
+        && (position < lastBoot.recoveredPosition() || bootCounter >= lastBoot.counter())) {
+      DiskFormat.requireSupportedVersion("the WAL", WalPages.getVersion(bytes, page));
+      if (bootCounter > lastBoot.counter()) {
+        throw new DamagedStorageException(FileNames.METADATA + " is older than the WAL");
+      }
+      recordedSyncedPosition = Math.max(recordedSyncedPosition, syncedPosition);
+      endPosition += PAGE_BYTES;
+      replayPage(bytes, page, position);
+    } else if (syncedPosition > recordedSyncedPosition
+        && WalPages.hasValidChecksum(bytes, page, incarnation)) {
+      recordedSyncedPosition = syncedPosition;
+    }
+  }
+
+  private void replayPage(byte[] bytes, int page, long position) {
+    int offset = page + HEADER_BYTES;
+    int continuationBytes = WalPages.getContinuationBytes(bytes, page);
+    if (continuationBytes == 0) {
+      // A partial record is the end of a torn write, after which a later boot continued.
+      partialRecord = null;
+    } else {
+      continuePartialRecord(bytes, offset, continuationBytes);
+      offset += continuationBytes;
+    }
+    int pageEnd = page + PAGE_BYTES;
+    while (offset + LENGTH_BYTES <= pageEnd) {
+      int length = WalPages.getRecordLength(bytes, offset);
+      if (length < 0) {
+        return;
+      }
+      long recordPosition = position + offset - page;
+      offset += LENGTH_BYTES;
+      if (length <= pageEnd - offset) {
+        visitor.visitRecord(recordPosition, bytes, offset, length);
+      } else {
+        partialRecord = new byte[length];
+        partialLength = 0;
+        partialPosition = recordPosition;
+        continuePartialRecord(bytes, offset, pageEnd - offset);
+      }
+      offset += length;
+    }
+  }
+
+  private void continuePartialRecord(byte[] bytes, int offset, int count) {
+    byte[] record = partialRecord;
+    if (record == null) {
+      // The record began in a segment that has been deleted.
+      return;
+    }
+    System.arraycopy(bytes, offset, record, partialLength, count);
+    partialLength += count;
+    if (partialLength == record.length) {
+      partialRecord = null;
+      visitor.visitRecord(partialPosition, record, 0, record.length);
+    }
+  }
+
+  /**
+   * Writes the last pages again: after a failed sync the kernel may hold them in its cache, marked
+   * clean, without having stored them. They may also have been acknowledged, so a copy protects
+   * them from a power loss during the rewrite.
+   */
+  private void rewriteTail() throws IOException {
+    byte[] pages = new byte[Math.toIntExact(endPosition - recordedSyncedPosition)];
+    segments.read(recordedSyncedPosition, pages, pages.length);
+    tailCopyFile.write(new TailCopy(recordedSyncedPosition, pages));
+    segments.writeDurably(recordedSyncedPosition, pages, pages.length);
+    disk.deleteFile(tailCopyFile.name());
+  }
+}

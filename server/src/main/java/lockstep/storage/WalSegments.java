@@ -1,0 +1,291 @@
+package lockstep.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import lockstep.wire.Codec;
+
+/**
+ * Maps the WAL's positions to fully allocated files. A manifest records the mapping before any page
+ * is written, so a missing or truncated file is always damage. Reads and writes take no lock;
+ * changes to the mapping are serialized, and block on the disk.
+ */
+final class WalSegments implements Closeable {
+  /** The first segment is small so that a new directory opens quickly; later ones grow. */
+  private static final int FIRST_SEGMENT_BYTES = 1 << 20;
+
+  private static final int GROWTH_FACTOR = 4;
+
+  /** Released files that are kept for reuse, which saves filling new ones with zeros. */
+  private static final int MAX_FREE_FILE_COUNT = 8;
+
+  /** Bounds the JDK's temporary buffer, and the time for which zero-filling delays a commit. */
+  static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private static final Codec<Manifest> MANIFEST_CODEC = Codec.of(Manifest.class);
+
+  /** A file of {@code size} bytes, all of which have been written. */
+  record SegmentFile(long number, int size, String identity) {}
+
+  /** {@code activeFiles} hold consecutive ranges of the log, from {@code startPosition}. */
+  record Manifest(long startPosition, List<SegmentFile> activeFiles, List<SegmentFile> freeFiles) {}
+
+  private record Segment(long startPosition, long endPosition, Disk.File file) {}
+
+  private final Disk disk;
+  private final FileNames names;
+  private final int segmentBytes;
+  private final AtomicFile<Manifest> manifestFile;
+  private final Map<Long, Disk.File> openFiles = new ConcurrentHashMap<>();
+  private Manifest manifest = new Manifest(0, List.of(), List.of());
+  private long nextFileNumber;
+  private boolean isUsable = true;
+  private volatile List<Segment> segments = List.of();
+
+  WalSegments(Disk disk, FileNames names, int segmentBytes) {
+    this.disk = disk;
+    this.names = names;
+    this.segmentBytes = (int) WalPages.roundUp(segmentBytes);
+    manifestFile = new AtomicFile<>(disk, names.getManifestName(), MANIFEST_CODEC);
+  }
+
+  /** Creates the files of an empty log. */
+  synchronized void create() throws IOException {
+    addSegment(0);
+  }
+
+  /** Opens and checks the files of an existing log, without changing any. */
+  synchronized void load() throws IOException {
+    manifest = manifestFile.readOriginal();
+    Set<String> existingNames = new HashSet<>(disk.listFiles());
+    for (SegmentFile file : manifest.activeFiles()) {
+      if (!existingNames.contains(getName(file))) {
+        throw new DamagedStorageException(getName(file) + " is missing");
+      }
+      FileIdentities.requireOriginal(disk, getName(file), file.identity());
+      long size = openFile(file).getSize();
+      if (size != file.size()) {
+        throw new DamagedStorageException(
+            getName(file) + " has " + size + " bytes, expected " + file.size());
+      }
+      nextFileNumber = Math.max(nextFileNumber, file.number() + 1);
+    }
+    // A free file holds no data, so one that is not intact is simply not reused.
+    List<SegmentFile> freeFiles = new ArrayList<>();
+    for (SegmentFile file : manifest.freeFiles()) {
+      nextFileNumber = Math.max(nextFileNumber, file.number() + 1);
+      if (existingNames.contains(getName(file)) && isReusable(file)) {
+        freeFiles.add(file);
+      }
+    }
+    publish(new Manifest(manifest.startPosition(), manifest.activeFiles(), freeFiles));
+  }
+
+  private boolean isReusable(SegmentFile file) throws IOException {
+    try (Disk.File handle = disk.openFile(getName(file))) {
+      return file.size() == segmentBytes
+          && handle.getSize() == segmentBytes
+          && FileIdentities.isSameFile(file.identity(), disk.getFileIdentity(getName(file)));
+    }
+  }
+
+  /** Deletes the segment files that an interrupted change of the manifest left behind. */
+  synchronized void deleteUnlistedFiles() throws IOException {
+    Set<String> listedNames = new HashSet<>();
+    manifest.activeFiles().forEach(file -> listedNames.add(getName(file)));
+    manifest.freeFiles().forEach(file -> listedNames.add(getName(file)));
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(names.getSegmentPrefix()) && !listedNames.contains(name)) {
+        disk.deleteFile(name);
+      }
+    }
+  }
+
+  long getStartPosition() {
+    return segments.get(0).startPosition();
+  }
+
+  /** Returns the position up to which files exist. */
+  long getCapacityPosition() {
+    List<Segment> current = segments;
+    return current.get(current.size() - 1).endPosition();
+  }
+
+  /** Returns whether a whole segment follows the one that holds {@code position}. */
+  boolean hasSpareSegment(long position) {
+    List<Segment> current = segments;
+    return current.get(current.size() - 1).startPosition() > position;
+  }
+
+  /** Returns whether {@link #releaseBefore} would release a segment. */
+  boolean canReleaseBefore(long position) {
+    List<Segment> current = segments;
+    return current.size() > 1 && current.get(0).endPosition() <= position;
+  }
+
+  synchronized void prepareSpareSegment(long position) throws IOException {
+    while (!hasSpareSegment(position)) {
+      addSegment(getCapacityPosition());
+    }
+  }
+
+  private synchronized void ensureCapacity(long endPosition) throws IOException {
+    while (getCapacityPosition() < endPosition) {
+      addSegment(getCapacityPosition());
+    }
+  }
+
+  private void addSegment(long startPosition) throws IOException {
+    List<SegmentFile> activeFiles = new ArrayList<>(manifest.activeFiles());
+    List<SegmentFile> freeFiles = new ArrayList<>(manifest.freeFiles());
+    long size =
+        Math.max(FIRST_SEGMENT_BYTES, GROWTH_FACTOR * Math.min(startPosition, segmentBytes));
+    activeFiles.add(
+        freeFiles.isEmpty() ? createFile((int) Math.min(size, segmentBytes)) : freeFiles.remove(0));
+    commit(new Manifest(manifest.startPosition(), activeFiles, freeFiles));
+  }
+
+  private SegmentFile createFile(int size) throws IOException {
+    requireUsable();
+    long number = nextFileNumber++;
+    String name = names.getSegmentPrefix() + number;
+    byte[] zeros = new byte[Math.min(size, MAX_TRANSFER_BYTES)];
+    try (Disk.File file = disk.createFile(name)) {
+      for (int offset = 0; offset < size; offset += zeros.length) {
+        file.write(offset, ByteBuffer.wrap(zeros, 0, Math.min(zeros.length, size - offset)));
+        file.sync();
+      }
+    }
+    disk.syncDirectory();
+    return new SegmentFile(number, size, disk.getFileIdentity(name));
+  }
+
+  /** Recycles or deletes the segments that end at or below {@code position}, except the last. */
+  void releaseBefore(long position) throws IOException {
+    // Deleting large files is slow, so it happens outside the lock that the writer may need.
+    for (SegmentFile file : unmapBefore(position)) {
+      disk.deleteFile(getName(file));
+    }
+  }
+
+  private synchronized List<SegmentFile> unmapBefore(long position) throws IOException {
+    List<SegmentFile> activeFiles = new ArrayList<>(manifest.activeFiles());
+    List<SegmentFile> freeFiles = new ArrayList<>(manifest.freeFiles());
+    List<SegmentFile> releasedFiles = new ArrayList<>();
+    long startPosition = manifest.startPosition();
+    while (activeFiles.size() > 1 && startPosition + activeFiles.get(0).size() <= position) {
+      SegmentFile file = activeFiles.remove(0);
+      startPosition += file.size();
+      releasedFiles.add(file);
+      if (file.size() == segmentBytes && freeFiles.size() < MAX_FREE_FILE_COUNT) {
+        freeFiles.add(file);
+      }
+    }
+    commit(new Manifest(startPosition, activeFiles, freeFiles));
+    for (SegmentFile file : releasedFiles) {
+      openFile(file).close();
+      openFiles.remove(file.number());
+    }
+    releasedFiles.removeAll(freeFiles);
+    return releasedFiles;
+  }
+
+  private void commit(Manifest next) throws IOException {
+    requireUsable();
+    // If the write fails, either manifest may be the durable one, so nothing may build on either.
+    isUsable = false;
+    manifestFile.write(next);
+    isUsable = true;
+    publish(next);
+  }
+
+  private void requireUsable() throws IOException {
+    if (!isUsable) {
+      throw new IOException("the WAL is closed, or an earlier write of its manifest failed");
+    }
+  }
+
+  private void publish(Manifest next) throws IOException {
+    List<Segment> nextSegments = new ArrayList<>();
+    long position = next.startPosition();
+    for (SegmentFile file : next.activeFiles()) {
+      nextSegments.add(new Segment(position, position + file.size(), openFile(file)));
+      position += file.size();
+    }
+    manifest = next;
+    segments = nextSegments;
+  }
+
+  private Disk.File openFile(SegmentFile file) throws IOException {
+    Disk.File handle = openFiles.get(file.number());
+    if (handle == null) {
+      handle = disk.openFile(getName(file));
+      openFiles.put(file.number(), handle);
+    }
+    return handle;
+  }
+
+  private String getName(SegmentFile file) {
+    return names.getSegmentPrefix() + file.number();
+  }
+
+  /** Reads {@code length} bytes from {@code position} into the start of {@code target}. */
+  void read(long position, byte[] target, int length) throws IOException {
+    for (int offset = 0; offset < length; ) {
+      Segment segment = findSegment(position + offset);
+      int count = getTransferBytes(segment, position + offset, length - offset);
+      long fileOffset = position + offset - segment.startPosition();
+      segment.file().read(fileOffset, ByteBuffer.wrap(target, offset, count));
+      offset += count;
+    }
+  }
+
+  /** Writes the first {@code length} bytes of {@code source} at {@code position}, and syncs. */
+  void writeDurably(long position, byte[] source, int length) throws IOException {
+    if (position + length > getCapacityPosition()) {
+      ensureCapacity(position + length);
+    }
+    for (int offset = 0; offset < length; ) {
+      Segment segment = findSegment(position + offset);
+      int count = getTransferBytes(segment, position + offset, length - offset);
+      long fileOffset = position + offset - segment.startPosition();
+      segment.file().write(fileOffset, ByteBuffer.wrap(source, offset, count));
+      offset += count;
+      if (offset == length || position + offset == segment.endPosition()) {
+        segment.file().sync();
+      }
+    }
+  }
+
+  private static int getTransferBytes(Segment segment, long position, int remainingBytes) {
+    return (int)
+        Math.min(segment.endPosition() - position, Math.min(remainingBytes, MAX_TRANSFER_BYTES));
+  }
+
+  private Segment findSegment(long position) throws NoSuchFileException {
+    List<Segment> current = segments;
+    for (int index = current.size() - 1; index >= 0; index--) {
+      Segment segment = current.get(index);
+      if (segment.startPosition() <= position && position < segment.endPosition()) {
+        return segment;
+      }
+    }
+    throw new NoSuchFileException("no WAL segment holds position " + position);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    isUsable = false;
+    for (Disk.File file : openFiles.values()) {
+      file.close();
+    }
+    openFiles.clear();
+  }
+}
