@@ -10,6 +10,11 @@ public interface CodeResolver {
    */
   @Nullable Class<?> findClass(String name);
 
+  /** Returns a constant of the application enum {@code typeName}, or null if it is absent. */
+  default @Nullable Object findEnumConstant(String typeName, String name) {
+    return JavaValues.findEnum(findClass(typeName), name);
+  }
+
   /** Returns a self-contained encoding of {@code comparator}, including its code. */
   byte[] encodeComparator(Comparator<?> comparator);
 

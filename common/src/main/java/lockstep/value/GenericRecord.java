@@ -1,0 +1,206 @@
+package lockstep.value;
+
+import clojure.lang.APersistentMap;
+import clojure.lang.IHashEq;
+import clojure.lang.IMapEntry;
+import clojure.lang.IObj;
+import clojure.lang.IPersistentCollection;
+import clojure.lang.IPersistentMap;
+import clojure.lang.IRecord;
+import clojure.lang.ISeq;
+import clojure.lang.PersistentArrayMap;
+import clojure.lang.RT;
+import clojure.lang.Symbol;
+import clojure.lang.Util;
+import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record whose class this process does not have. It behaves, hashes and re-encodes as that record
+ * does. {@link GenericRecordClasses} gives it a subclass with the record's name.
+ */
+@SuppressWarnings({"rawtypes", "unchecked"})
+public abstract class GenericRecord extends AbstractMap<Object, Object>
+    implements IRecord, IPersistentMap, IObj, IHashEq, Cloneable {
+  private String typeName = "";
+  private IPersistentMap fields = PersistentArrayMap.EMPTY;
+  private @Nullable IPersistentMap extensions;
+  private @Nullable IPersistentMap metadata;
+
+  protected GenericRecord() {}
+
+  /** Returns a record of the same class with the given content. */
+  final GenericRecord createCopy(
+      String newTypeName,
+      IPersistentMap newFields,
+      @Nullable IPersistentMap newExtensions,
+      @Nullable IPersistentMap newMetadata) {
+    try {
+      GenericRecord copy = (GenericRecord) clone();
+      copy.typeName = newTypeName;
+      copy.fields = newFields;
+      copy.extensions = RT.count(newExtensions) == 0 ? null : newExtensions;
+      copy.metadata = newMetadata;
+      return copy;
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  final String getTypeName() {
+    return typeName;
+  }
+
+  final IPersistentMap getFields() {
+    return fields;
+  }
+
+  final @Nullable IPersistentMap getExtensions() {
+    return extensions;
+  }
+
+  final void forEachField(BiConsumer<Object, Object> action) {
+    for (Object entry : fields) {
+      action.accept(((IMapEntry) entry).key(), ((IMapEntry) entry).val());
+    }
+  }
+
+  private List<Map.Entry<Object, Object>> listEntries() {
+    List<Map.Entry<Object, Object>> entries = new ArrayList<>(count());
+    fields.forEach(entry -> entries.add((Map.Entry) entry));
+    if (extensions != null) {
+      extensions.forEach(entry -> entries.add((Map.Entry) entry));
+    }
+    return entries;
+  }
+
+  @Override
+  public IPersistentMap assoc(Object key, Object value) {
+    return fields.containsKey(key)
+        ? createCopy(typeName, fields.assoc(key, value), extensions, metadata)
+        : createCopy(typeName, fields, (IPersistentMap) RT.assoc(extensions, key, value), metadata);
+  }
+
+  @Override
+  public IPersistentMap assocEx(Object key, Object value) {
+    if (containsKey(key)) {
+      throw Util.runtimeException("Key already present");
+    }
+    return assoc(key, value);
+  }
+
+  @Override
+  public IPersistentMap without(Object key) {
+    if (!fields.containsKey(key)) {
+      return createCopy(typeName, fields, (IPersistentMap) RT.dissoc(extensions, key), metadata);
+    }
+    IObj plainMap = (IObj) PersistentArrayMap.EMPTY.cons(seq());
+    return ((IPersistentMap) plainMap.withMeta(metadata)).without(key);
+  }
+
+  @Override
+  public IPersistentCollection cons(Object entries) {
+    IPersistentMap result = this;
+    if (entries instanceof Map || entries instanceof ISeq) {
+      for (ISeq rest = RT.seq(entries); rest != null; rest = rest.next()) {
+        result = (IPersistentMap) result.cons(rest.first());
+      }
+    } else if (entries != null) {
+      IMapEntry entry = (IMapEntry) RT.first(PersistentArrayMap.EMPTY.cons(entries));
+      result = assoc(entry.key(), entry.val());
+    }
+    return result;
+  }
+
+  @Override
+  public IPersistentCollection empty() {
+    throw new UnsupportedOperationException("Can't create empty: " + typeName);
+  }
+
+  @Override
+  public boolean containsKey(Object key) {
+    return entryAt(key) != null;
+  }
+
+  @Override
+  public @Nullable IMapEntry entryAt(Object key) {
+    IMapEntry entry = fields.entryAt(key);
+    return entry != null || extensions == null ? entry : extensions.entryAt(key);
+  }
+
+  @Override
+  public @Nullable Object valAt(Object key) {
+    return valAt(key, null);
+  }
+
+  @Override
+  public @Nullable Object valAt(Object key, @Nullable Object notFound) {
+    IMapEntry entry = entryAt(key);
+    return entry == null ? notFound : entry.val();
+  }
+
+  @Override
+  public @Nullable Object get(Object key) {
+    return valAt(key);
+  }
+
+  @Override
+  public int count() {
+    return fields.count() + RT.count(extensions);
+  }
+
+  @Override
+  public int size() {
+    return count();
+  }
+
+  @Override
+  public ISeq seq() {
+    return RT.seq(listEntries().toArray());
+  }
+
+  @Override
+  public Iterator iterator() {
+    return listEntries().iterator();
+  }
+
+  @Override
+  public Set<Map.Entry<Object, Object>> entrySet() {
+    return new LinkedHashSet<>(listEntries());
+  }
+
+  @Override
+  public @Nullable IPersistentMap meta() {
+    return metadata;
+  }
+
+  @Override
+  public IObj withMeta(IPersistentMap newMetadata) {
+    return createCopy(typeName, fields, extensions, newMetadata);
+  }
+
+  @Override
+  public boolean equiv(Object other) {
+    return other instanceof GenericRecord record
+        && typeName.equals(record.typeName)
+        && fields.equiv(record.fields)
+        && Util.equiv(extensions, record.extensions);
+  }
+
+  @Override
+  public int hasheq() {
+    return Symbol.intern(null, typeName).hasheq() ^ APersistentMap.mapHasheq(this);
+  }
+
+  @Override
+  public String toString() {
+    return typeName + "@" + Integer.toHexString(hashCode());
+  }
+}

@@ -1,0 +1,246 @@
+package lockstep.value;
+
+import clojure.lang.BigInt;
+import clojure.lang.Ratio;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.net.URI;
+import java.sql.Timestamp;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.Collections;
+import java.util.Date;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import lockstep.wire.MalformedDataException;
+
+/** The encodings of the types that hold no other values and have no tag of their own. */
+@SuppressWarnings("JavaUtilDate")
+final class ScalarType<T> {
+  /** Hashing a decimal takes time quadratic in its size. The limit allows 39,000 digits. */
+  private static final int MAX_DECIMAL_BITS = 1 << 17;
+
+  /** The index of a type is part of the wire and disk formats. */
+  private static final List<ScalarType<?>> TYPES =
+      List.of(
+          asLong(Integer.class, Integer::longValue, Math::toIntExact),
+          asLong(Short.class, Short::longValue, value -> (short) value),
+          asLong(Byte.class, Byte::longValue, value -> (byte) value),
+          asLong(Character.class, Character::charValue, value -> (char) value),
+          asLong(Float.class, Float::floatToRawIntBits, bits -> Float.intBitsToFloat((int) bits)),
+          new ScalarType<>(BigInteger.class, ScalarType::writeInteger, ScalarType::readInteger),
+          new ScalarType<>(
+              BigInt.class,
+              (output, value) -> writeInteger(output, value.toBigInteger()),
+              reader -> BigInt.fromBigInteger(readInteger(reader))),
+          new ScalarType<>(BigDecimal.class, ScalarType::writeDecimal, ScalarType::readDecimal),
+          new ScalarType<>(Ratio.class, ScalarType::writeRatio, ScalarType::readRatio),
+          new ScalarType<>(
+              UUID.class,
+              (output, value) -> {
+                output.writeFixedLong(value.getMostSignificantBits());
+                output.writeFixedLong(value.getLeastSignificantBits());
+              },
+              reader -> new UUID(reader.input.readFixedLong(), reader.input.readFixedLong())),
+          asLong(Date.class, Date::getTime, Date::new),
+          asPair(Instant.class, Instant::getEpochSecond, Instant::getNano, Instant::ofEpochSecond),
+          asPair(Duration.class, Duration::getSeconds, Duration::getNano, Duration::ofSeconds),
+          asLong(LocalDate.class, LocalDate::toEpochDay, LocalDate::ofEpochDay),
+          asLong(LocalTime.class, LocalTime::toNanoOfDay, LocalTime::ofNanoOfDay),
+          asPair(
+              LocalDateTime.class,
+              value -> value.toLocalDate().toEpochDay(),
+              value -> value.toLocalTime().toNanoOfDay(),
+              (day, nanos) -> LocalDate.ofEpochDay(day).atTime(LocalTime.ofNanoOfDay(nanos))),
+          asLong(Year.class, Year::getValue, year -> Year.of(Math.toIntExact(year))),
+          asPair(
+              YearMonth.class,
+              YearMonth::getYear,
+              YearMonth::getMonthValue,
+              (year, month) -> YearMonth.of(Math.toIntExact(year), Math.toIntExact(month))),
+          asText(MonthDay.class, MonthDay::parse),
+          asText(OffsetTime.class, OffsetTime::parse),
+          asText(OffsetDateTime.class, OffsetDateTime::parse),
+          asText(ZonedDateTime.class, ZonedDateTime::parse),
+          asText(Period.class, Period::parse),
+          asText(ZoneId.class, ZoneId::of),
+          asPair(
+              Timestamp.class,
+              Timestamp::getTime,
+              Timestamp::getNanos,
+              ScalarType::createTimestamp),
+          new ScalarType<>(
+              Pattern.class,
+              ScalarType::writePattern,
+              reader -> Pattern.compile(reader.readString(), reader.input.readVarInt())),
+          asText(URI.class, URI::create),
+          asText(MathContext.class, MathContext::new),
+          new ScalarType<>(
+              Locale.class,
+              (output, value) -> output.writeString(value.toLanguageTag()),
+              reader -> Locale.forLanguageTag(reader.readString())),
+          asSingleton(Collections.reverseOrder()),
+          asSingleton(String.CASE_INSENSITIVE_ORDER));
+
+  private static final ClassValue<Integer> INDEXES =
+      new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+          Class<?> listedType = ZoneId.class.isAssignableFrom(type) ? ZoneId.class : type;
+          return TYPES.stream().<Class<?>>map(scalar -> scalar.type).toList().indexOf(listedType);
+        }
+      };
+
+  private interface PairFunction<T> {
+    T apply(long first, long second);
+  }
+
+  private final Class<T> type;
+  private final BiConsumer<ValueOutput, T> encoder;
+  private final Function<ValueReader, T> decoder;
+
+  private ScalarType(
+      Class<T> type, BiConsumer<ValueOutput, T> encoder, Function<ValueReader, T> decoder) {
+    this.type = type;
+    this.encoder = encoder;
+    this.decoder = decoder;
+  }
+
+  static boolean isScalar(Class<?> type) {
+    return INDEXES.get(type) >= 0;
+  }
+
+  static void writeScalar(ValueOutput output, Object value) {
+    int index = INDEXES.get(value.getClass());
+    output.writeHeader(Tags.SCALAR, index);
+    TYPES.get(index).writeContent(output, value);
+  }
+
+  private void writeContent(ValueOutput output, Object value) {
+    encoder.accept(output, type.cast(value));
+  }
+
+  static Object readScalar(ValueReader reader) {
+    int index = reader.input.readByte();
+    if (index >= TYPES.size()) {
+      throw new MalformedDataException("unknown scalar type " + index);
+    }
+    try {
+      return TYPES.get(index).decoder.apply(reader);
+    } catch (RuntimeException e) {
+      throw new MalformedDataException("invalid " + TYPES.get(index).type.getName(), e);
+    }
+  }
+
+  private static <T> ScalarType<T> asLong(
+      Class<T> type, ToLongFunction<T> getter, LongFunction<T> factory) {
+    return new ScalarType<>(
+        type,
+        (output, value) -> output.writeSignedLong(getter.applyAsLong(value)),
+        reader -> factory.apply(reader.readSignedLong()));
+  }
+
+  private static <T> ScalarType<T> asPair(
+      Class<T> type, ToLongFunction<T> first, ToLongFunction<T> second, PairFunction<T> factory) {
+    return new ScalarType<>(
+        type,
+        (output, value) -> {
+          output.writeSignedLong(first.applyAsLong(value));
+          output.writeSignedLong(second.applyAsLong(value));
+        },
+        reader -> factory.apply(reader.readSignedLong(), reader.readSignedLong()));
+  }
+
+  private static <T> ScalarType<T> asText(Class<T> type, Function<String, T> parser) {
+    return new ScalarType<>(
+        type,
+        (output, value) -> output.writeString(value.toString()),
+        reader -> parser.apply(reader.readString()));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> ScalarType<T> asSingleton(T instance) {
+    return new ScalarType<>(
+        (Class<T>) instance.getClass(), (output, value) -> {}, reader -> instance);
+  }
+
+  private static void writeInteger(ValueOutput output, BigInteger value) {
+    output.writeBytes(value.toByteArray());
+  }
+
+  private static BigInteger readInteger(ValueReader reader) {
+    return new BigInteger(reader.input.readBytes());
+  }
+
+  private static void writeDecimal(ValueOutput output, BigDecimal value) {
+    writeInteger(output, checkDecimalSize(value.unscaledValue()));
+    output.writeSignedLong(value.scale());
+  }
+
+  private static BigDecimal readDecimal(ValueReader reader) {
+    return new BigDecimal(
+        checkDecimalSize(readInteger(reader)), Math.toIntExact(reader.readSignedLong()));
+  }
+
+  private static BigInteger checkDecimalSize(BigInteger unscaledValue) {
+    if (unscaledValue.bitLength() > MAX_DECIMAL_BITS) {
+      throw new ValueLimitException(
+          "a BigDecimal exceeds the limit of " + MAX_DECIMAL_BITS + " bits; round it");
+    }
+    return unscaledValue;
+  }
+
+  private static void writeRatio(ValueOutput output, Ratio value) {
+    writeInteger(output, value.numerator);
+    writeInteger(output, value.denominator);
+  }
+
+  private static Ratio readRatio(ValueReader reader) {
+    Ratio ratio = new Ratio(readInteger(reader), readInteger(reader));
+    if (ratio.denominator.signum() <= 0) {
+      throw new IllegalArgumentException("the denominator is not positive");
+    }
+    return ratio;
+  }
+
+  private static Timestamp createTimestamp(long millis, long nanos) {
+    Timestamp timestamp = new Timestamp(millis);
+    timestamp.setNanos(Math.toIntExact(nanos));
+    return timestamp;
+  }
+
+  private static void writePattern(ValueOutput output, Pattern pattern) {
+    output.writeString(pattern.pattern());
+    // flags() includes the embedded flags, as in a(?i)b, which must not apply to the whole pattern.
+    int flags = pattern.flags();
+    boolean hasOnlyEmbeddedFlags = flags == 0 || flags == findEmbeddedFlags(pattern);
+    output.writeVarLong(hasOnlyEmbeddedFlags ? 0 : flags);
+  }
+
+  private static int findEmbeddedFlags(Pattern pattern) {
+    try {
+      return Pattern.compile(pattern.pattern()).flags();
+    } catch (IllegalArgumentException e) {
+      // The text is valid only with its flags, such as LITERAL.
+      return 0;
+    }
+  }
+}

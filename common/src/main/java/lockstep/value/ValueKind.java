@@ -1,0 +1,104 @@
+package lockstep.value;
+
+import clojure.lang.APersistentVector;
+import clojure.lang.Cycle;
+import clojure.lang.IMapEntry;
+import clojure.lang.IPersistentCollection;
+import clojure.lang.ISeq;
+import clojure.lang.Iterate;
+import clojure.lang.PersistentHashSet;
+import clojure.lang.PersistentList;
+import clojure.lang.PersistentQueue;
+import clojure.lang.PersistentTreeMap;
+import clojure.lang.PersistentTreeSet;
+import clojure.lang.PersistentVector;
+import clojure.lang.Symbol;
+import java.util.Optional;
+
+/** Selects the encoding of a class. One lookup replaces a chain of slow interface checks. */
+enum ValueKind {
+  SCALAR,
+  SYMBOL,
+  BYTES,
+  HANDLE,
+  SORTED_MAP,
+  HASH_SET,
+  SORTED_SET,
+  VECTOR,
+  PRIMITIVE_VECTOR,
+  MAP_ENTRY,
+  LIST,
+  QUEUE,
+  SEQ,
+  INFINITE_SEQ,
+  RECORD,
+  EXCEPTION,
+  ARRAY,
+  ENUM,
+  JAVA_COLLECTION,
+  OPTIONAL,
+  OTHER;
+
+  private static final ClassValue<ValueKind> KINDS =
+      new ClassValue<>() {
+        @Override
+        protected ValueKind computeValue(Class<?> type) {
+          return classifyType(type);
+        }
+      };
+
+  static ValueKind of(Class<?> type) {
+    return KINDS.get(type);
+  }
+
+  private static ValueKind classifyType(Class<?> type) {
+    if (Handle.class.isAssignableFrom(type)) {
+      return HANDLE;
+    } else if (StoreMarker.class.isAssignableFrom(type)) {
+      return OTHER;
+    } else if (ScalarType.isScalar(type)) {
+      return SCALAR;
+    } else if (type == Symbol.class) {
+      return SYMBOL;
+    } else if (type.isArray()) {
+      return type == byte[].class ? BYTES : ARRAY;
+    } else if (Enum.class.isAssignableFrom(type) || type == JavaValues.UnresolvedEnum.class) {
+      return ENUM;
+    } else if (RecordType.isRecord(type)) {
+      return RECORD;
+    } else if (Throwable.class.isAssignableFrom(type)) {
+      return EXCEPTION;
+    } else if (type.getName().equals("clojure.core.Vec")) {
+      return PRIMITIVE_VECTOR;
+    } else if (IPersistentCollection.class.isAssignableFrom(type)) {
+      boolean isBuiltIn = type.getPackageName().equals("clojure.lang");
+      return isBuiltIn || type.getName().equals("clojure.core.VecSeq")
+          ? classifyCollection(type)
+          : OTHER;
+    } else if (type == Optional.class) {
+      return OPTIONAL;
+    }
+    return JavaValues.isSupportedCollection(type) ? JAVA_COLLECTION : OTHER;
+  }
+
+  private static ValueKind classifyCollection(Class<?> type) {
+    if (type == PersistentTreeMap.class) {
+      return SORTED_MAP;
+    } else if (type == PersistentHashSet.class) {
+      return HASH_SET;
+    } else if (type == PersistentTreeSet.class) {
+      return SORTED_SET;
+    } else if (IMapEntry.class.isAssignableFrom(type)) {
+      return MAP_ENTRY;
+    } else if (type == PersistentVector.class || type == APersistentVector.SubVector.class) {
+      return VECTOR;
+    } else if (type == PersistentList.class || type.isInstance(PersistentList.EMPTY)) {
+      return LIST;
+    } else if (type == PersistentQueue.class) {
+      return QUEUE;
+    } else if (type == Iterate.class || type == Cycle.class) {
+      return INFINITE_SEQ;
+    }
+    return ISeq.class.isAssignableFrom(type) ? SEQ : OTHER;
+  }
+}

@@ -1,0 +1,347 @@
+package lockstep.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clojure.lang.AFn;
+import clojure.lang.ArraySeq;
+import clojure.lang.IObj;
+import clojure.lang.IPersistentCollection;
+import clojure.lang.IPersistentMap;
+import clojure.lang.ISeq;
+import clojure.lang.Keyword;
+import clojure.lang.LazilyPersistentVector;
+import clojure.lang.LazySeq;
+import clojure.lang.MapEntry;
+import clojure.lang.PersistentArrayMap;
+import clojure.lang.PersistentHashSet;
+import clojure.lang.PersistentList;
+import clojure.lang.PersistentQueue;
+import clojure.lang.PersistentTreeMap;
+import clojure.lang.PersistentTreeSet;
+import clojure.lang.RT;
+import clojure.lang.Symbol;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Date;
+import java.util.List;
+import java.util.Optional;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
+import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes what {@link ValueWriter} wrote. Bad input throws {@link MalformedDataException}, after
+ * allocating memory at most proportional to its size. Not thread-safe.
+ */
+public class ValueReader {
+  /** The first of the 16 tags that {@link #readExtension} receives. */
+  public static final int FIRST_EXTENSION_TAG = Tags.FIRST_EXTENSION;
+
+  private static final ObjectKind[] OBJECT_KINDS = ObjectKind.values();
+
+  protected final WireReader input;
+  protected final HandleResolver handleResolver;
+  final CodeResolver codeResolver;
+  private int depth;
+
+  /** Each element takes a byte, so the counts of all collections cannot sum to more than this. */
+  private int remainingElementCount;
+
+  protected ValueReader(byte[] bytes, HandleResolver handleResolver, CodeResolver codeResolver) {
+    this.input = new WireReader(bytes);
+    this.handleResolver = handleResolver;
+    this.codeResolver = codeResolver;
+    this.remainingElementCount = bytes.length;
+  }
+
+  /** Reads a value that spans the rest of the input. */
+  public final @Nullable Object readLastValue() {
+    Object value = readValue();
+    requireEnd();
+    return value;
+  }
+
+  protected final void requireEnd() {
+    if (input.hasRemaining()) {
+      throw new MalformedDataException("unexpected bytes from offset " + input.getOffset());
+    }
+  }
+
+  public final @Nullable Object readValue() {
+    return readTagged(input.readByte());
+  }
+
+  /** Reads a value that must be an instance of {@code type}. */
+  public final <T> T readValue(Class<T> type) {
+    return requireType(readValue(), type);
+  }
+
+  protected static <T> T requireType(@Nullable Object value, Class<T> type) {
+    if (value == null || !type.isInstance(value)) {
+      String found = value == null ? "nil" : value.getClass().getName();
+      throw new MalformedDataException("expected " + type.getName() + ", found " + found);
+    }
+    return type.cast(value);
+  }
+
+  public final String readString() {
+    return readValue(String.class);
+  }
+
+  /** Reads a count, then that many values. */
+  public final @Nullable Object[] readElements() {
+    return readValues(readCount(1));
+  }
+
+  protected @Nullable Object readExtension(int tag) {
+    throw new MalformedDataException("unknown value tag " + tag);
+  }
+
+  /** Receives each array, date and Java collection once it is complete. */
+  protected void onMutableValue(Object value) {}
+
+  /** Returns the JDK or application class {@code name}, or null if it is absent. */
+  final @Nullable Class<?> findClass(String name) {
+    Class<?> type = JavaValues.findBuiltInClass(name);
+    return type != null ? type : codeResolver.findClass(name);
+  }
+
+  private @Nullable Object readTagged(int tag) {
+    if (tag >= Tags.SMALL_LONG) {
+      return (long) (tag - Tags.SMALL_LONG);
+    } else if (tag >= Tags.SHORT_STRING) {
+      return readLatin1(tag - Tags.SHORT_STRING);
+    } else if (tag >= Tags.SHORT_KEYWORD) {
+      int length = tag - Tags.SHORT_KEYWORD;
+      return KeywordCache.readKeyword(input.getBuffer(), input.skip(length) - 1, length + 1);
+    } else if (tag == Tags.LONG) {
+      return readSignedLong();
+    }
+    return readUncommon(tag);
+  }
+
+  private @Nullable Object readUncommon(int tag) {
+    return switch (tag) {
+      case Tags.NIL -> null;
+      case Tags.FALSE -> false;
+      case Tags.TRUE -> true;
+      case Tags.DOUBLE -> input.readDouble();
+      case Tags.LATIN1_STRING -> readLatin1(input.readLength());
+      case Tags.UTF8_STRING -> readUtf8();
+      case Tags.UTF16_STRING -> readUtf16();
+      case Tags.KEYWORD -> Keyword.intern(readSymbol());
+      default -> {
+        if (++depth > ValueWriter.MAX_DEPTH) {
+          throw new MalformedDataException("nesting exceeds " + ValueWriter.MAX_DEPTH + " levels");
+        }
+        Object value = tag == Tags.METADATA ? readWithMetadata() : readComposite(tag);
+        depth--;
+        yield value;
+      }
+    };
+  }
+
+  private @Nullable Object readComposite(int tag) {
+    return switch (tag) {
+      case Tags.ARRAY_MAP -> new PersistentArrayMap(readValues(readCount(2)));
+      case Tags.HASH_MAP -> readHashMap();
+      case Tags.VECTOR -> LazilyPersistentVector.createOwning(readElements());
+      case Tags.HANDLE -> readHandle();
+      case Tags.SYMBOL -> readSymbol();
+      case Tags.SCALAR -> {
+        Object scalar = ScalarType.readScalar(this);
+        yield scalar instanceof Date ? reportMutable(scalar) : scalar;
+      }
+      case Tags.BYTES -> reportMutable(input.readBytes());
+      case Tags.HASH_SET -> readHashSet();
+      case Tags.SORTED_MAP, Tags.SORTED_SET -> readSorted(tag == Tags.SORTED_MAP);
+      case Tags.PRIMITIVE_VECTOR -> readPrimitiveVector();
+      case Tags.MAP_ENTRY -> MapEntry.create(readValue(), readValue());
+      case Tags.LIST -> PersistentList.create(Arrays.asList(readElements()));
+      case Tags.QUEUE -> appendAll(PersistentQueue.EMPTY, readElements());
+      case Tags.SEQ -> requireType(readSeq(), ISeq.class);
+      case Tags.LAZY_SEQ -> createLazySeq(readSeq());
+      case Tags.RECORD -> RecordType.readRecord(this);
+      case Tags.EXCEPTION -> Exceptions.readException(this);
+      case Tags.ARRAY -> reportMutable(JavaValues.readArray(this));
+      case Tags.ENUM -> JavaValues.readEnum(this);
+      case Tags.JAVA_COLLECTION -> reportMutable(JavaValues.readCollection(this));
+      case Tags.OPTIONAL -> Optional.ofNullable(readValue());
+      default -> readExtension(tag);
+    };
+  }
+
+  private Object reportMutable(Object value) {
+    onMutableValue(value);
+    return value;
+  }
+
+  final long readSignedLong() {
+    long zigzag = input.readVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** Reads a count of items, and returns the number of values that they consist of. */
+  final int readCount(int valuesPerItem) {
+    long count = (long) input.readLength() * valuesPerItem;
+    if (count > remainingElementCount) {
+      throw new MalformedDataException("a count of " + count + " values exceeds the input");
+    }
+    remainingElementCount -= (int) count;
+    return (int) count;
+  }
+
+  final @Nullable Object[] readValues(int count) {
+    @Nullable Object[] values = new Object[count];
+    for (int index = 0; index < count; index++) {
+      values[index] = readValue();
+    }
+    return values;
+  }
+
+  @SuppressWarnings("deprecation") // This constructor is a plain copy for Latin-1 text.
+  private String readLatin1(int length) {
+    return new String(input.getBuffer(), 0, input.skip(length), length);
+  }
+
+  private String readUtf8() {
+    int length = input.readLength();
+    return new String(input.getBuffer(), input.skip(length), length, UTF_8);
+  }
+
+  private String readUtf16() {
+    char[] characters = new char[input.readLength()];
+    for (int index = 0; index < characters.length; index++) {
+      characters[index] = (char) input.readVarInt();
+    }
+    return new String(characters);
+  }
+
+  private Symbol readSymbol() {
+    String namespace = readNamePart();
+    return Symbol.intern(namespace, requireType(readNamePart(), String.class));
+  }
+
+  /** Reads nil or a string. The tag is checked first, because a keyword adds no nesting level. */
+  private @Nullable String readNamePart() {
+    int tag = input.readByte();
+    if (tag == Tags.KEYWORD) {
+      throw new MalformedDataException("expected a string, found a keyword");
+    }
+    return tag == Tags.NIL ? null : requireType(readTagged(tag), String.class);
+  }
+
+  private Object readWithMetadata() {
+    IPersistentMap metadata = readValue(IPersistentMap.class);
+    return requireType(readComposite(input.readByte()), IObj.class).withMeta(metadata);
+  }
+
+  private Handle readHandle() {
+    int kind = input.readByte();
+    if (kind >= OBJECT_KINDS.length) {
+      throw new MalformedDataException("unknown handle kind " + kind);
+    }
+    ObjectName name;
+    try {
+      name = new ObjectName(input.readBytes());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid handle: " + e.getMessage(), e);
+    }
+    return handleResolver.resolveHandle(OBJECT_KINDS[kind], name);
+  }
+
+  private Object readHashMap() {
+    @Nullable Object[] entries = readValues(readCount(2));
+    try {
+      return HashMapBuilder.buildMap(entries);
+    } catch (ArithmeticException | ClassCastException e) {
+      throw new MalformedDataException("a map key cannot be hashed", e);
+    }
+  }
+
+  private Object readHashSet() {
+    @Nullable Object[] elements = readElements();
+    try {
+      return PersistentHashSet.create(elements);
+    } catch (ArithmeticException | ClassCastException e) {
+      throw new MalformedDataException("a set element cannot be hashed", e);
+    }
+  }
+
+  private Object readSorted(boolean isMap) {
+    int count = readCount(isMap ? 2 : 1);
+    Comparator<Object> custom = readComparator();
+    Comparator<?> comparator = custom == null ? RT.DEFAULT_COMPARATOR : custom;
+    ISeq values = ArraySeq.create(readValues(count));
+    Object collection;
+    try {
+      collection =
+          isMap
+              ? PersistentTreeMap.create(comparator, values)
+              : PersistentTreeSet.create(comparator, values);
+    } catch (RuntimeException e) {
+      throw new MalformedDataException("the keys of a sorted collection are not comparable", e);
+    }
+    DecodedComparator.finishAppending(custom);
+    return collection;
+  }
+
+  /** Returns null for the default order. Pass the result to {@code finishAppending} after use. */
+  final @Nullable Comparator<Object> readComparator() {
+    int tag = input.readByte();
+    if (tag == Tags.NIL) {
+      return null;
+    } else if (tag == Tags.COMPARATOR) {
+      return createStoredComparator(input.readBytes(), codeResolver, handleResolver);
+    }
+    Comparator<?> comparator = requireType(readTagged(tag), Comparator.class);
+    return new DecodedComparator(null, () -> comparator);
+  }
+
+  private static DecodedComparator createStoredComparator(
+      byte[] storedForm, CodeResolver codeResolver, HandleResolver handleResolver) {
+    return new DecodedComparator(
+        storedForm, () -> codeResolver.decodeComparator(storedForm, handleResolver));
+  }
+
+  private Object readPrimitiveVector() {
+    ISeq elements = ArraySeq.create(readElements());
+    Keyword elementType = Keyword.intern(readString());
+    try {
+      return RT.var("clojure.core", "vector-of").applyTo(RT.cons(elementType, elements));
+    } catch (RuntimeException e) {
+      throw new MalformedDataException("invalid vector-of " + elementType, e);
+    }
+  }
+
+  private static Object appendAll(IPersistentCollection collection, @Nullable Object[] elements) {
+    for (Object element : elements) {
+      collection = collection.cons(element);
+    }
+    return collection;
+  }
+
+  private @Nullable ISeq readSeq() {
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (int tag = input.readByte(); tag != Tags.END_OF_SEQ; tag = input.readByte()) {
+      elements.add(readTagged(tag));
+    }
+    return ArraySeq.create(elements.toArray());
+  }
+
+  private static LazySeq createLazySeq(@Nullable ISeq elements) {
+    LazySeq sequence =
+        new LazySeq(
+            new AFn() {
+              @Override
+              public @Nullable Object invoke() {
+                return elements;
+              }
+            });
+    sequence.seq();
+    return sequence;
+  }
+}
