@@ -7,29 +7,79 @@ import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
+import lockstep.sandbox.guard.Budget;
 
-/** Runs shipped calls in an isolated copy of Clojure. Only the constructor exists so far. */
+/**
+ * Runs shipped calls in an isolated, instrumented copy of Clojure, which all evaluators of a JVM
+ * share. Its methods block until {@link #startInitialization} has completed.
+ */
 public final class SandboxEvaluator implements Evaluator {
-  @SuppressWarnings("unused")
-  public SandboxEvaluator(SandboxLimits limits, Executor backgroundExecutor) {}
+  /** Named as text, since only the isolated class loader may load it. */
+  private static final String ISOLATED_EVALUATOR = "lockstep.sandbox.runtime.IsolatedEvaluator";
+
+  private final CompletableFuture<Evaluator> isolatedEvaluator;
+
+  /** Creates an evaluator that verifies and loads bundles on {@code backgroundExecutor}. */
+  public SandboxEvaluator(SandboxLimits limits, Executor backgroundExecutor) {
+    isolatedEvaluator =
+        IsolatedRuntime.EVALUATOR_CLASS.thenApply(
+            type -> createIsolatedEvaluator(type, limits, backgroundExecutor));
+  }
 
   /** Starts to load this JVM's isolated runtime on a background thread, unless it has begun. */
   public static CompletableFuture<?> startInitialization() {
-    return CompletableFuture.completedFuture(null);
+    return IsolatedRuntime.EVALUATOR_CLASS.copy();
   }
 
   @Override
   public boolean isBundleLoaded(BundleId id) {
-    throw new UnsupportedOperationException("not implemented");
+    return isolatedEvaluator.join().isBundleLoaded(id);
   }
 
   @Override
   public void loadBundle(BundleId id, byte[] bundle, Runnable onLoaded) {
-    throw new UnsupportedOperationException("not implemented");
+    isolatedEvaluator.join().loadBundle(id, bundle, onLoaded);
   }
 
   @Override
   public Evaluation evaluate(Call call, TransactionInput input) {
-    throw new UnsupportedOperationException("not implemented");
+    return isolatedEvaluator.join().evaluate(call, input);
+  }
+
+  private static Evaluator createIsolatedEvaluator(
+      Class<?> type, SandboxLimits limits, Executor backgroundExecutor) {
+    Budget budget =
+        new Budget(limits.maxSteps(), limits.maxCpuMillis(), limits.maxAllocatedBytes());
+    try {
+      return (Evaluator)
+          type.getConstructor(Budget.class, int.class, Executor.class)
+              .newInstance(budget, limits.maxLoadedBundles(), backgroundExecutor);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot create " + type.getName(), e);
+    }
+  }
+
+  /** Starts the initialization on first use. */
+  private static final class IsolatedRuntime {
+    static final CompletableFuture<Class<?>> EVALUATOR_CLASS = new CompletableFuture<>();
+
+    static {
+      Thread thread = new Thread(IsolatedRuntime::initialize, "lockstep-sandbox-initialization");
+      thread.setDaemon(true);
+      thread.start();
+    }
+
+    private static void initialize() {
+      try {
+        IsolatedClassLoader loader = new IsolatedClassLoader();
+        // Clojure finds its namespaces through the context class loader.
+        Thread.currentThread().setContextClassLoader(loader);
+        EVALUATOR_CLASS.complete(Class.forName(ISOLATED_EVALUATOR, true, loader));
+        loader.initializeReferencedClasses();
+      } catch (ClassNotFoundException | RuntimeException | Error e) {
+        EVALUATOR_CLASS.completeExceptionally(e);
+        throw new IllegalStateException("cannot initialize the sandbox", e);
+      }
+    }
   }
 }

@@ -14,7 +14,8 @@ public record SandboxLimits(
   /** The stack size for threads that evaluate calls, which is what limits recursion depth. */
   public static final long THREAD_STACK_BYTES = 8 << 20;
 
-  public static final SandboxLimits DEFAULTS = new SandboxLimits(100_000_000, 750, 1L << 30, 1024);
+  public static final SandboxLimits DEFAULTS =
+      new SandboxLimits(100_000_000, 750, 512L << 20, 1024);
 
   public SandboxLimits {
     requirePositive("maxSteps", maxSteps);

@@ -1,0 +1,95 @@
+package lockstep.sandbox.guard;
+
+import java.util.Arrays;
+import java.util.Locale;
+import lockstep.protocol.FailureKind;
+import org.jspecify.annotations.Nullable;
+
+/** The checks that {@link Instrumenter} inserts at steps, handlers and array allocations. */
+public final class Guard {
+  /** Bounds one array or string, which is allocated at once and cannot be stopped by a step. */
+  public static final int MAX_OBJECT_BYTES = 64 << 20;
+
+  static final int REFERENCE_BYTES = 4;
+
+  /** The threads are apart from their meters so that other threads read no written cache line. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record CountedMeters(Thread[] threads, Meter[] meters) {}
+
+  /** Null unless some run is long, so that a step usually costs one load and one branch. */
+  private static volatile @Nullable CountedMeters countedMeters;
+
+  private Guard() {}
+
+  static void setCountedMeters(Meter[] meters) {
+    if (meters.length > 0) {
+      Thread[] threads = Arrays.stream(meters).map(Meter::getThread).toArray(Thread[]::new);
+      countedMeters = new CountedMeters(threads, meters);
+    } else if (countedMeters != null) {
+      countedMeters = null;
+    }
+  }
+
+  /** Marks a function call or a loop iteration, at which a run can be aborted. */
+  public static void step() {
+    CountedMeters counted = countedMeters;
+    if (counted != null) {
+      countStep(counted);
+    }
+  }
+
+  private static void countStep(CountedMeters counted) {
+    Thread current = Thread.currentThread();
+    Thread[] threads = counted.threads;
+    for (int index = 0; index < threads.length; index++) {
+      if (threads[index] == current) {
+        counted.meters[index].countStep();
+        return;
+      }
+    }
+  }
+
+  /** Runs first in each {@code catch} and {@code finally} of shipped code; an abort skips them. */
+  public static void checkCaught(Throwable caught) {
+    if (caught instanceof VirtualMachineError || caught instanceof LinkageError) {
+      throw (Error) caught;
+    }
+    SandboxError violation = Meter.getCurrent().getViolation();
+    if (violation != null) {
+      throw violation;
+    }
+  }
+
+  public static void checkArrayLength(int length, int elementBytes) {
+    checkObjectSize((long) length * elementBytes);
+  }
+
+  static void checkStringLength(long length) {
+    checkObjectSize(length * Character.BYTES);
+  }
+
+  static void checkObjectSize(long bytes) {
+    if (bytes > MAX_OBJECT_BYTES) {
+      throw exceedLimit("An array or string", bytes, MAX_OBJECT_BYTES, "bytes");
+    }
+  }
+
+  static SandboxError exceedLimit(String subject, long size, long limit, String unit) {
+    return Meter.getCurrent()
+        .recordViolation(
+            FailureKind.LIMIT_EXCEEDED,
+            String.format(
+                Locale.ROOT,
+                "%s of %,d %s is refused because the limit is %,d. Use a smaller one, or compute"
+                    + " it in the client.",
+                subject,
+                size,
+                unit,
+                limit));
+  }
+
+  /** Returns an error for the caller to throw, which fails the current run. */
+  public static SandboxError refuse(String message) {
+    return Meter.getCurrent().recordViolation(FailureKind.FUNCTION_REJECTED, message);
+  }
+}

@@ -1,0 +1,141 @@
+package lockstep.sandbox.guard;
+
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+
+/**
+ * Finds the guards of a call, for {@link Instrumenter} and for reflective calls. Owners are
+ * internal class names, and the operands of an instance method start with its receiver.
+ */
+public final class GuardTable {
+  /** A guard to call with consecutive operands, of which the first has {@code operandIndex}. */
+  public record Check(Method guard, int operandIndex) {}
+
+  private static final Set<String> BIG_NUMBER_CLASSES =
+      Set.of("java/math/BigDecimal", "java/math/BigInteger");
+
+  /** Methods of big numbers whose time is at most linear in the size of their operands. */
+  private static final Set<String> LINEAR_NUMBER_METHODS =
+      Set.of("bitLength", "equals", "hashCode", "scale", "signum", "toByteArray", "unscaledValue");
+
+  private static final Map<String, Map<String, List<Method>>> PRECHECKS = new HashMap<>();
+  private static final Map<String, Method> NUMBER_CHECKS = new HashMap<>();
+  private static final Map<String, Map<String, Method>> REPLACEMENTS = new HashMap<>();
+
+  static {
+    for (Class<?> guards :
+        List.of(CollectionGuards.class, NumberGuards.class, StringGuards.class, VarGuards.class)) {
+      for (Method guard : guards.getMethods()) {
+        addPrecheck(guard);
+      }
+    }
+    for (Method guard : NumberGuards.class.getMethods()) {
+      if (guard.getName().equals("checkOperand")) {
+        NUMBER_CHECKS.put(Type.getInternalName(guard.getParameterTypes()[0]), guard);
+      }
+    }
+    for (Method replacement : MeteredRegex.class.getMethods()) {
+      if (Modifier.isStatic(replacement.getModifiers())) {
+        String descriptor = Type.getMethodDescriptor(replacement);
+        String parameters = descriptor.substring(0, descriptor.indexOf(')'));
+        for (String owner : MeteredRegex.OWNERS) {
+          REPLACEMENTS
+              .computeIfAbsent(owner, key -> new HashMap<>())
+              .put(replacement.getName().concat(parameters), replacement);
+        }
+      }
+    }
+  }
+
+  private GuardTable() {}
+
+  private static void addPrecheck(Method guard) {
+    Precheck precheck = guard.getAnnotation(Precheck.class);
+    if (precheck == null) {
+      return;
+    }
+    for (String owner : precheck.owners()) {
+      for (String method : precheck.methods()) {
+        PRECHECKS
+            .computeIfAbsent(owner.replace('.', '/'), key -> new HashMap<>())
+            .computeIfAbsent(method, key -> new ArrayList<>())
+            .add(guard);
+      }
+    }
+  }
+
+  /** Returns false if no call of a method of {@code owner} has a check or a replacement. */
+  static boolean hasGuards(String owner) {
+    return PRECHECKS.containsKey(owner) || REPLACEMENTS.containsKey(owner);
+  }
+
+  public static List<Check> findChecks(String owner, String name, Type[] operands) {
+    List<Check> checks = new ArrayList<>();
+    if (BIG_NUMBER_CLASSES.contains(owner) && !LINEAR_NUMBER_METHODS.contains(name)) {
+      for (int index = 0; index < operands.length; index++) {
+        Method guard = NUMBER_CHECKS.get(operands[index].getInternalName());
+        if (guard != null) {
+          checks.add(new Check(guard, index));
+        }
+      }
+    }
+    for (Method guard : PRECHECKS.getOrDefault(owner, Map.of()).getOrDefault(name, List.of())) {
+      if (startsWithParameters(operands, guard.getParameterTypes())) {
+        checks.add(new Check(guard, 0));
+      }
+    }
+    return checks;
+  }
+
+  /** Returns the static method to call instead, with the same operands, or null. */
+  public static @Nullable Method findReplacement(String owner, String name, Type[] operands) {
+    Map<String, Method> replacements = REPLACEMENTS.get(owner);
+    if (replacements == null) {
+      return null;
+    }
+    StringBuilder signature = new StringBuilder(name).append('(');
+    for (Type operand : operands) {
+      signature.append(operand.getDescriptor());
+    }
+    return replacements.get(signature.toString());
+  }
+
+  private static boolean startsWithParameters(Type[] operands, Class<?>[] parameters) {
+    if (operands.length < parameters.length) {
+      return false;
+    }
+    for (int index = 0; index < parameters.length; index++) {
+      if (!isAssignable(parameters[index], operands[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isAssignable(Class<?> parameter, Type operand) {
+    boolean isReference = operand.getSort() >= Type.ARRAY;
+    if (parameter.isPrimitive() || !isReference) {
+      return Type.getType(parameter).equals(operand);
+    }
+    if (parameter == Object.class) {
+      return true;
+    }
+    try {
+      String descriptor = Type.getMethodDescriptor(operand);
+      return parameter.isAssignableFrom(
+          MethodType.fromMethodDescriptorString(descriptor, ClassLoader.getPlatformClassLoader())
+              .returnType());
+    } catch (TypeNotPresentException e) {
+      // Guards have parameters of JDK types, and guarded JDK methods have no other operands.
+      return false;
+    }
+  }
+}

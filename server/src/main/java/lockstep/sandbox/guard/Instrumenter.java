@@ -1,0 +1,296 @@
+package lockstep.sandbox.guard;
+
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Inserts the calls of {@link Guard} and {@link GuardTable} into a class. The inserted code has no
+ * branches, so the class's stack map frames stay valid and no class hierarchy is needed.
+ */
+public final class Instrumenter {
+  private static final String GUARD = Type.getInternalName(Guard.class);
+  private static final String REFLECTION_GUARD = "lockstep/sandbox/runtime/ReflectionGuard";
+
+  /** Classes that only dispatch to collections and functions, which have their own steps. */
+  private static final List<String> DISPATCH_CLASS_PREFIXES =
+      List.of("clojure/lang/Numbers", "clojure/lang/RT", "clojure/lang/Util");
+
+  /** Indexed by the operand of NEWARRAY, minus T_BOOLEAN. */
+  private static final int[] PRIMITIVE_BYTES = {1, 2, 4, 8, 1, 2, 4, 8};
+
+  private final ClassNode node = new ClassNode();
+  private final boolean isShipped;
+
+  private Instrumenter(boolean isShipped) {
+    this.isShipped = isShipped;
+  }
+
+  /** Instruments a class of Clojure itself. */
+  public static byte[] instrumentBuiltInClass(byte[] classFile) {
+    return new Instrumenter(false).instrumentClass(classFile);
+  }
+
+  /** Instruments a class that the bundle verifier has accepted. */
+  public static byte[] instrumentShippedClass(byte[] classFile) {
+    return new Instrumenter(true).instrumentClass(classFile);
+  }
+
+  private byte[] instrumentClass(byte[] classFile) {
+    new ClassReader(classFile).accept(node, ClassReader.SKIP_DEBUG);
+    if (isShipped) {
+      List.copyOf(node.methods).forEach(this::wrapGuardedMethodReferences);
+    }
+    for (MethodNode method : node.methods) {
+      if (method.instructions.size() > 0 && !method.name.equals("<clinit>")) {
+        instrumentMethod(method);
+      }
+    }
+    ClassWriter writer = new ClassWriter(0);
+    node.accept(writer);
+    return writer.toByteArray();
+  }
+
+  private void instrumentMethod(MethodNode method) {
+    InsnList code = method.instructions;
+    if (isShipped) {
+      method.access &= ~Opcodes.ACC_SYNCHRONIZED;
+      guardHandlers(method);
+    }
+    int firstFreeLocal = method.maxLocals;
+    boolean hasVirtualCall = false;
+    Set<LabelNode> passedLabels = new HashSet<>();
+    for (AbstractInsnNode instruction : code.toArray()) {
+      int opcode = instruction.getOpcode();
+      if (instruction instanceof LabelNode label) {
+        passedLabels.add(label);
+      } else if (instruction instanceof MethodInsnNode call) {
+        hasVirtualCall |= opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE;
+        guardCall(method, call, firstFreeLocal);
+      } else if (opcode == Opcodes.NEWARRAY || opcode == Opcodes.ANEWARRAY) {
+        guardArrayAllocation(code, instruction);
+      } else if (isShipped && (opcode == Opcodes.MONITORENTER || opcode == Opcodes.MONITOREXIT)) {
+        // A run has one thread, and locks on shared objects, such as keywords, could deadlock two.
+        code.set(instruction, new InsnNode(Opcodes.POP));
+      } else if (jumpsToAny(instruction, passedLabels)) {
+        code.insertBefore(instruction, createStep());
+      }
+    }
+    // In Clojure's classes, recursion of unbounded size always passes through a virtual call.
+    if (isShipped || (hasVirtualCall && !isDispatchClass())) {
+      code.insert(createStep());
+    }
+    method.maxStack += 2;
+  }
+
+  private boolean isDispatchClass() {
+    for (String prefix : DISPATCH_CLASS_PREFIXES) {
+      if (node.name.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean jumpsToAny(AbstractInsnNode instruction, Set<LabelNode> labels) {
+    if (instruction instanceof JumpInsnNode jump) {
+      return labels.contains(jump.label);
+    }
+    if (instruction instanceof TableSwitchInsnNode table) {
+      return labels.contains(table.dflt) || table.labels.stream().anyMatch(labels::contains);
+    }
+    return instruction instanceof LookupSwitchInsnNode lookup
+        && (labels.contains(lookup.dflt) || lookup.labels.stream().anyMatch(labels::contains));
+  }
+
+  private static void guardHandlers(MethodNode method) {
+    InsnList code = method.instructions;
+    Set<LabelNode> handlers = new HashSet<>();
+    for (TryCatchBlockNode block : method.tryCatchBlocks) {
+      // javac emits blocks that cover their own handler, where a rethrow would loop.
+      if (code.indexOf(block.handler) < code.indexOf(block.end)) {
+        block.end = block.handler;
+      }
+      handlers.add(block.handler);
+    }
+    method.tryCatchBlocks.removeIf(block -> block.start.equals(block.end));
+    for (LabelNode handler : handlers) {
+      AbstractInsnNode first = handler;
+      while (first.getOpcode() < 0) {
+        first = first.getNext();
+      }
+      code.insertBefore(first, new InsnNode(Opcodes.DUP));
+      code.insertBefore(first, createGuardCall("checkCaught", "(Ljava/lang/Throwable;)V"));
+    }
+  }
+
+  private static void guardArrayAllocation(InsnList code, AbstractInsnNode allocation) {
+    AbstractInsnNode previous = allocation.getPrevious();
+    if (previous != null
+        && previous.getOpcode() >= Opcodes.ICONST_0
+        && previous.getOpcode() <= Opcodes.SIPUSH) {
+      return;
+    }
+    int elementBytes =
+        allocation instanceof IntInsnNode primitive
+            ? PRIMITIVE_BYTES[primitive.operand - Opcodes.T_BOOLEAN]
+            : Guard.REFERENCE_BYTES;
+    code.insertBefore(allocation, new InsnNode(Opcodes.DUP));
+    code.insertBefore(allocation, new IntInsnNode(Opcodes.BIPUSH, elementBytes));
+    code.insertBefore(allocation, createGuardCall("checkArrayLength", "(II)V"));
+  }
+
+  private void guardCall(MethodNode method, MethodInsnNode call, int firstFreeLocal) {
+    if (isReflectiveAccess(call)) {
+      redirectCall(call, REFLECTION_GUARD, getOperands(call));
+    } else if (GuardTable.hasGuards(call.owner)) {
+      Type[] operands = getOperands(call);
+      List<GuardTable.Check> checks = GuardTable.findChecks(call.owner, call.name, operands);
+      if (!checks.isEmpty()) {
+        method.instructions.insertBefore(
+            call, createChecks(method, checks, operands, firstFreeLocal));
+      }
+      Method replacement = GuardTable.findReplacement(call.owner, call.name, operands);
+      if (replacement != null) {
+        redirectCall(call, Type.getInternalName(replacement.getDeclaringClass()), operands);
+      }
+    }
+  }
+
+  private boolean isReflectiveAccess(MethodInsnNode call) {
+    if (!node.name.equals("clojure/lang/Reflector")) {
+      return false;
+    }
+    return switch (call.owner) {
+      case "java/lang/reflect/Constructor" -> call.name.equals("newInstance");
+      case "java/lang/reflect/Field" -> call.name.equals("get") || call.name.equals("set");
+      case "java/lang/reflect/Method" -> call.name.equals("invoke");
+      default -> false;
+    };
+  }
+
+  private static void redirectCall(MethodInsnNode call, String owner, Type[] operands) {
+    call.desc = Type.getMethodDescriptor(Type.getReturnType(call.desc), operands);
+    call.owner = owner;
+    call.itf = false;
+    call.setOpcode(Opcodes.INVOKESTATIC);
+  }
+
+  /** Moves the operands to unused locals, passes them to each check, and loads them again. */
+  private static InsnList createChecks(
+      MethodNode method, List<GuardTable.Check> checks, Type[] operands, int firstFreeLocal) {
+    int[] locals = new int[operands.length + 1];
+    locals[0] = firstFreeLocal;
+    InsnList code = new InsnList();
+    for (int index = 0; index < operands.length; index++) {
+      code.insert(new VarInsnNode(operands[index].getOpcode(Opcodes.ISTORE), locals[index]));
+      locals[index + 1] = locals[index] + operands[index].getSize();
+    }
+    method.maxLocals = Math.max(method.maxLocals, locals[operands.length]);
+    for (GuardTable.Check check : checks) {
+      Method guard = check.guard();
+      for (int offset = 0; offset < guard.getParameterCount(); offset++) {
+        int index = check.operandIndex() + offset;
+        code.add(new VarInsnNode(operands[index].getOpcode(Opcodes.ILOAD), locals[index]));
+      }
+      String owner = Type.getInternalName(guard.getDeclaringClass());
+      code.add(
+          new MethodInsnNode(
+              Opcodes.INVOKESTATIC, owner, guard.getName(), Type.getMethodDescriptor(guard)));
+    }
+    for (int index = 0; index < operands.length; index++) {
+      code.add(new VarInsnNode(operands[index].getOpcode(Opcodes.ILOAD), locals[index]));
+    }
+    return code;
+  }
+
+  /** Returns the receiver, unless the method is static or a constructor, and the arguments. */
+  private static Type[] getOperands(MethodInsnNode call) {
+    List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
+    if (call.getOpcode() != Opcodes.INVOKESTATIC && !call.name.equals("<init>")) {
+      operands.add(0, Type.getObjectType(call.owner));
+    }
+    return operands.toArray(new Type[0]);
+  }
+
+  /** Turns a reference such as {@code BigInteger::pow} into one to a method that makes the call. */
+  private void wrapGuardedMethodReferences(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof InvokeDynamicInsnNode call) {
+        for (int index = 0; index < call.bsmArgs.length; index++) {
+          if (call.bsmArgs[index] instanceof Handle target
+              && GuardTable.hasGuards(target.getOwner())
+              && target.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
+            call.bsmArgs[index] = addWrapperMethod(target);
+          }
+        }
+      }
+    }
+  }
+
+  private Handle addWrapperMethod(Handle target) {
+    int opcode =
+        switch (target.getTag()) {
+          case Opcodes.H_INVOKESTATIC -> Opcodes.INVOKESTATIC;
+          case Opcodes.H_NEWINVOKESPECIAL -> Opcodes.INVOKESPECIAL;
+          default -> target.isInterface() ? Opcodes.INVOKEINTERFACE : Opcodes.INVOKEVIRTUAL;
+        };
+    MethodInsnNode call =
+        new MethodInsnNode(
+            opcode, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
+    boolean isConstructor = opcode == Opcodes.INVOKESPECIAL;
+    Type result = isConstructor ? Type.getObjectType(call.owner) : Type.getReturnType(call.desc);
+    Type[] operands = getOperands(call);
+    MethodNode wrapper =
+        new MethodNode(
+            Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC,
+            "guarded$" + node.methods.size(),
+            Type.getMethodDescriptor(result, operands),
+            null,
+            null);
+    if (isConstructor) {
+      wrapper.instructions.add(new TypeInsnNode(Opcodes.NEW, call.owner));
+      wrapper.instructions.add(new InsnNode(Opcodes.DUP));
+    }
+    for (Type operand : operands) {
+      wrapper.visitVarInsn(operand.getOpcode(Opcodes.ILOAD), wrapper.maxLocals);
+      wrapper.maxLocals += operand.getSize();
+    }
+    wrapper.instructions.add(call);
+    wrapper.visitInsn(result.getOpcode(Opcodes.IRETURN));
+    wrapper.maxStack = wrapper.maxLocals + 2;
+    node.methods.add(wrapper);
+    boolean isInterface = (node.access & Opcodes.ACC_INTERFACE) != 0;
+    return new Handle(Opcodes.H_INVOKESTATIC, node.name, wrapper.name, wrapper.desc, isInterface);
+  }
+
+  private static MethodInsnNode createStep() {
+    return createGuardCall("step", "()V");
+  }
+
+  private static MethodInsnNode createGuardCall(String name, String descriptor) {
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, GUARD, name, descriptor);
+  }
+}

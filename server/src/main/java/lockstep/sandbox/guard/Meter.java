@@ -1,0 +1,123 @@
+package lockstep.sandbox.guard;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import lockstep.protocol.FailureKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The resource account of one thread. Starting and ending a run only write fields: a run is
+ * measured only after {@link Watchdog} has seen it twice, which a typical call never lets happen.
+ */
+public final class Meter {
+  private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::register);
+
+  /** The watchdog's finding that run {@code runNumber} exceeds a limit. */
+  record Overrun(long runNumber, String message) {}
+
+  private final Thread thread = Thread.currentThread();
+
+  /** Odd during a run. Its release store publishes {@link #budget} to the watchdog. */
+  private final AtomicLong runNumber = new AtomicLong();
+
+  private Budget budget = new Budget(0, 0, 0);
+  private long stepsLeft;
+  private @Nullable SandboxError violation;
+  private volatile Overrun overrun = new Overrun(0, "");
+
+  private Meter() {}
+
+  private static Meter register() {
+    Meter meter = new Meter();
+    Watchdog.register(meter);
+    return meter;
+  }
+
+  public static Meter getCurrent() {
+    return CURRENT.get();
+  }
+
+  public void startRun(Budget runBudget) {
+    if (isRunning()) {
+      throw new IllegalStateException("a metered run is in progress on " + thread.getName());
+    }
+    budget = runBudget;
+    stepsLeft = runBudget.maxSteps();
+    runNumber.setRelease(runNumber.getPlain() + 1);
+  }
+
+  /** Ends the run, and returns its first violation, even if some code caught that error. */
+  public @Nullable SandboxError endRun() {
+    runNumber.setRelease(runNumber.getPlain() + 1);
+    SandboxError firstViolation = violation;
+    violation = null;
+    return firstViolation;
+  }
+
+  boolean isRunning() {
+    return isRunNumber(runNumber.getPlain());
+  }
+
+  static boolean isRunNumber(long number) {
+    return (number & 1) == 1;
+  }
+
+  Thread getThread() {
+    return thread;
+  }
+
+  long getRunNumber() {
+    return runNumber.getAcquire();
+  }
+
+  Budget getBudget() {
+    return budget;
+  }
+
+  @Nullable SandboxError getViolation() {
+    return violation;
+  }
+
+  /** Makes the next step of that run abort it. The watchdog's thread calls this. */
+  void reportOverrun(Overrun found) {
+    overrun = found;
+  }
+
+  void countStep() {
+    if (--stepsLeft < 0 || overrun.runNumber() == runNumber.getPlain()) {
+      abortRun();
+    }
+  }
+
+  private void abortRun() {
+    if (!isRunning()) {
+      return;
+    }
+    if (violation == null) {
+      Overrun found = overrun;
+      SandboxError error =
+          new SandboxError(
+              FailureKind.LIMIT_EXCEEDED,
+              found.runNumber() == runNumber.getPlain()
+                  ? found.message()
+                  : Watchdog.describeOverrun(budget.maxSteps(), "steps", "maxSteps"));
+      // A class whose initializer throws is unusable for good. Only built-in classes have one, so
+      // it ends, and a later step aborts.
+      if (Arrays.stream(error.getStackTrace())
+          .anyMatch(frame -> frame.getMethodName().equals("<clinit>"))) {
+        return;
+      }
+      violation = error;
+    }
+    throw violation;
+  }
+
+  /** Returns an error for the caller to throw, and makes it the verdict of the current run. */
+  SandboxError recordViolation(FailureKind kind, String message) {
+    SandboxError error = new SandboxError(kind, message);
+    if (violation == null && isRunning()) {
+      violation = error;
+    }
+    return error;
+  }
+}

@@ -1,0 +1,150 @@
+package lockstep.sandbox.guard;
+
+import java.io.StringWriter;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the strings that JDK methods build, and the searches that they do, in one step. */
+public final class StringGuards {
+  private static final String STRING = "java.lang.String";
+  private static final String BUILDER = "java.lang.StringBuilder";
+  private static final String BUFFER = "java.lang.StringBuffer";
+
+  /** Compiling a pattern takes quadratic time in the worst case. */
+  private static final int MAX_PATTERN_LENGTH = 1 << 15;
+
+  /** A search that may compare more characters than this is first run in steps. */
+  private static final long MAX_UNMETERED_COMPARISONS = 1 << 26;
+
+  private static final Pattern FORMAT_SPECIFIER =
+      Pattern.compile("%(?:\\d+\\$)?[-#+ 0,(<]*+(\\d*+)\\.?(\\d*+)");
+
+  private StringGuards() {}
+
+  @Precheck(
+      owners = {BUILDER, BUFFER, "java.io.StringWriter"},
+      methods = "<init>")
+  public static void checkCapacity(int capacity) {
+    Guard.checkStringLength(capacity);
+  }
+
+  @Precheck(
+      owners = {BUILDER, BUFFER},
+      methods = {"ensureCapacity", "setLength"})
+  public static void checkNewLength(Object builder, int length) {
+    Guard.checkStringLength(length);
+  }
+
+  @Precheck(owners = BUILDER, methods = "append")
+  public static void checkAppend(StringBuilder builder, @Nullable CharSequence text) {
+    Guard.checkStringLength(builder.length() + (text == null ? 0L : text.length()));
+  }
+
+  @Precheck(
+      owners = {"java.io.StringWriter", "java.io.Writer"},
+      methods = {"append", "write"})
+  public static void checkWrite(Object writer) {
+    if (writer instanceof StringWriter stringWriter) {
+      Guard.checkStringLength(stringWriter.getBuffer().length());
+    }
+  }
+
+  @Precheck(owners = STRING, methods = "concat")
+  public static void checkConcat(String first, String second) {
+    Guard.checkStringLength((long) first.length() + second.length());
+  }
+
+  @Precheck(owners = STRING, methods = "repeat")
+  public static void checkRepeat(String text, int count) {
+    Guard.checkStringLength((long) text.length() * count);
+  }
+
+  @Precheck(owners = STRING, methods = "join")
+  public static void checkJoin(CharSequence separator, CharSequence[] elements) {
+    checkJoin(separator, Arrays.asList(elements));
+  }
+
+  @Precheck(owners = STRING, methods = "join")
+  public static void checkJoin(CharSequence separator, Iterable<?> elements) {
+    long length = 0;
+    for (Object element : elements) {
+      Guard.step();
+      length += separator.length() + (element instanceof CharSequence text ? text.length() : 0L);
+      Guard.checkStringLength(length);
+    }
+  }
+
+  @Precheck(owners = STRING, methods = "replace")
+  public static void checkReplace(String text, CharSequence target, CharSequence replacement) {
+    checkSearch(text, target);
+    long growth = (long) replacement.length() - target.length();
+    if (text.length() * growth > Guard.MAX_OBJECT_BYTES / Character.BYTES) {
+      String targetText = target.toString();
+      long length = text.length();
+      int index = text.indexOf(targetText);
+      while (index >= 0 && index < text.length()) {
+        length += growth;
+        Guard.checkStringLength(length);
+        index = text.indexOf(targetText, index + Math.max(targetText.length(), 1));
+      }
+    }
+  }
+
+  @Precheck(
+      owners = {STRING, BUILDER, BUFFER},
+      methods = {"contains", "indexOf", "lastIndexOf"})
+  public static void checkSearch(CharSequence text, CharSequence target) {
+    if ((long) text.length() * target.length() <= MAX_UNMETERED_COMPARISONS) {
+      return;
+    }
+    String searched = text.toString();
+    String targetText = target.toString();
+    for (int index = 0; index + targetText.length() <= searched.length(); index++) {
+      Guard.step();
+      if (searched.startsWith(targetText, index)) {
+        index += targetText.length() - 1;
+      }
+    }
+  }
+
+  @Precheck(owners = STRING, methods = "format")
+  public static void checkFormat(Locale locale, String format, Object[] arguments) {
+    checkFormat(format, arguments);
+  }
+
+  @Precheck(
+      owners = STRING,
+      methods = {"format", "formatted"})
+  public static void checkFormat(String format, @Nullable Object @Nullable [] arguments) {
+    long longestLength = 0;
+    long totalLength = 0;
+    for (Object argument : arguments == null ? new Object[0] : arguments) {
+      NumberGuards.checkPrinted(argument);
+      long length = argument instanceof CharSequence text ? text.length() : 0;
+      longestLength = Math.max(longestLength, length);
+      totalLength += length;
+    }
+    Matcher specifier = FORMAT_SPECIFIER.matcher(format);
+    while (specifier.find()) {
+      boolean repeatsArgument = specifier.group().contains("$") || specifier.group().contains("<");
+      totalLength += parseWidth(specifier.group(1)) + parseWidth(specifier.group(2));
+      totalLength += repeatsArgument ? longestLength : 0;
+      Guard.checkStringLength(totalLength);
+    }
+  }
+
+  private static long parseWidth(String digits) {
+    return digits.isEmpty() ? 0 : (long) Math.min(Double.parseDouble(digits), Integer.MAX_VALUE);
+  }
+
+  @Precheck(owners = "java.util.regex.Pattern", methods = "compile")
+  public static void checkPattern(String regex) {
+    if (regex.length() > MAX_PATTERN_LENGTH) {
+      throw Guard.exceedLimit(
+          "A regular expression", regex.length(), MAX_PATTERN_LENGTH, "characters");
+    }
+  }
+}

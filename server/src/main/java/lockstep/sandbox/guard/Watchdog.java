@@ -1,0 +1,120 @@
+package lockstep.sandbox.guard;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The JVM's one thread that finds long runs, turns on step counting for them, and measures their
+ * CPU time and allocation. CPU time leaves out collector pauses and time without a core.
+ */
+final class Watchdog {
+  private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long SHARED_ALLOCATION_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final List<Observation> OBSERVATIONS = new CopyOnWriteArrayList<>();
+
+  static {
+    Thread thread = new Thread(Watchdog::sampleForever, "lockstep-sandbox-watchdog");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private Watchdog() {}
+
+  static void register(Meter meter) {
+    OBSERVATIONS.add(new Observation(meter));
+  }
+
+  static String describeOverrun(long limit, String unit, String limitName) {
+    return String.format(
+        Locale.ROOT,
+        "The function was stopped at the limit of %,d %s. Look for an endless loop or an infinite"
+            + " sequence, do less work per call, or raise the servers' sandbox limit %s.",
+        limit,
+        unit,
+        limitName);
+  }
+
+  private static void sampleForever() {
+    while (true) {
+      LockSupport.parkNanos(SAMPLE_PERIOD_NANOS);
+      try {
+        sampleMeters();
+      } catch (OutOfMemoryError e) {
+        // The run that filled the heap fails too, and later runs still need a watchdog.
+      }
+    }
+  }
+
+  private static void sampleMeters() {
+    OBSERVATIONS.removeIf(observation -> !observation.meter.getThread().isAlive());
+    List<Observation> longRuns = new ArrayList<>();
+    for (Observation observation : OBSERVATIONS) {
+      if (observation.sampleRun()) {
+        longRuns.add(observation);
+      }
+    }
+    long totalBytes = longRuns.stream().mapToLong(run -> run.allocatedBytes).sum();
+    for (Observation run : longRuns) {
+      run.checkLimits(
+          totalBytes > SHARED_ALLOCATION_BYTES
+              ? SHARED_ALLOCATION_BYTES / longRuns.size()
+              : Long.MAX_VALUE);
+    }
+    Guard.setCountedMeters(longRuns.stream().map(run -> run.meter).toArray(Meter[]::new));
+  }
+
+  /** What the watchdog knows about the latest run of one meter. */
+  private static final class Observation {
+    private final Meter meter;
+    private long runNumber;
+    private long startCpuNanos;
+    private long startAllocatedBytes;
+    private long cpuNanos;
+    private long allocatedBytes;
+
+    Observation(Meter meter) {
+      this.meter = meter;
+    }
+
+    /** Returns whether the run that the previous sample saw is still in progress. */
+    boolean sampleRun() {
+      long previousRunNumber = runNumber;
+      runNumber = meter.getRunNumber();
+      if (!Meter.isRunNumber(runNumber)) {
+        return false;
+      }
+      long threadId = meter.getThread().getId();
+      long threadCpuNanos = THREADS.getThreadCpuTime(threadId);
+      long threadAllocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
+      if (runNumber != previousRunNumber) {
+        startCpuNanos = threadCpuNanos;
+        startAllocatedBytes = threadAllocatedBytes;
+      }
+      cpuNanos = threadCpuNanos - startCpuNanos;
+      allocatedBytes = threadAllocatedBytes - startAllocatedBytes;
+      return runNumber == previousRunNumber;
+    }
+
+    void checkLimits(long heapShareBytes) {
+      Budget budget = meter.getBudget();
+      if (allocatedBytes > budget.maxAllocatedBytes()) {
+        reportOverrun(budget.maxAllocatedBytes(), "allocated bytes", "maxAllocatedBytes");
+      } else if (allocatedBytes > heapShareBytes) {
+        reportOverrun(heapShareBytes, "allocated bytes", "on the heap share, through -Xmx");
+      } else if (TimeUnit.NANOSECONDS.toMillis(cpuNanos) > budget.maxCpuMillis()) {
+        reportOverrun(budget.maxCpuMillis(), "ms of CPU time", "maxCpuMillis");
+      }
+    }
+
+    private void reportOverrun(long limit, String unit, String limitName) {
+      meter.reportOverrun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, limitName)));
+    }
+  }
+}

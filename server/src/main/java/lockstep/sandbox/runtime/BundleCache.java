@@ -1,0 +1,88 @@
+package lockstep.sandbox.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import lockstep.function.LinkedBundle;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loaded bundles, bounded in count and size. Eviction is by the second-chance algorithm, so
+ * that a lookup takes no lock and rarely writes.
+ */
+final class BundleCache {
+  private static final long MAX_TOTAL_BYTES = 128 << 20;
+
+  /** A bundle that is either linked or refused. */
+  static final class Entry {
+    final BundleId id;
+    final @Nullable LinkedBundle bundle;
+    final Result.@Nullable Failed refusal;
+    private final int encodedLength;
+
+    /** Racy: a lost update only changes which bundle is evicted. */
+    private boolean wasUsed = true;
+
+    Entry(
+        BundleId id,
+        int encodedLength,
+        @Nullable LinkedBundle bundle,
+        Result.@Nullable Failed refusal) {
+      this.id = id;
+      this.encodedLength = encodedLength;
+      this.bundle = bundle;
+      this.refusal = refusal;
+    }
+  }
+
+  private final int maxEntryCount;
+  private final Map<BundleId, Entry> entries = new ConcurrentHashMap<>();
+  private final Queue<Entry> evictionQueue = new ArrayDeque<>();
+  private long totalBytes;
+
+  BundleCache(int maxEntryCount) {
+    this.maxEntryCount = maxEntryCount;
+  }
+
+  @Nullable Entry get(BundleId id) {
+    Entry entry = entries.get(id);
+    if (entry != null && !entry.wasUsed) {
+      entry.wasUsed = true;
+    }
+    return entry;
+  }
+
+  /** Adds {@code entry}, and returns whether that evicted another one. */
+  synchronized boolean add(Entry entry) {
+    Entry previous = entries.get(entry.id);
+    if (previous != null) {
+      remove(previous);
+    }
+    boolean hasEvicted = false;
+    int chancesLeft = evictionQueue.size();
+    while (entries.size() >= maxEntryCount || totalBytes + entry.encodedLength > MAX_TOTAL_BYTES) {
+      Entry oldest = evictionQueue.element();
+      if (oldest.wasUsed && chancesLeft-- > 0) {
+        oldest.wasUsed = false;
+        evictionQueue.add(evictionQueue.remove());
+      } else {
+        remove(oldest);
+        hasEvicted = true;
+      }
+    }
+    entries.put(entry.id, entry);
+    evictionQueue.add(entry);
+    totalBytes += entry.encodedLength;
+    return hasEvicted;
+  }
+
+  synchronized void remove(Entry entry) {
+    if (entries.remove(entry.id, entry)) {
+      evictionQueue.remove(entry);
+      totalBytes -= entry.encodedLength;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package lockstep.sandbox.runtime;
+
+import clojure.lang.IFn;
+import clojure.lang.MultiFn;
+import clojure.lang.RT;
+import clojure.lang.Symbol;
+import clojure.lang.Var;
+import java.io.Writer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.function.verifier.VarAllowlist;
+import lockstep.function.verifier.VerificationException;
+import lockstep.sandbox.guard.Guard;
+
+/** The isolated copy of Clojure, which the one instance of this class sets up. */
+final class ClojureRuntime {
+  private final Map<String, Var> allowedVars = new HashMap<>();
+
+  /** Avoids {@code RT.init}, which would load {@code user.clj} and start socket servers. */
+  ClojureRuntime() {
+    IFn require = RT.var("clojure.core", "require");
+    for (String name : List.of("clojure.string", "clojure.set", "clojure.walk", "clojure.math")) {
+      require.invoke(Symbol.intern(name));
+    }
+    for (String name : VarAllowlist.getAllowedNames()) {
+      Var variable = Var.find(Symbol.intern(name));
+      if (variable != null) {
+        allowedVars.put(name, variable);
+      }
+    }
+    RT.OUT.bindRoot(new RefusingWriter());
+    RT.ERR.bindRoot(new RefusingWriter());
+  }
+
+  Var resolveVar(String name) {
+    Var variable = allowedVars.get(name);
+    if (variable == null) {
+      VarAllowlist.requireAllowed(name, "");
+      throw new VerificationException(
+          "", name + " is missing from the server's Clojure. Run the server with Clojure 1.12.");
+    }
+    return variable;
+  }
+
+  /** Empties the dispatch caches that are keyed by class, which keep unloaded bundles alive. */
+  void clearDispatchCaches() {
+    IFn resetMethods = RT.var("clojure.core", "-reset-methods");
+    for (Var variable : allowedVars.values()) {
+      Object root = variable.getRawRoot();
+      if (root instanceof MultiFn multimethod) {
+        // Removing a method that does not exist only resets the cache.
+        multimethod.removeMethod(new Object());
+      } else if (root instanceof Map<?, ?> protocol
+          && protocol.containsKey(RT.keyword(null, "method-builders"))) {
+        resetMethods.invoke(protocol);
+      }
+    }
+  }
+
+  /** The root of {@code *out*} and {@code *err*}, so that printing works only into a string. */
+  private static final class RefusingWriter extends Writer {
+    @Override
+    public void write(char[] characters, int offset, int length) {
+      throw Guard.refuse(
+          "Printing is refused because it performs I/O. Return the value and print it in the"
+              + " client, or use with-out-str.");
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,120 @@
+package lockstep.sandbox.runtime;
+
+import clojure.lang.Compiler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import lockstep.function.verifier.VerificationException;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Result;
+import lockstep.sandbox.guard.SandboxError;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueLimitException;
+import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the failures that the sandbox causes, as opposed to a function's own exceptions. */
+final class Failures {
+  private static final int MAX_PATH_FUNCTIONS = 12;
+  private static final int MAX_MESSAGE_LENGTH = 4000;
+
+  /** The compiler's numbering of anonymous functions, and the bundle's prefix for copied ones. */
+  private static final Pattern GENERATED_NAME_PARTS = Pattern.compile("^shipped\\.|_{1,2}\\d+\\b");
+
+  private Failures() {}
+
+  /** Returns null if {@code thrown} is an exception of the function. Runs no shipped code. */
+  static Result.@Nullable Failed describeRefusal(Throwable thrown) {
+    if (thrown instanceof SandboxError error) {
+      return createFailure(error.getKind(), error.getMessage() + describePath(error));
+    }
+    if (thrown instanceof StackOverflowError) {
+      return createFailure(
+          FailureKind.LIMIT_EXCEEDED,
+          "The function overflowed the stack. Look for unbounded recursion or deeply nested lazy"
+              + " sequences, or use recur."
+              + describePath(thrown));
+    }
+    if (thrown instanceof VirtualMachineError) {
+      return createFailure(
+          FailureKind.LIMIT_EXCEEDED,
+          "The function ran out of memory. Allocate less, or give the servers a larger heap."
+              + describePath(thrown));
+    }
+    if (thrown instanceof LinkageError) {
+      return createFailure(
+          FailureKind.FUNCTION_REJECTED,
+          "The function uses a class or member that the server lacks ("
+              + thrown
+              + "). Use it in the client, and pass the result as an argument."
+              + describePath(thrown));
+    }
+    if (thrown instanceof ValueLimitException) {
+      return createFailure(FailureKind.LIMIT_EXCEEDED, String.valueOf(thrown.getMessage()));
+    }
+    if (thrown instanceof VerificationException || thrown instanceof UnencodableValueException) {
+      return createFailure(FailureKind.FUNCTION_REJECTED, String.valueOf(thrown.getMessage()));
+    }
+    if (thrown instanceof MalformedDataException) {
+      return createFailure(
+          FailureKind.FUNCTION_REJECTED, "The call is malformed: " + thrown.getMessage());
+    }
+    return null;
+  }
+
+  /** Describes an exception that ended a step which must not throw. Runs no shipped code. */
+  static Result.Failed describeUnexpected(String step, Throwable thrown) {
+    Result.Failed refusal = describeRefusal(thrown);
+    if (refusal != null) {
+      return refusal;
+    }
+    // Only the class name is safe here: a shipped exception class can override getMessage.
+    boolean isShipped = thrown.getClass().getClassLoader() instanceof BundleClassLoader;
+    return createFailure(
+        FailureKind.FUNCTION_REJECTED,
+        step
+            + " failed with "
+            + thrown.getClass().getName()
+            + (isShipped ? "" : ": " + thrown.getMessage()));
+  }
+
+  static Result.Failed createFailure(FailureKind kind, String message) {
+    return new Result.Failed(
+        kind, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+  }
+
+  /** Lists the innermost functions on the stack of {@code thrown}, each once, outermost first. */
+  private static String describePath(Throwable thrown) {
+    List<String> functions = new ArrayList<>();
+    boolean hasShippedFunction = false;
+    for (StackTraceElement frame : thrown.getStackTrace()) {
+      boolean isShipped = BundleClassLoader.NAME.equals(frame.getClassLoaderName());
+      // The path has room for the application's functions however deep Clojure's own calls are.
+      int capacity = isShipped || hasShippedFunction ? MAX_PATH_FUNCTIONS : MAX_PATH_FUNCTIONS / 3;
+      if ((isShipped || isClojureFunction(frame)) && functions.size() < capacity) {
+        String function = getFunctionName(frame, isShipped);
+        if (!functions.contains(function)) {
+          functions.add(0, function);
+        }
+        hasShippedFunction |= isShipped;
+      }
+    }
+    return functions.isEmpty() ? "" : " Reached through: " + String.join(" -> ", functions);
+  }
+
+  private static boolean isClojureFunction(StackTraceElement frame) {
+    String className = frame.getClassName();
+    return className.startsWith("clojure.")
+        && !className.startsWith("clojure.lang.")
+        && !className.startsWith("clojure.core.protocols$")
+        && !className.startsWith("clojure.core$fn__");
+  }
+
+  private static String getFunctionName(StackTraceElement frame, boolean isShipped) {
+    String className = GENERATED_NAME_PARTS.matcher(frame.getClassName()).replaceAll("");
+    String methodName = frame.getMethodName();
+    return !isShipped || methodName.startsWith("invoke") || methodName.equals("doInvoke")
+        ? Compiler.demunge(className)
+        : className + "." + methodName;
+  }
+}

@@ -1,0 +1,251 @@
+package lockstep.sandbox.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import clojure.lang.Var;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.Evaluator;
+import lockstep.evaluation.TransactionInput;
+import lockstep.function.DecodedCall;
+import lockstep.function.LinkedBundle;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Result;
+import lockstep.sandbox.guard.Budget;
+import lockstep.sandbox.guard.Guard;
+import lockstep.sandbox.guard.Meter;
+import lockstep.sandbox.guard.SandboxError;
+import lockstep.sandbox.transaction.BundleNotLoadedException;
+import lockstep.sandbox.transaction.CallRuntime;
+import lockstep.sandbox.transaction.TransactionRunner;
+import org.jspecify.annotations.Nullable;
+
+/** The evaluator inside the isolated class loader. Initializing this class loads Clojure. */
+public final class IsolatedEvaluator implements Evaluator {
+  /** Loading blocks no event loop, and its verdict is cached, so it gets more time than a call. */
+  private static final int LOAD_TIME_FACTOR = 10;
+
+  private static final ClojureRuntime CLOJURE = new ClojureRuntime();
+  private static final Object NO_THREAD_BINDINGS = Var.getThreadBindingFrame();
+
+  private final Budget callBudget;
+  private final Budget loadBudget;
+  private final Executor backgroundExecutor;
+  private final BundleLinker linker;
+  private final BundleCache cache;
+  private final LinkedBundle emptyBundle;
+
+  /** The callbacks that wait for each load in progress. Guarded by itself. */
+  private final Map<BundleId, List<Runnable>> pendingLoads = new HashMap<>();
+
+  public IsolatedEvaluator(Budget budget, int maxLoadedBundles, Executor backgroundExecutor) {
+    this.callBudget = budget;
+    this.loadBudget =
+        new Budget(
+            budget.maxSteps(),
+            Math.min(budget.maxCpuMillis(), Integer.MAX_VALUE) * LOAD_TIME_FACTOR,
+            budget.maxAllocatedBytes());
+    this.backgroundExecutor = backgroundExecutor;
+    this.linker = new BundleLinker(CLOJURE, maxLoadedBundles);
+    this.cache = new BundleCache(maxLoadedBundles);
+    this.emptyBundle = linker.createEmptyBundle();
+  }
+
+  @Override
+  public boolean isBundleLoaded(BundleId id) {
+    return cache.get(id) != null;
+  }
+
+  @Override
+  public void loadBundle(BundleId id, byte[] bundle, Runnable onLoaded) {
+    synchronized (pendingLoads) {
+      List<Runnable> callbacks = pendingLoads.computeIfAbsent(id, key -> new ArrayList<>());
+      callbacks.add(onLoaded);
+      if (callbacks.size() > 1) {
+        return;
+      }
+    }
+    backgroundExecutor.execute(() -> completeLoad(id, bundle));
+  }
+
+  private void completeLoad(BundleId id, byte[] bundle) {
+    if (!isBundleLoaded(id) && cache.add(linkWithinLimits(id, bundle))) {
+      CLOJURE.clearDispatchCaches();
+    }
+    List<Runnable> callbacks;
+    synchronized (pendingLoads) {
+      callbacks = requireNonNull(pendingLoads.remove(id));
+    }
+    callbacks.forEach(Runnable::run);
+  }
+
+  private BundleCache.Entry linkWithinLimits(BundleId id, byte[] encodedBundle) {
+    LinkedBundle bundle = null;
+    Throwable thrown = null;
+    Meter meter = Meter.getCurrent();
+    meter.startRun(loadBudget);
+    try {
+      bundle = linker.link(encodedBundle);
+    } catch (Throwable e) {
+      thrown = e;
+    }
+    thrown = endRun(meter, thrown);
+    return thrown == null
+        ? new BundleCache.Entry(id, encodedBundle.length, bundle, null)
+        : new BundleCache.Entry(
+            id, 0, null, Failures.describeUnexpected("Loading the function", thrown));
+  }
+
+  @Override
+  public Evaluation evaluate(Call call, TransactionInput input) {
+    Run run;
+    BundleId id = call.bundleId();
+    if (id == null) {
+      run = new Run(call, null, emptyBundle);
+    } else {
+      BundleCache.Entry entry = cache.get(id);
+      if (entry == null) {
+        return new Evaluation.NeedsBundle(id);
+      }
+      if (entry.bundle == null) {
+        return new Evaluation.Failed(requireNonNull(entry.refusal));
+      }
+      run = new Run(call, entry, entry.bundle);
+    }
+
+    Evaluation evaluation = null;
+    Throwable thrown = null;
+    Meter meter = Meter.getCurrent();
+    meter.startRun(callBudget);
+    try {
+      evaluation = TransactionRunner.run(call, input, run);
+    } catch (Throwable e) {
+      thrown = e;
+    }
+    thrown = endRun(meter, thrown);
+
+    if (run.unloadModifiedBundles()) {
+      return new Evaluation.Failed(
+          new Result.Failed(
+              FailureKind.FUNCTION_REJECTED,
+              "Modifying an array or a date that a Var or a constant holds is refused because other"
+                  + " calls share it. Modify a copy, such as the result of aclone."));
+    }
+    // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
+    if (thrown == null
+        || evaluation instanceof Evaluation.NeedsKeys
+        || evaluation instanceof Evaluation.NeedsBundle) {
+      return requireNonNull(evaluation);
+    }
+    return new Evaluation.Failed(Failures.describeUnexpected("Reporting the outcome", thrown));
+  }
+
+  /** Returns the run's violation if it has one, and otherwise {@code thrown}. */
+  private static @Nullable Throwable endRun(Meter meter, @Nullable Throwable thrown) {
+    SandboxError violation = meter.endRun();
+    // An abort skips the finally blocks that pop dynamic bindings.
+    if (Var.getThreadBindingFrame() != NO_THREAD_BINDINGS) {
+      Var.resetThreadBindingFrame(NO_THREAD_BINDINGS);
+    }
+    return violation != null ? violation : thrown;
+  }
+
+  /** The bundles of one run: the call's own, and those of the validators that it decodes. */
+  private final class Run implements CallRuntime {
+    private final Call call;
+    private final BundleCache.@Nullable Entry ownEntry;
+    private final LinkedBundle ownBundle;
+    private @Nullable List<BundleCache.Entry> validatorEntries;
+
+    Run(Call call, BundleCache.@Nullable Entry ownEntry, LinkedBundle ownBundle) {
+      this.call = call;
+      this.ownEntry = ownEntry;
+      this.ownBundle = ownBundle;
+    }
+
+    @Override
+    public DecodedCall decodeCall(Call decoded) {
+      return findBundle(decoded.bundleId()).decodeCall(decoded.payload());
+    }
+
+    private LinkedBundle findBundle(@Nullable BundleId id) {
+      if (id == null) {
+        return emptyBundle;
+      }
+      if (id.equals(call.bundleId())) {
+        return ownBundle;
+      }
+      BundleCache.Entry entry = cache.get(id);
+      if (entry == null) {
+        throw new BundleNotLoadedException(id);
+      }
+      if (entry.bundle == null) {
+        throw Guard.refuse("A stored validator: " + requireNonNull(entry.refusal).message());
+      }
+      if (validatorEntries == null) {
+        validatorEntries = new ArrayList<>();
+      }
+      validatorEntries.add(entry);
+      return entry.bundle;
+    }
+
+    @Override
+    public Call encodeCall(@Nullable Object[] values) {
+      return new Call(call.bundleId(), ownBundle.encodeCall(values));
+    }
+
+    @Override
+    public @Nullable Object decodeValue(byte[] bytes) {
+      return ownBundle.getValueCodec().decode(bytes);
+    }
+
+    @Override
+    public byte[] encodeValue(@Nullable Object value) {
+      return ownBundle.getValueCodec().encode(value);
+    }
+
+    @Override
+    public @Nullable Object convertValue(@Nullable Object value, Call validator) {
+      LinkedBundle bundle = findBundle(validator.bundleId());
+      return bundle == ownBundle || bundle == emptyBundle
+          ? value
+          : bundle.getValueCodec().decode(encodeValue(value));
+    }
+
+    @Override
+    public Result.Failed describeFailure(Throwable thrown) {
+      Result.Failed refusal = Failures.describeRefusal(thrown);
+      if (refusal != null) {
+        return refusal;
+      }
+      Result.Failed failure = Failures.createFailure(FailureKind.THROWN, thrown.toString());
+      return new Result.Failed(
+          failure.kind(), failure.message(), ownBundle.getValueCodec().encodeException(thrown));
+    }
+
+    /** Returns whether a bundle's mutable constants changed. Its next call loads it afresh. */
+    boolean unloadModifiedBundles() {
+      boolean isModified = ownEntry != null && unloadIfModified(ownEntry);
+      if (validatorEntries != null) {
+        for (BundleCache.Entry entry : validatorEntries) {
+          isModified |= unloadIfModified(entry);
+        }
+      }
+      return isModified;
+    }
+
+    private boolean unloadIfModified(BundleCache.Entry entry) {
+      boolean isModified = entry.bundle == null;
+      if (isModified) {
+        cache.remove(entry);
+      }
+      return isModified;
+    }
+  }
+}
