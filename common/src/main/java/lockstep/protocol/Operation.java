@@ -117,7 +117,8 @@ public sealed interface Operation {
 
   /**
    * Parks until a {@link Poll} would not end in {@link Result.WouldBlock}, and takes nothing. While
-   * parked, the session counts as waiting on a take. Result: {@link Result.Done}.
+   * parked, the session counts as waiting on a take. Result: {@link Result.Done}, or {@link
+   * Result.Closed} where the poll would end in that.
    */
   @Tag(21)
   record AwaitValue(ObjectName channel) implements ChannelOperation {

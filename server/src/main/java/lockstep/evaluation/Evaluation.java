@@ -33,8 +33,16 @@ public sealed interface Evaluation {
   /** The bundle of the call or of a validator is not loaded. */
   record NeedsBundle(BundleId id) implements Evaluation {}
 
-  /** Sets the state of {@code name}, or deletes it if {@code object} is null. */
-  record Write(ObjectName name, @Nullable StoredObject object) {}
+  /**
+   * Sets the state of {@code name}, or deletes it if {@code object} is null.
+   *
+   * @param isValueChanged false if only the validator or the metadata was set, which watches ignore
+   */
+  record Write(ObjectName name, @Nullable StoredObject object, boolean isValueChanged) {
+    public Write(ObjectName name, @Nullable StoredObject object) {
+      this(name, object, true);
+    }
+  }
 
   /** Appends an encoded {@code value} to {@code channel}. */
   record Put(ObjectName channel, byte[] value) {}
