@@ -3,6 +3,7 @@ package lockstep.cluster;
 import java.util.List;
 import lockstep.protocol.Limits;
 import lockstep.transport.Address;
+import lockstep.wire.Codec;
 
 /**
  * The identity and the nodes of a cluster. Every node stores a copy.
@@ -19,6 +20,8 @@ public record ClusterDescriptor(
     List<Founder> founders,
     long version,
     List<NodeDescriptor> nodes) {
+  public static final Codec<ClusterDescriptor> CODEC = Codec.of(ClusterDescriptor.class);
+
   public ClusterDescriptor {
     if (shardCount < 1 || shardCount > Limits.MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(

@@ -1,17 +1,177 @@
 package lockstep.node;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.replica.RecoveredShard;
+import lockstep.replica.WalReplay;
+import lockstep.storage.DamagedStorageException;
+import lockstep.storage.NodeStorage;
+import lockstep.storage.WriteAheadLog;
+import lockstep.transport.ConnectionHandler;
+import lockstep.transport.EventLoop;
+import lockstep.transport.Network;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One server. */
+/**
+ * One server. With an empty data directory it waits until an administrator creates the cluster or a
+ * peer introduces it.
+ */
 public final class Node {
-  private Node() {}
+  static final String NO_CLUSTER_MESSAGE =
+      "this server belongs to no cluster yet; create one with `lockstep init`";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  private final NodeOptions options;
+  private final NodeEnvironment environment;
+  private final NodeStorage storage;
+  private final NodeLifecycle lifecycle;
+  private final AtomicReference<@Nullable ClusterNode> cluster = new AtomicReference<>();
+  private @Nullable Closeable listener;
+
+  private Node(NodeOptions options, NodeEnvironment environment, WalReplay replay)
+      throws IOException {
+    this.options = options;
+    this.environment = environment;
+    storage =
+        NodeStorage.open(
+            environment.disk(),
+            new NodeStorage.Options(
+                options.clusterName(), options.nodeId(), options.walSegmentBytes()),
+            environment.walExecutor(),
+            environment.backgroundExecutor(),
+            environment.random(),
+            new WalListener(),
+            replay);
+    lifecycle = new NodeLifecycle(storage, environment.supervisor());
+  }
 
   /** Opens the data directory, blocking while it reads the WAL, and starts listening. */
-  @SuppressWarnings("DoNotCallSuggester")
   public static Node start(NodeOptions options, NodeEnvironment environment) throws IOException {
-    throw new IOException("replication is not implemented");
+    WalReplay replay = new WalReplay();
+    Node node = new Node(options, environment, replay);
+    try {
+      node.resumeCluster(replay);
+      node.listener = environment.network().listen(options.listenAddress(), node.new Acceptor());
+    } catch (DamagedStorageException e) {
+      node.lifecycle.handleIoFailure(e);
+    } catch (IOException e) {
+      node.close();
+      throw e;
+    }
+    return node;
   }
 
   /** Stops listening and closes the files. Call it after the environment's threads have stopped. */
-  public void close() throws IOException {}
+  public void close() throws IOException {
+    lifecycle.markStopped();
+    try (storage) {
+      if (listener != null) {
+        listener.close();
+      }
+    }
+  }
+
+  NodeOptions getOptions() {
+    return options;
+  }
+
+  NodeEnvironment getEnvironment() {
+    return environment;
+  }
+
+  NodeStorage getStorage() {
+    return storage;
+  }
+
+  @Nullable ClusterNode getCluster() {
+    return cluster.get();
+  }
+
+  boolean isStopped() {
+    return lifecycle.isStopped();
+  }
+
+  /**
+   * Adopts {@code descriptor}; returns why that is impossible, or null. Runs on the control loop.
+   */
+  @Nullable String joinCluster(ClusterDescriptor descriptor) {
+    ClusterNode current = getCluster();
+    if (current != null) {
+      long clusterId = current.getServices().directory().getDescriptor().clusterId();
+      if (clusterId != descriptor.clusterId()) {
+        return "node %d already belongs to cluster %x".formatted(options.nodeId(), clusterId);
+      }
+      current.getControl().handleDescriptor(descriptor);
+      return null;
+    }
+    if (descriptor.nodes().stream().noneMatch(node -> node.nodeId() == options.nodeId())) {
+      return "the cluster has no node " + options.nodeId();
+    }
+    try {
+      storage.saveDescriptor(ClusterDescriptor.CODEC.encode(descriptor));
+      startCluster(descriptor, new WalReplay());
+      return null;
+    } catch (IOException e) {
+      lifecycle.handleIoFailure(e);
+      return "node " + options.nodeId() + " cannot write its data directory: " + e.getMessage();
+    }
+  }
+
+  private void resumeCluster(WalReplay replay) throws IOException {
+    byte[] descriptor = storage.getDescriptor();
+    if (descriptor != null) {
+      startCluster(ClusterDescriptor.CODEC.decode(descriptor), replay);
+    } else if (!replay.isEmpty()) {
+      throw new DamagedStorageException(
+          "the log has records, but the cluster descriptor is missing");
+    } else {
+      LOGGER.info(
+          "node {} has no data; waiting for `lockstep init` or for a peer", options.nodeId());
+    }
+  }
+
+  private void startCluster(ClusterDescriptor descriptor, WalReplay replay) throws IOException {
+    List<RecoveredShard> recovered = replay.finish(descriptor, storage.getSnapshots());
+    ClusterNode started = new ClusterNode(options, environment, storage, lifecycle, descriptor);
+    cluster.set(started);
+    started.start(recovered);
+    LOGGER.info(
+        "node {} is in cluster {} with {} shards",
+        options.nodeId(),
+        Long.toHexString(descriptor.clusterId()),
+        descriptor.shardCount());
+  }
+
+  private final class WalListener implements WriteAheadLog.Listener {
+    @Override
+    public void handleSynced(long syncedPosition) {
+      ClusterNode current = getCluster();
+      if (current != null) {
+        current.getLoops().forEach(ShardLoop::notifySynced);
+      }
+    }
+
+    @Override
+    public void handleFailure(IOException cause) {
+      environment.supervisor().halt(cause);
+    }
+  }
+
+  private final class Acceptor implements Network.Acceptor {
+    @Override
+    public EventLoop selectLoop(int lane) {
+      return InboundConnection.selectLoop(environment, lane);
+    }
+
+    @Override
+    public ConnectionHandler createHandler(int lane) {
+      return new InboundConnection(Node.this, lane);
+    }
+  }
 }

@@ -1,14 +1,12 @@
 package lockstep.node;
 
 import java.time.Duration;
-import java.util.List;
 import lockstep.transport.Address;
 
 /**
  * The settings of one server.
  *
  * @param clusterName must match the name recorded in the data directory
- * @param seedAddresses servers to ask for the cluster's descriptor while the node has none
  * @param failureTimeout silence after which a peer counts as failed and its shards elect
  * @param walSegmentBytes size of one preallocated WAL file
  * @param minWalBytes WAL size below which no snapshot is taken to shorten it
@@ -19,7 +17,6 @@ public record NodeOptions(
     int nodeId,
     String zone,
     Address listenAddress,
-    List<Address> seedAddresses,
     Duration failureTimeout,
     int walSegmentBytes,
     long minWalBytes,

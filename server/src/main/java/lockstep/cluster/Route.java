@@ -1,0 +1,34 @@
+package lockstep.cluster;
+
+import lockstep.protocol.ShardRoute;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's announcement to all nodes. Besides routing, it tells a node to create or to delete its
+ * replica of the shard.
+ *
+ * @param version orders the announcements of one term
+ * @param leader null once the leader of {@code term} has resigned
+ * @param membership committed
+ */
+public record Route(
+    int shard, long term, long version, @Nullable Integer leader, Membership membership) {
+  public boolean isNewerThan(Route other) {
+    return term > other.term || (term == other.term && version > other.version);
+  }
+
+  public boolean isLedBy(int nodeId) {
+    return leader != null && leader == nodeId;
+  }
+
+  public Route withoutLeader() {
+    return new Route(shard, term, version + 1, null, membership);
+  }
+
+  public ShardRoute toShardRoute() {
+    return new ShardRoute(
+        shard, term, leader, membership.members().stream().map(Member::nodeId).toList());
+  }
+}

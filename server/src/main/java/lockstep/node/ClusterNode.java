@@ -1,0 +1,143 @@
+package lockstep.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Placement;
+import lockstep.cluster.RoutingTable;
+import lockstep.peer.ControlMessage;
+import lockstep.peer.ControlSession;
+import lockstep.peer.PeerDirectory;
+import lockstep.peer.PeerHello.Boot;
+import lockstep.peer.Witness;
+import lockstep.peer.WitnessedCodec;
+import lockstep.raft.RaftTimeouts;
+import lockstep.replica.NodeServices;
+import lockstep.replica.RecoveredShard;
+import lockstep.replica.ReplicaMessage;
+import lockstep.replica.ShardHost;
+import lockstep.storage.NodeStorage;
+import lockstep.transport.Connection;
+import lockstep.transport.EventLoop;
+import lockstep.transport.MessageSender;
+import lockstep.wire.Codec;
+import lockstep.wire.MalformedDataException;
+
+/** The parts of a node that exist once it belongs to a cluster. */
+final class ClusterNode implements ShardLoops {
+  private final EventLoop controlLoop;
+  private final NodeLifecycle lifecycle;
+  private final NodeServices services;
+  private final ClientRegistry clients;
+  private final ControlPlane control;
+  private final Witness witness = new Witness();
+  private final List<ShardLoop> loops = new ArrayList<>();
+  private final List<ShardHost> hosts = new ArrayList<>();
+  private final ShardLoop[] owners;
+
+  ClusterNode(
+      NodeOptions options,
+      NodeEnvironment environment,
+      NodeStorage storage,
+      NodeLifecycle lifecycle,
+      ClusterDescriptor descriptor) {
+    this.controlLoop = environment.controlLoop();
+    this.lifecycle = lifecycle;
+    Boot boot =
+        new Boot(
+            options.nodeId(),
+            storage.getIncarnation(),
+            storage.getBootCounter(),
+            storage.getBootId());
+    services =
+        new NodeServices(
+            new PeerDirectory(options.clusterName(), boot, descriptor),
+            new RoutingTable(descriptor),
+            storage.getWal(),
+            storage.getSnapshots(),
+            environment.stateMachineFactory(),
+            new RaftTimeouts(options.failureTimeout().toNanos()),
+            options.logCacheBytes());
+    clients = new ClientRegistry(services.directory(), services.routes());
+    owners = new ShardLoop[descriptor.shardCount()];
+    control = new ControlPlane(options, environment, this, storage, services);
+    for (int index = 0; index < environment.shardLoops().size(); index++) {
+      loops.add(new ShardLoop(index, environment, this, services));
+    }
+    for (int shard = 0; shard < descriptor.shardCount(); shard++) {
+      owners[shard] = loops.get(Placement.getLoopIndex(descriptor, shard, loops.size()));
+      hosts.add(new ShardHost(shard, owners[shard]));
+      owners[shard].getHosts().add(hosts.get(shard));
+    }
+  }
+
+  /** Queues the start of every loop's shards, ahead of any other task for them. */
+  void start(List<RecoveredShard> recovered) {
+    executeOnAll(
+        loop -> {
+          loop.getHosts().forEach(host -> host.start(recovered.get(host.getShard())));
+          loop.handleTick();
+        });
+    controlLoop.execute(control::handleTick);
+  }
+
+  NodeLifecycle getLifecycle() {
+    return lifecycle;
+  }
+
+  NodeServices getServices() {
+    return services;
+  }
+
+  ClientRegistry getClients() {
+    return clients;
+  }
+
+  ControlPlane getControl() {
+    return control;
+  }
+
+  @Override
+  public List<ShardLoop> getLoops() {
+    return loops;
+  }
+
+  @Override
+  public List<ShardHost> getHosts() {
+    return hosts;
+  }
+
+  @Override
+  public ShardLoop getOwner(int shard) {
+    if (shard < 0 || shard >= owners.length) {
+      throw new MalformedDataException("shard " + shard + " is not in 0.." + (owners.length - 1));
+    }
+    return owners[shard];
+  }
+
+  Session openClientSession(Connection connection, int loopIndex) {
+    ClientSession session = new ClientSession(connection, loops.get(loopIndex), this, clients);
+    clients.register(session);
+    return session;
+  }
+
+  Session openControlSession(Connection connection, Boot peerBoot) {
+    MessageSender<ControlMessage> sender =
+        new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
+    return new ControlSession(sender, peerBoot, witness, services.directory(), control)
+        ::handleFrame;
+  }
+
+  Session openReplicationSession(int loopIndex, Boot peerBoot) {
+    ShardLoop loop = loops.get(loopIndex);
+    Codec<ReplicaMessage> codec =
+        WitnessedCodec.createForReceiver(ReplicaMessage.CODEC, witness.getRecord(peerBoot));
+    loop.execute(() -> loop.handleNodeConnected(peerBoot.nodeId()));
+    return frame -> {
+      loop.readClock();
+      while (frame.hasRemaining()) {
+        loop.dispatch(peerBoot.nodeId(), codec.read(frame));
+      }
+    };
+  }
+}

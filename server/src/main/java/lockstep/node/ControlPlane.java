@@ -1,0 +1,212 @@
+package lockstep.node;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Route;
+import lockstep.peer.ControlMessage;
+import lockstep.peer.ControlMessage.Observation;
+import lockstep.peer.FailureDetector;
+import lockstep.peer.Peer;
+import lockstep.peer.PeerDirectory;
+import lockstep.peer.PeerEvents;
+import lockstep.protocol.ServerMessage;
+import lockstep.replica.NodeServices;
+import lockstep.storage.NodeStorage;
+import lockstep.transport.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work of the control loop: failure detection, routes, the descriptor and the log's upkeep. */
+final class ControlPlane implements PeerEvents {
+  /** Failure timeouts without a live leader after which a shard counts as unreachable. */
+  private static final int UNREACHABLE_TIMEOUT_COUNT = 4;
+
+  /** Ticks without a completed sync after which the node hands its shards over. */
+  private static final int STALLED_TICK_COUNT = FailureDetector.TICKS_PER_TIMEOUT;
+
+  private static final int TICKS_PER_UPKEEP = 2;
+  private static final int TICKS_PER_WAL_TICK = 4;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
+
+  private final EventLoop loop;
+  private final Executor backgroundExecutor;
+  private final ClusterNode node;
+  private final NodeStorage storage;
+  private final NodeServices services;
+  private final PeerDirectory directory;
+  private final FailureDetector failureDetector;
+  private final WalCompactor compactor;
+
+  /** For each shard, the last tick at which it had a leader on a live node. */
+  private final AtomicLongArray lastReachableTicks;
+
+  private volatile long tickCount;
+  private long lastSyncedPosition;
+  private int stalledTickCount;
+  private boolean hasQuarantine;
+
+  ControlPlane(
+      NodeOptions options,
+      NodeEnvironment environment,
+      ClusterNode node,
+      NodeStorage storage,
+      NodeServices services) {
+    this.loop = environment.controlLoop();
+    this.backgroundExecutor = environment.backgroundExecutor();
+    this.node = node;
+    this.storage = storage;
+    this.services = services;
+    directory = services.directory();
+    failureDetector = new FailureDetector(loop, environment.network(), directory, this);
+    compactor = new WalCompactor(services.wal(), node, options.minWalBytes());
+    lastReachableTicks = new AtomicLongArray(directory.getDescriptor().shardCount());
+    hasQuarantine = storage.hasQuarantine();
+  }
+
+  void handleTick() {
+    if (node.getLifecycle().isStopped()) {
+      return;
+    }
+    long tick = tickCount + 1;
+    failureDetector.handleTick();
+    detectStalledDisk();
+    if (tick % TICKS_PER_UPKEEP == 0) {
+      refreshReachability(tick);
+      compactor.handleTick();
+    }
+    if (tick % TICKS_PER_WAL_TICK == 0) {
+      services.wal().handleTick();
+      deleteQuarantineIfHealed();
+    }
+    tickCount = tick;
+    loop.schedule(
+        services.timeouts().failureNanos() / FailureDetector.TICKS_PER_TIMEOUT, this::handleTick);
+  }
+
+  /** Thread-safe. */
+  boolean isShardReachable(int shard) {
+    return tickCount - lastReachableTicks.get(shard)
+        <= UNREACHABLE_TIMEOUT_COUNT * FailureDetector.TICKS_PER_TIMEOUT;
+  }
+
+  /** Announces the route of a shard that this node leads or has led. Thread-safe. */
+  void publishRoute(Route route) {
+    handleRoute(route);
+    loop.execute(() -> failureDetector.broadcast(new ControlMessage.Routes(List.of(route))));
+  }
+
+  @Override
+  public long getSyncedPosition() {
+    return services.wal().getSyncedPosition();
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return services.routes().getRoutes();
+  }
+
+  @Override
+  public boolean checkObservation(int witnessNodeId, Observation observation) {
+    if (storage.isBehind(
+        observation.boot().bootCounter(),
+        observation.boot().bootId(),
+        observation.syncedPosition())) {
+      node.getLifecycle()
+          .restartAsSuspect(
+              "node %d saw it at boot %d and log position %d, which it no longer has"
+                  .formatted(
+                      witnessNodeId,
+                      observation.boot().bootCounter(),
+                      observation.syncedPosition()));
+    }
+    return !node.getLifecycle().isStopped();
+  }
+
+  @Override
+  public void handleLivenessChange(Peer peer) {
+    node.executeOnAll(shardLoop -> shardLoop.handleLivenessChange(peer));
+  }
+
+  /** Takes in a route from a peer. It may name this node as leader from before a restart. */
+  @Override
+  public void handleRoutes(List<Route> routes) {
+    List<Route> resignations = new ArrayList<>();
+    for (Route route : routes) {
+      boolean isOutdatedClaim =
+          route.isLedBy(directory.getOwnNodeId())
+              && route.isNewerThan(services.routes().getRoute(route.shard()));
+      if (isOutdatedClaim) {
+        resignations.add(route.withoutLeader());
+      }
+      handleRoute(isOutdatedClaim ? route.withoutLeader() : route);
+    }
+    if (!resignations.isEmpty()) {
+      failureDetector.broadcast(new ControlMessage.Routes(resignations));
+    }
+  }
+
+  @Override
+  public void handleDescriptor(ClusterDescriptor descriptor) {
+    if (descriptor.version() <= directory.getDescriptor().version()) {
+      return;
+    }
+    try {
+      storage.saveDescriptor(ClusterDescriptor.CODEC.encode(descriptor));
+    } catch (IOException e) {
+      node.getLifecycle().handleIoFailure(e);
+      return;
+    }
+    directory.setDescriptor(descriptor);
+    failureDetector.broadcast(new ControlMessage.DescriptorChanged(descriptor));
+    ServerMessage view = node.getClients().createView();
+    node.getClients().getClients().forEach(client -> client.sendNow(view));
+  }
+
+  private void handleRoute(Route route) {
+    if (services.routes().update(route)) {
+      node.executeOnAll(shardLoop -> shardLoop.handleRoute(route));
+    }
+  }
+
+  private void refreshReachability(long tick) {
+    for (int shard = 0; shard < lastReachableTicks.length(); shard++) {
+      Integer leader = services.routes().getRoute(shard).leader();
+      if (leader != null && directory.isAlive(leader)) {
+        lastReachableTicks.set(shard, tick);
+      }
+    }
+  }
+
+  private void detectStalledDisk() {
+    long syncedPosition = getSyncedPosition();
+    boolean isWaiting =
+        syncedPosition == lastSyncedPosition && services.wal().getEndPosition() > syncedPosition;
+    stalledTickCount = isWaiting ? stalledTickCount + 1 : 0;
+    lastSyncedPosition = syncedPosition;
+    boolean isStalled = stalledTickCount > STALLED_TICK_COUNT;
+    if (isStalled != directory.isDegraded()) {
+      LOGGER.warn(
+          isStalled ? "the log sync has stalled; handing shards over" : "the log syncs again");
+      directory.setDegraded(isStalled);
+    }
+  }
+
+  private void deleteQuarantineIfHealed() {
+    if (hasQuarantine && node.getHosts().stream().allMatch(host -> host.getUsage().isSettled())) {
+      hasQuarantine = false;
+      LOGGER.info("every replica has been rebuilt; deleting the quarantined files");
+      backgroundExecutor.execute(
+          () -> {
+            try {
+              storage.deleteQuarantine();
+            } catch (IOException e) {
+              node.getLifecycle().handleIoFailure(e);
+            }
+          });
+    }
+  }
+}

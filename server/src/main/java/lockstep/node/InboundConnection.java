@@ -1,0 +1,159 @@
+package lockstep.node;
+
+import java.time.Duration;
+import java.util.Objects;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.peer.ControlMessage;
+import lockstep.peer.PeerHello;
+import lockstep.protocol.Handshake;
+import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.Limits;
+import lockstep.transport.Connection;
+import lockstep.transport.ConnectionHandler;
+import lockstep.transport.EventLoop;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the handshake of an accepted connection, then passes its frames to a {@link Session}. */
+final class InboundConnection implements ConnectionHandler {
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
+  private static final Codec<HandshakeReply> REPLY_CODEC = Codec.of(HandshakeReply.class);
+
+  private final Node node;
+  private final int lane;
+
+  private @Nullable Connection connection;
+  private Session session = this::handleHandshake;
+  private boolean isAccepted;
+
+  InboundConnection(Node node, int lane) {
+    this.node = node;
+    this.lane = lane;
+  }
+
+  /** Returns the loop that serves {@code lane}. */
+  static EventLoop selectLoop(NodeEnvironment environment, int lane) {
+    return lane == ControlMessage.LANE
+        ? environment.controlLoop()
+        : environment.shardLoops().get(getLoopIndex(environment, lane));
+  }
+
+  private static int getLoopIndex(NodeEnvironment environment, int lane) {
+    return (lane - 1) % environment.shardLoops().size();
+  }
+
+  @Override
+  public void handleOpen(Connection opened) {
+    connection = opened;
+    selectLoop(node.getEnvironment(), lane)
+        .schedule(
+            HANDSHAKE_TIMEOUT.toNanos(),
+            () -> {
+              if (!isAccepted) {
+                opened.close();
+              }
+            });
+  }
+
+  @Override
+  public void handleFrame(byte[] frame, int length) {
+    if (!node.isStopped()) {
+      session.handleFrame(new WireReader(frame, 0, length));
+    }
+  }
+
+  @Override
+  public void handleClose(String reason) {
+    session.handleClose();
+    session = frame -> {};
+  }
+
+  private void handleHandshake(WireReader frame) {
+    int version = new WireReader(frame.getBuffer()).readVarInt();
+    if (version != Limits.PROTOCOL_VERSION) {
+      refuse(
+          "protocol version "
+              + version
+              + " is not supported; this server speaks version "
+              + Limits.PROTOCOL_VERSION);
+      return;
+    }
+    Handshake handshake = HANDSHAKE_CODEC.read(frame);
+    ClusterNode cluster = node.getCluster();
+    long clusterId =
+        cluster == null ? 0 : cluster.getServices().directory().getDescriptor().clusterId();
+    if (handshake.clusterId() != 0 && clusterId != 0 && handshake.clusterId() != clusterId) {
+      refuse(
+          "this server belongs to cluster %x, not %x".formatted(clusterId, handshake.clusterId()));
+    } else if (handshake.role() == Handshake.Role.NODE) {
+      session = next -> handlePeerHello(PeerHello.CODEC.read(next));
+    } else if (handshake.role() == Handshake.Role.ADMINISTRATOR) {
+      accept();
+      session = new AdminSession(getConnection(), node);
+    } else if (cluster == null) {
+      refuse(Node.NO_CLUSTER_MESSAGE);
+    } else if (lane == ControlMessage.LANE) {
+      refuse("lane " + lane + " is reserved for servers; clients use lanes 1 to 255");
+    } else {
+      accept();
+      session =
+          cluster.openClientSession(getConnection(), getLoopIndex(node.getEnvironment(), lane));
+    }
+  }
+
+  private void handlePeerHello(PeerHello hello) {
+    String refusal = checkPeerHello(hello);
+    ClusterNode cluster = node.getCluster();
+    if (refusal != null || cluster == null) {
+      refuse(refusal != null ? refusal : Node.NO_CLUSTER_MESSAGE);
+      return;
+    }
+    accept();
+    session =
+        lane == ControlMessage.LANE
+            ? cluster.openControlSession(getConnection(), hello.boot())
+            : cluster.openReplicationSession(
+                getLoopIndex(node.getEnvironment(), lane), hello.boot());
+  }
+
+  /** Returns why the peer is refused, or null. A node without a cluster joins the peer's. */
+  private @Nullable String checkPeerHello(PeerHello hello) {
+    NodeOptions options = node.getOptions();
+    if (!hello.clusterName().equals(options.clusterName())
+        || hello.targetNodeId() != options.nodeId()) {
+      return "this is node %d of cluster \"%s\", not node %d of cluster \"%s\""
+          .formatted(
+              options.nodeId(), options.clusterName(), hello.targetNodeId(), hello.clusterName());
+    }
+    return lane == ControlMessage.LANE ? node.joinCluster(hello.descriptor()) : null;
+  }
+
+  private void accept() {
+    isAccepted = true;
+    ClusterNode cluster = node.getCluster();
+    ClusterDescriptor descriptor =
+        cluster == null ? null : cluster.getServices().directory().getDescriptor();
+    send(
+        new HandshakeReply.Accepted(
+            descriptor == null ? 0 : descriptor.clusterId(),
+            node.getOptions().nodeId(),
+            descriptor == null ? 0 : descriptor.shardCount()));
+  }
+
+  private void refuse(String reason) {
+    session = frame -> {};
+    send(new HandshakeReply.Refused(reason));
+    getConnection().close();
+  }
+
+  private void send(HandshakeReply reply) {
+    byte[] frame = REPLY_CODEC.encode(reply);
+    getConnection().send(frame, frame.length);
+  }
+
+  private Connection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+}

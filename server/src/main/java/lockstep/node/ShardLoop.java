@@ -1,0 +1,297 @@
+package lockstep.node;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import lockstep.cluster.Route;
+import lockstep.peer.Peer;
+import lockstep.peer.PeerLane;
+import lockstep.peer.WitnessedCodec;
+import lockstep.protocol.ServerMessage;
+import lockstep.replica.Leadership;
+import lockstep.replica.NodeServices;
+import lockstep.replica.ReplicaContext;
+import lockstep.replica.ReplicaMessage;
+import lockstep.replica.ShardHost;
+import lockstep.replica.WalRecord;
+import lockstep.shard.ClientEndpoint;
+import lockstep.transport.EventLoop;
+
+/**
+ * One event loop and the shards that it owns. A cycle handles every input that is waiting, and ends
+ * by closing one entry per shard, requesting one sync and sending one batch to each other loop.
+ */
+final class ShardLoop implements ReplicaContext {
+  private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
+  private static final int MAX_CONCURRENT_FETCHES = 2;
+
+  private final int index;
+  private final EventLoop eventLoop;
+  private final Executor backgroundExecutor;
+  private final ClusterNode node;
+  private final NodeServices services;
+  private final Random random;
+  private final PeerLane<ReplicaMessage> lane;
+  private final LogWriter logWriter;
+  private final List<ShardHost> hosts = new ArrayList<>();
+  private final List<Leadership> unflushedLeaders = new ArrayList<>();
+
+  /** Tasks for each loop, this one included, that leave at the end of the cycle. */
+  private final List<List<Runnable>> mailboxes = new ArrayList<>();
+
+  private final Runnable endCycleTask = this::endCycle;
+  private final Runnable syncedTask = this::handleSynced;
+  private final AtomicBoolean isSyncedTaskQueued = new AtomicBoolean();
+
+  private long nowNanos;
+  private long nextRebalanceNanos;
+  private long unsyncedBytes;
+  private boolean isEndOfCycleQueued;
+
+  ShardLoop(int index, NodeEnvironment environment, ClusterNode node, NodeServices services) {
+    this.index = index;
+    this.eventLoop = environment.shardLoops().get(index);
+    this.backgroundExecutor = environment.backgroundExecutor();
+    this.node = node;
+    this.services = services;
+    random = new Random(environment.random().nextLong());
+    logWriter = new LogWriter(services.wal(), services.directory().getDescriptor().shardCount());
+    lane =
+        new PeerLane<>(
+            eventLoop,
+            environment.network(),
+            index + 1,
+            services.directory(),
+            () ->
+                WitnessedCodec.createForSender(
+                    ReplicaMessage.CODEC, services.wal()::getSyncedPosition),
+            this::handleNodeConnected);
+    environment.shardLoops().forEach(loop -> mailboxes.add(new ArrayList<>()));
+    nextRebalanceNanos = readClock();
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  List<ShardHost> getHosts() {
+    return hosts;
+  }
+
+  /** Updates and returns {@link #nanoTime}. Every frame and task starts with it. */
+  long readClock() {
+    nowNanos = eventLoop.nanoTime();
+    return nowNanos;
+  }
+
+  /** Runs {@code task} on {@code target} with the other tasks that this cycle has for it. */
+  void forward(ShardLoop target, Runnable task) {
+    mailboxes.get(target.index).add(task);
+    queueEndOfCycle();
+  }
+
+  /** Hands a message that this loop received to the host of its shard. */
+  void dispatch(int sourceNodeId, ReplicaMessage message) {
+    ShardLoop owner = node.getOwner(message.shard());
+    if (owner == this) {
+      node.getHost(message.shard()).handleMessage(sourceNodeId, message);
+    } else {
+      forwardMessage(sourceNodeId, message);
+    }
+  }
+
+  void handleTick() {
+    unsyncedBytes = services.wal().getEndPosition() - services.wal().getSyncedPosition();
+    lane.refreshConnections();
+    hosts.forEach(ShardHost::handleTick);
+    schedule(services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT, this::handleTick);
+  }
+
+  void handleLivenessChange(Peer peer) {
+    lane.refreshConnections();
+    if (!peer.isAlive()) {
+      hosts.forEach(host -> host.handleNodeFailure(peer.getNodeId()));
+    }
+  }
+
+  /** Reports a new connection in either direction; messages before it may have been lost. */
+  void handleNodeConnected(int nodeId) {
+    readClock();
+    hosts.forEach(host -> host.handleNodeConnected(nodeId));
+    for (Route route : services.routes().getRoutes()) {
+      if (route.isLedBy(nodeId)) {
+        hosts.forEach(host -> host.handleLinkReset(route.shard()));
+      }
+    }
+  }
+
+  /** The owner pushes a route to clients, so that it follows the old leader's last replies. */
+  void handleRoute(Route route) {
+    if (node.getOwner(route.shard()) == this) {
+      node.getHost(route.shard()).handleRoute();
+      ServerMessage message = new ServerMessage.RouteChanged(route.toShardRoute());
+      node.getClients().getClients().forEach(client -> client.send(this, message));
+    }
+    if (route.leader() != null) {
+      hosts.forEach(host -> host.handleLinkReset(route.shard()));
+    }
+  }
+
+  /** Called on the thread that writes the log, after each sync. */
+  void notifySynced() {
+    if (logWriter.hasUnsyncedRecords() && isSyncedTaskQueued.compareAndSet(false, true)) {
+      execute(syncedTask);
+    }
+  }
+
+  @Override
+  public NodeServices getServices() {
+    return services;
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public long nextRandom(long bound) {
+    return random.nextLong(bound);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    eventLoop.execute(() -> runTask(task));
+  }
+
+  @Override
+  public void executeAfterIo(Runnable task) {
+    schedule(1, task);
+  }
+
+  @Override
+  public <T> void runInBackground(IoTask<T> task, Consumer<T> onResult) {
+    backgroundExecutor.execute(
+        () -> {
+          try {
+            T result = task.run();
+            execute(() -> onResult.accept(result));
+          } catch (IOException e) {
+            node.getLifecycle().handleIoFailure(e);
+          }
+        });
+  }
+
+  @Override
+  public long save(ShardHost host, WalRecord record) {
+    queueEndOfCycle();
+    return logWriter.append(host, record);
+  }
+
+  @Override
+  public long getUnsyncedBytes() {
+    return unsyncedBytes;
+  }
+
+  @Override
+  public void scheduleFlush(Leadership leadership) {
+    unflushedLeaders.add(leadership);
+    queueEndOfCycle();
+  }
+
+  @Override
+  public void sendToNode(int nodeId, ReplicaMessage message) {
+    if (nodeId == services.directory().getOwnNodeId()) {
+      forwardMessage(nodeId, message);
+    } else {
+      lane.send(nodeId, message);
+    }
+  }
+
+  @Override
+  public void sendToClient(ClientEndpoint client, ServerMessage message) {
+    ((ClientSession) client).send(this, message);
+  }
+
+  @Override
+  public void publishRoute(Route route) {
+    node.getControl().publishRoute(route);
+  }
+
+  @Override
+  public boolean isShardReachable(int shard) {
+    return node.getControl().isShardReachable(shard);
+  }
+
+  @Override
+  public boolean tryStartRebalance() {
+    boolean isAllowed = nowNanos - nextRebalanceNanos >= 0;
+    if (isAllowed) {
+      nextRebalanceNanos = nowNanos + 2 * services.timeouts().failureNanos();
+    }
+    return isAllowed;
+  }
+
+  @Override
+  public boolean canFetchSnapshot() {
+    return hosts.stream().filter(ShardHost::isFetchingSnapshot).count() < MAX_CONCURRENT_FETCHES;
+  }
+
+  @Override
+  public void reportSuspectDisk(String reason) {
+    node.getLifecycle().restartAsSuspect(reason);
+  }
+
+  private void forwardMessage(int sourceNodeId, ReplicaMessage message) {
+    ShardLoop owner = node.getOwner(message.shard());
+    forward(owner, () -> node.getHost(message.shard()).handleMessage(sourceNodeId, message));
+  }
+
+  private void schedule(long delayNanos, Runnable task) {
+    eventLoop.schedule(delayNanos, () -> runTask(task));
+  }
+
+  private void runTask(Runnable task) {
+    if (!node.getLifecycle().isStopped()) {
+      readClock();
+      task.run();
+    }
+  }
+
+  private void queueEndOfCycle() {
+    if (!isEndOfCycleQueued) {
+      isEndOfCycleQueued = true;
+      eventLoop.execute(endCycleTask);
+    }
+  }
+
+  private void endCycle() {
+    // A flush can resume waiting inputs, which add to the list.
+    for (int position = 0; position < unflushedLeaders.size(); position++) {
+      unflushedLeaders.get(position).flush();
+    }
+    unflushedLeaders.clear();
+    logWriter.requestSync();
+    for (int target = 0; target < mailboxes.size(); target++) {
+      List<Runnable> tasks = mailboxes.get(target);
+      if (!tasks.isEmpty()) {
+        mailboxes.set(target, new ArrayList<>());
+        node.getLoops().get(target).execute(() -> tasks.forEach(Runnable::run));
+      }
+    }
+    isEndOfCycleQueued = false;
+  }
+
+  private void handleSynced() {
+    isSyncedTaskQueued.set(false);
+    logWriter.reportSyncedRecords();
+  }
+}

@@ -1,0 +1,41 @@
+package lockstep.peer;
+
+import java.util.List;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Route;
+import lockstep.peer.PeerHello.Boot;
+import lockstep.wire.Codec;
+import lockstep.wire.Tag;
+
+/** A message between the control loops of two nodes. */
+public sealed interface ControlMessage {
+  Codec<ControlMessage> CODEC = Codec.of(ControlMessage.class);
+
+  /** The lane of control connections. Shard loop {@code i} uses lane {@code i + 1}. */
+  int LANE = 0;
+
+  /** The heartbeat of a pair of nodes; answered with a {@link Pong} on the same connection. */
+  @Tag(0)
+  record Ping(long syncedPosition) implements ControlMessage {}
+
+  /**
+   * Shows that messages flow in both directions.
+   *
+   * @param isDegraded whether the answering node should lead no shard
+   * @param observations what the answering node has seen of the caller's earlier boots
+   */
+  @Tag(1)
+  record Pong(long incarnation, boolean isDegraded, List<Observation> observations)
+      implements ControlMessage {}
+
+  /** Routes that changed, or all of them on a new connection. */
+  @Tag(2)
+  record Routes(List<Route> routes) implements ControlMessage {}
+
+  /** The set of nodes changed. */
+  @Tag(3)
+  record DescriptorChanged(ClusterDescriptor descriptor) implements ControlMessage {}
+
+  /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
+  record Observation(Boot boot, long syncedPosition) {}
+}

@@ -1,0 +1,49 @@
+package lockstep.peer;
+
+import lockstep.peer.ControlMessage.DescriptorChanged;
+import lockstep.peer.ControlMessage.Ping;
+import lockstep.peer.ControlMessage.Pong;
+import lockstep.peer.ControlMessage.Routes;
+import lockstep.peer.PeerHello.Boot;
+import lockstep.transport.MessageSender;
+import lockstep.wire.WireReader;
+
+/** The accepting side of a peer's control connection. Runs on the control loop. */
+public final class ControlSession {
+  private final MessageSender<ControlMessage> sender;
+  private final Boot boot;
+  private final Witness witness;
+  private final PeerDirectory directory;
+  private final PeerEvents events;
+
+  public ControlSession(
+      MessageSender<ControlMessage> sender,
+      Boot boot,
+      Witness witness,
+      PeerDirectory directory,
+      PeerEvents events) {
+    this.sender = sender;
+    this.boot = boot;
+    this.witness = witness;
+    this.directory = directory;
+    this.events = events;
+  }
+
+  public void handleFrame(WireReader frame) {
+    while (frame.hasRemaining()) {
+      ControlMessage message = ControlMessage.CODEC.read(frame);
+      if (message instanceof Ping ping) {
+        witness.getRecord(boot).observe(ping.syncedPosition());
+        sender.send(
+            new Pong(
+                directory.getOwnIncarnation(),
+                directory.isDegraded(),
+                witness.getObservations(boot)));
+      } else if (message instanceof Routes routes) {
+        events.handleRoutes(routes.routes());
+      } else if (message instanceof DescriptorChanged changed) {
+        events.handleDescriptor(changed.descriptor());
+      }
+    }
+  }
+}

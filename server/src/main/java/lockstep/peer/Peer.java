@@ -1,0 +1,71 @@
+package lockstep.peer;
+
+import lockstep.transport.Address;
+
+/** What the failure detector knows of another node. The control loop writes; any thread reads. */
+public final class Peer {
+  private final int nodeId;
+  private final Address address;
+
+  private volatile boolean isAlive;
+  private volatile boolean hasAnswered;
+  private volatile boolean isDegraded;
+  private volatile long incarnation;
+  private volatile long healthySinceNanos;
+  private volatile long connectionEpoch;
+
+  Peer(int nodeId, Address address) {
+    this.nodeId = nodeId;
+    this.address = address;
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  /** Returns whether the peer has compared this node's disk with what it saw earlier. */
+  public boolean hasAnswered() {
+    return hasAnswered;
+  }
+
+  /** Returns the incarnation of the peer's data directory. Valid while the peer is alive. */
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns whether the peer has been alive and fit to lead for {@code durationNanos}. */
+  public boolean isHealthyFor(long durationNanos, long nowNanos) {
+    return isAlive && !isDegraded && nowNanos - healthySinceNanos >= durationNanos;
+  }
+
+  /** Returns a number that increases when all connections to the peer should be reopened. */
+  public long getConnectionEpoch() {
+    return connectionEpoch;
+  }
+
+  void setConnectionEpoch(long epoch) {
+    connectionEpoch = epoch;
+  }
+
+  void markAlive(ControlMessage.Pong pong, long nowNanos) {
+    if (!isAlive || isDegraded) {
+      healthySinceNanos = nowNanos;
+    }
+    incarnation = pong.incarnation();
+    isDegraded = pong.isDegraded();
+    hasAnswered = true;
+    isAlive = true;
+  }
+
+  void markFailed() {
+    isAlive = false;
+  }
+}

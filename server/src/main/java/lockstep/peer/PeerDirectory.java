@@ -1,0 +1,80 @@
+package lockstep.peer;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/** This node and the others of its cluster. The control loop writes; any thread reads. */
+public final class PeerDirectory {
+  private final String clusterName;
+  private final PeerHello.Boot boot;
+
+  private volatile ClusterDescriptor descriptor;
+  private volatile Map<Integer, Peer> peers = Map.of();
+  private volatile boolean isDegraded;
+
+  public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
+    this.clusterName = clusterName;
+    this.boot = boot;
+    this.descriptor = descriptor;
+    setDescriptor(descriptor);
+  }
+
+  public int getOwnNodeId() {
+    return boot.nodeId();
+  }
+
+  public long getOwnIncarnation() {
+    return boot.incarnation();
+  }
+
+  public ClusterDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  /** Replaces the descriptor. Peers whose address is unchanged keep their state. */
+  public void setDescriptor(ClusterDescriptor newDescriptor) {
+    Map<Integer, Peer> newPeers = new TreeMap<>();
+    for (NodeDescriptor node : newDescriptor.nodes()) {
+      Peer known = peers.get(node.nodeId());
+      if (known != null && known.getAddress().equals(node.address())) {
+        newPeers.put(node.nodeId(), known);
+      } else if (node.nodeId() != getOwnNodeId()) {
+        newPeers.put(node.nodeId(), new Peer(node.nodeId(), node.address()));
+      }
+    }
+    peers = Collections.unmodifiableMap(newPeers);
+    descriptor = newDescriptor;
+  }
+
+  /** Returns the other nodes, ordered by id. */
+  public Collection<Peer> getPeers() {
+    return peers.values();
+  }
+
+  public @Nullable Peer findPeer(int nodeId) {
+    return peers.get(nodeId);
+  }
+
+  public boolean isAlive(int nodeId) {
+    Peer peer = findPeer(nodeId);
+    return peer == null ? nodeId == getOwnNodeId() : peer.isAlive();
+  }
+
+  /** Returns whether this node should lead no shard, because its disk has stalled. */
+  public boolean isDegraded() {
+    return isDegraded;
+  }
+
+  public void setDegraded(boolean degraded) {
+    isDegraded = degraded;
+  }
+
+  PeerHello createHello(int targetNodeId) {
+    return new PeerHello(clusterName, descriptor, targetNodeId, boot);
+  }
+}

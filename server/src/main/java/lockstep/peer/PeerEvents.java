@@ -1,0 +1,23 @@
+package lockstep.peer;
+
+import java.util.List;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Route;
+import lockstep.peer.ControlMessage.Observation;
+
+/** What the control connections need from their node, and report to it, on the control loop. */
+public interface PeerEvents {
+  long getSyncedPosition();
+
+  List<Route> getRoutes();
+
+  /** Returns whether this node's disk is consistent with {@code observation}. */
+  boolean checkObservation(int witnessNodeId, Observation observation);
+
+  /** {@link Peer#isAlive} has changed. */
+  void handleLivenessChange(Peer peer);
+
+  void handleRoutes(List<Route> routes);
+
+  void handleDescriptor(ClusterDescriptor descriptor);
+}

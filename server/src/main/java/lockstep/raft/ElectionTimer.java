@@ -1,0 +1,50 @@
+package lockstep.raft;
+
+/** Decides when a replica that has no leader starts its next pre-vote. */
+final class ElectionTimer {
+  private static final int MAX_BACKOFF_SHIFT = 4;
+
+  private final RaftState state;
+  private long deadlineNanos;
+  private int unsuccessfulTermCount;
+
+  ElectionTimer(RaftState state) {
+    this.state = state;
+    deadlineNanos = state.host.nanoTime();
+  }
+
+  boolean isExpired() {
+    return state.host.nanoTime() - deadlineNanos >= 0;
+  }
+
+  void expire() {
+    deadlineNanos = state.host.nanoTime();
+  }
+
+  /** Waits for the live voters that are preferred to this one, other than {@code failedNodeId}. */
+  void scheduleByRank(int failedNodeId) {
+    long rank =
+        state.getMembership().getVoters().stream()
+            .takeWhile(voter -> voter.replicaId() != state.replicaId)
+            .filter(voter -> voter.nodeId() != failedNodeId)
+            .filter(voter -> state.host.isNodeAlive(voter.nodeId()))
+            .count();
+    deadlineNanos = state.host.nanoTime() + rank * state.timeouts.getStaggerNanos();
+    unsuccessfulTermCount = 0;
+  }
+
+  /** Waits for the answers to a pre-vote, which need no disk write. */
+  void scheduleAfterPreVote() {
+    scheduleRandomly(state.timeouts.failureNanos() / 2);
+  }
+
+  /** Waits for an election to finish; longer each time, in case the disks are slow. */
+  void scheduleAfterVote() {
+    int shift = Math.min(unsuccessfulTermCount++, MAX_BACKOFF_SHIFT);
+    scheduleRandomly((state.timeouts.failureNanos() / 2) << shift);
+  }
+
+  private void scheduleRandomly(long minDelayNanos) {
+    deadlineNanos = state.host.nanoTime() + minDelayNanos + state.host.nextRandom(minDelayNanos);
+  }
+}

@@ -1,0 +1,110 @@
+package lockstep.raft;
+
+import java.util.List;
+import lockstep.raft.RaftMessage.Append;
+import lockstep.raft.RaftMessage.AppendAccepted;
+import lockstep.raft.RaftMessage.AppendRejected;
+import lockstep.raft.RaftMessage.SnapshotRequired;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the log of one term's leader (Raft paper, section 5.3). Learners are followers too. */
+final class Follower implements Role {
+  private final RaftState state;
+  private final RaftLog log;
+
+  private @Nullable ReplicaAddress leader;
+  private long lastContactNanos;
+  private long matchIndex;
+  private long acknowledgedIndex;
+  private long readRound;
+
+  Follower(RaftState state) {
+    this.state = state;
+    this.log = state.log;
+  }
+
+  @Nullable ReplicaAddress getLeader() {
+    return leader;
+  }
+
+  void recordContact(ReplicaAddress source) {
+    leader = source;
+    lastContactNanos = state.host.nanoTime();
+  }
+
+  /** Returns whether there is a leader that has been silent for the election timeout. */
+  boolean isLeaderSilent() {
+    return leader != null
+        && state.host.nanoTime() - lastContactNanos > state.timeouts.getElectionNanos();
+  }
+
+  void forgetLeader() {
+    leader = null;
+  }
+
+  void handleAppend(ReplicaAddress source, Append append) {
+    readRound = Math.max(readRound, append.readRound());
+    long previousIndex = append.previousIndex();
+    if (!hasEntry(previousIndex, append.previousTerm())) {
+      long hintIndex =
+          previousIndex > log.getLastIndex()
+              ? log.getLastIndex()
+              : Math.max(state.getCommitIndex(), log.getTermStartIndex(previousIndex) - 1);
+      state.send(source, new AppendRejected(state.getTerm(), previousIndex, hintIndex, readRound));
+      return;
+    }
+    List<LogEntry> entries = append.entries();
+    for (int offset = 0; offset < entries.size(); offset++) {
+      storeEntry(previousIndex + 1 + offset, entries.get(offset));
+    }
+    matchIndex = Math.max(matchIndex, previousIndex + entries.size());
+    state.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+    if (entries.isEmpty() || log.getSyncedIndex() >= matchIndex) {
+      sendAcknowledgement(source);
+    }
+  }
+
+  void handleSnapshotRequired(ReplicaAddress source, SnapshotRequired message) {
+    readRound = Math.max(readRound, message.readRound());
+    if (state.getCommitIndex() >= message.baseIndex()) {
+      matchIndex = Math.max(matchIndex, message.baseIndex());
+    } else {
+      state.host.fetchSnapshot(source.nodeId());
+    }
+    sendAcknowledgement(source);
+  }
+
+  void handleSynced() {
+    if (leader != null && Math.min(matchIndex, log.getSyncedIndex()) > acknowledgedIndex) {
+      sendAcknowledgement(leader);
+    }
+  }
+
+  /** Returns whether the log has the leader's entry. Committed entries equal it by definition. */
+  private boolean hasEntry(long index, long term) {
+    return index < log.getBaseIndex() || log.contains(index, term);
+  }
+
+  private void storeEntry(long index, LogEntry entry) {
+    if (hasEntry(index, entry.term())) {
+      return;
+    }
+    if (index <= state.getCommitIndex()) {
+      throw new IllegalStateException(
+          "the leader of term " + state.getTerm() + " conflicts with committed entry " + index);
+    }
+    if (index <= log.getLastIndex()) {
+      log.truncate(index);
+      state.host.handleTruncation(index);
+    }
+    state.appendEntry(entry);
+  }
+
+  private void sendAcknowledgement(ReplicaAddress target) {
+    acknowledgedIndex = Math.min(matchIndex, log.getSyncedIndex());
+    state.send(
+        target,
+        new AppendAccepted(
+            state.getTerm(), matchIndex, acknowledgedIndex, readRound, state.host.isReadyToLead()));
+  }
+}

@@ -1,0 +1,221 @@
+package lockstep.raft;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import lockstep.raft.RaftMessage.AppendAccepted;
+import lockstep.raft.RaftMessage.AppendRejected;
+import lockstep.raft.RaftMessage.TimeoutNow;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leadership: replication, commitment, ReadIndex, membership change and transfer. */
+public final class Leader implements Role {
+  private static final byte[] NO_PAYLOAD = new byte[0];
+
+  private final RaftState state;
+  private final RaftLog log;
+  private final long termStartIndex;
+
+  private List<Replicator> replicators = List.of();
+  private Replicator[] otherVoters = new Replicator[0];
+  private long[] quorumValues = new long[0];
+  private long readRound;
+  private long confirmedReadRound;
+  private @Nullable Replicator transferTarget;
+  private long transferStartNanos;
+  private boolean hasSentTimeoutNow;
+
+  Leader(RaftState state) {
+    this.state = state;
+    this.log = state.log;
+    termStartIndex = log.getLastIndex() + 1;
+    configureReplicators(state.getMembership());
+    propose(NO_PAYLOAD);
+  }
+
+  /** Appends an entry and sends it, in parallel with the leader's own sync. Returns its index. */
+  public long propose(byte[] payload) {
+    return appendEntry(new LogEntry(state.getTerm(), null, payload));
+  }
+
+  /** Starts a ReadIndex round (Ongaro's thesis, section 6.4) and returns its number. */
+  public long startReadRound() {
+    readRound++;
+    for (Replicator voter : otherVoters) {
+      voter.sendHeartbeat();
+    }
+    advanceQuorumState();
+    return readRound;
+  }
+
+  /** Returns the latest round for which a majority has confirmed this leader. */
+  public long getConfirmedReadRound() {
+    return confirmedReadRound;
+  }
+
+  /**
+   * Returns whether a membership change may start. An entry of this term must have committed first,
+   * or changes from two terms could form disjoint majorities.
+   */
+  public boolean canChangeMembership() {
+    return state.getCommitIndex() >= Math.max(termStartIndex, log.getLastMembershipIndex())
+        && transferTarget == null;
+  }
+
+  /** Appends {@code membership}, in which this replica must be a voter. */
+  public void changeMembership(Membership membership) {
+    if (!canChangeMembership() || !membership.isVoter(state.replicaId)) {
+      throw new IllegalStateException("cannot change the membership to " + membership);
+    }
+    configureReplicators(membership);
+    appendEntry(new LogEntry(state.getTerm(), membership, NO_PAYLOAD));
+    advanceQuorumState();
+  }
+
+  /** Returns whether {@code member} answers and has been sent the whole log. */
+  public boolean isCaughtUp(Member member) {
+    Replicator replicator = findReplicator(member.replicaId());
+    return member.replicaId() == state.replicaId || (replicator != null && replicator.isCaughtUp());
+  }
+
+  /** Returns whether {@code member} is another replica that could serve as leader at once. */
+  public boolean isReadyToLead(Member member) {
+    Replicator replicator = findReplicator(member.replicaId());
+    return replicator != null && replicator.isCaughtUp() && replicator.isReadyToLead();
+  }
+
+  /** Starts handing over to the voter {@code target}. Propose nothing while that lasts. */
+  public void startTransfer(Member target) {
+    transferTarget = findReplicator(target.replicaId());
+    transferStartNanos = state.host.nanoTime();
+    hasSentTimeoutNow = false;
+    continueTransfer();
+  }
+
+  public boolean isTransferring() {
+    return transferTarget != null;
+  }
+
+  /** Returns the highest index that every reachable replica has acknowledged. */
+  public long getReplicatedIndex() {
+    long index = log.getLastIndex();
+    for (Replicator replicator : replicators) {
+      if (state.host.isNodeAlive(replicator.getTarget().nodeId())) {
+        index = Math.min(index, replicator.getSyncedIndex());
+      }
+    }
+    return index;
+  }
+
+  void handleReply(ReplicaAddress source, RaftMessage reply) {
+    Replicator replicator = findReplicator(source.replicaId());
+    if (replicator == null) {
+      return;
+    }
+    if (reply instanceof AppendAccepted accepted) {
+      replicator.handleAccepted(accepted);
+    } else if (reply instanceof AppendRejected rejected) {
+      replicator.handleRejected(rejected);
+    }
+    advanceQuorumState();
+  }
+
+  void handleTick() {
+    replicators.forEach(Replicator::handleTick);
+    if (transferTarget != null
+        && state.host.nanoTime() - transferStartNanos > state.timeouts.getTransferNanos()) {
+      transferTarget = null;
+    }
+  }
+
+  /** Detects at once what was lost while {@code nodeId} was disconnected. */
+  void handleNodeConnected(int nodeId) {
+    for (Replicator replicator : replicators) {
+      if (replicator.getTarget().nodeId() == nodeId) {
+        replicator.sendHeartbeat();
+      }
+    }
+  }
+
+  /** Check-quorum (section 6.2). */
+  boolean hasActiveQuorum() {
+    return getQuorumValue(1, voter -> voter.isActive() ? 1 : 0) == 1;
+  }
+
+  void stop() {
+    replicators.forEach(Replicator::stop);
+  }
+
+  /** Commits by counting replicas only for entries of this term (Raft paper, section 5.4.2). */
+  void advanceQuorumState() {
+    long quorumIndex = getQuorumValue(log.getSyncedIndex(), Replicator::getSyncedIndex);
+    if (quorumIndex >= termStartIndex) {
+      state.advanceCommitIndex(quorumIndex);
+    }
+    if (confirmedReadRound < readRound) {
+      confirmedReadRound =
+          Math.max(confirmedReadRound, getQuorumValue(readRound, Replicator::getReadRound));
+    }
+    continueTransfer();
+  }
+
+  private long appendEntry(LogEntry entry) {
+    state.appendEntry(entry);
+    for (int index = 0; index < replicators.size(); index++) {
+      replicators.get(index).sendEntries();
+    }
+    return log.getLastIndex();
+  }
+
+  private void continueTransfer() {
+    if (transferTarget != null
+        && !hasSentTimeoutNow
+        && Math.min(transferTarget.getSyncedIndex(), state.getCommitIndex())
+            == log.getLastIndex()) {
+      hasSentTimeoutNow = true;
+      state.send(transferTarget.getTarget(), new TimeoutNow(state.getTerm()));
+    }
+  }
+
+  /** Returns the highest value that a majority of voters has reached. */
+  private long getQuorumValue(long ownValue, ToLongFunction<Replicator> valueOf) {
+    for (int index = 0; index < otherVoters.length; index++) {
+      quorumValues[index] = valueOf.applyAsLong(otherVoters[index]);
+    }
+    quorumValues[otherVoters.length] = ownValue;
+    Arrays.sort(quorumValues);
+    return quorumValues[(quorumValues.length - 1) / 2];
+  }
+
+  private void configureReplicators(Membership membership) {
+    List<Replicator> configured = new ArrayList<>();
+    for (Member member : membership.members()) {
+      if (member.replicaId() != state.replicaId) {
+        Replicator existing = findReplicator(member.replicaId());
+        configured.add(
+            existing != null
+                ? existing
+                : new Replicator(state, member.getAddress(), () -> readRound));
+      }
+    }
+    replicators.stream()
+        .filter(previous -> !configured.contains(previous))
+        .forEach(Replicator::stop);
+    replicators = configured;
+    otherVoters =
+        configured.stream()
+            .filter(replicator -> membership.isVoter(replicator.getTarget().replicaId()))
+            .toArray(Replicator[]::new);
+    quorumValues = new long[otherVoters.length + 1];
+  }
+
+  private @Nullable Replicator findReplicator(long replicaId) {
+    for (int index = 0; index < replicators.size(); index++) {
+      if (replicators.get(index).getTarget().replicaId() == replicaId) {
+        return replicators.get(index);
+      }
+    }
+    return null;
+  }
+}

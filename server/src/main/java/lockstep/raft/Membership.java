@@ -1,0 +1,80 @@
+package lockstep.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of a shard. Each method that returns a membership changes at most one voter, as
+ * single-server changes require (Ongaro's thesis, section 4.1).
+ *
+ * @param members in order of preference for leadership, at most one per node
+ */
+public record Membership(List<Member> members, long nextReplicaId) {
+  public @Nullable Member findMember(long replicaId) {
+    for (Member member : members) {
+      if (member.replicaId() == replicaId) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable Member findMemberOnNode(int nodeId) {
+    for (Member member : members) {
+      if (member.nodeId() == nodeId) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  public boolean isVoter(long replicaId) {
+    Member member = findMember(replicaId);
+    return member != null && member.isVoter();
+  }
+
+  /** Returns whether {@code replicaId} was once a member and is not any more. */
+  public boolean hasRemoved(long replicaId) {
+    return replicaId < nextReplicaId && findMember(replicaId) == null;
+  }
+
+  public List<Member> getVoters() {
+    return members.stream().filter(Member::isVoter).toList();
+  }
+
+  public int getQuorumSize() {
+    return getVoters().size() / 2 + 1;
+  }
+
+  /** Adds a learner under a new id. It replaces the member that the node has, if any. */
+  public Membership withLearner(int nodeId, long incarnation) {
+    List<Member> result = new ArrayList<>(members);
+    Member learner = new Member(nextReplicaId, nodeId, incarnation, false);
+    Member previous = findMemberOnNode(nodeId);
+    if (previous == null) {
+      result.add(learner);
+    } else {
+      result.set(result.indexOf(previous), learner);
+    }
+    return new Membership(List.copyOf(result), nextReplicaId + 1);
+  }
+
+  public Membership withPromotion(Member learner) {
+    Member voter = new Member(learner.replicaId(), learner.nodeId(), learner.incarnation(), true);
+    return new Membership(
+        members.stream().map(member -> member.equals(learner) ? voter : member).toList(),
+        nextReplicaId);
+  }
+
+  public Membership withoutMember(Member removed) {
+    return new Membership(
+        members.stream().filter(member -> !member.equals(removed)).toList(), nextReplicaId);
+  }
+
+  public Membership withPreferredLeader(Member preferred) {
+    List<Member> result = new ArrayList<>(withoutMember(preferred).members);
+    result.add(0, preferred);
+    return new Membership(List.copyOf(result), nextReplicaId);
+  }
+}

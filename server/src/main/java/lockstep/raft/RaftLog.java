@@ -1,0 +1,207 @@
+package lockstep.raft;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The index of one replica's entries. It knows the term and the write-ahead log position of every
+ * entry after its base, and keeps the entries themselves only for a suffix, the cache.
+ */
+public final class RaftLog {
+  private final LongArrayList positions = new LongArrayList();
+  private final List<LogEntry> cache = new ArrayList<>();
+
+  /** Each maps the first index at which a value holds, and has a key at or below the base. */
+  private final NavigableMap<Long, Long> terms = new TreeMap<>();
+
+  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+
+  private long baseIndex;
+  private long syncedIndex;
+  private long cacheBytes;
+  private long lastTerm;
+  private long lastTermStartIndex;
+
+  public RaftLog(LogPrefix base) {
+    reset(base);
+  }
+
+  /** Returns the index before the first entry. */
+  public long getBaseIndex() {
+    return baseIndex;
+  }
+
+  public long getLastIndex() {
+    return baseIndex + positions.size();
+  }
+
+  public long getLastTerm() {
+    return lastTerm;
+  }
+
+  public long getSyncedIndex() {
+    return syncedIndex;
+  }
+
+  public long getFirstCachedIndex() {
+    return getLastIndex() - cache.size() + 1;
+  }
+
+  public long getCacheBytes() {
+    return cacheBytes;
+  }
+
+  /** Returns the term at {@code index}, which is from the base index to the last index. */
+  public long getTerm(long index) {
+    checkIndex(index, baseIndex);
+    return index >= lastTermStartIndex ? lastTerm : getFloorEntry(terms, index).getValue();
+  }
+
+  /** Returns the lowest known index that has the same term as {@code index}. */
+  long getTermStartIndex(long index) {
+    return getFloorEntry(terms, index).getKey();
+  }
+
+  public boolean contains(long index, long term) {
+    return index >= baseIndex && index <= getLastIndex() && getTerm(index) == term;
+  }
+
+  public Membership getMembership(long index) {
+    return getFloorEntry(memberships, index).getValue();
+  }
+
+  /** Returns the index from which the latest membership holds. */
+  long getLastMembershipIndex() {
+    return memberships.lastKey();
+  }
+
+  public LogPrefix getPrefix(long index) {
+    return new LogPrefix(index, getTerm(index), getMembership(index));
+  }
+
+  public LogEntry getCachedEntry(long index) {
+    checkIndex(index, getFirstCachedIndex());
+    return cache.get((int) (index - getFirstCachedIndex()));
+  }
+
+  public long getPosition(long index) {
+    checkIndex(index, baseIndex + 1);
+    return positions.getLong((int) (index - baseIndex - 1));
+  }
+
+  /**
+   * Returns the positions of the entries from {@code startIndex} to {@code endIndex}, exclusive.
+   */
+  public long[] getPositions(long startIndex, long endIndex) {
+    long[] result = new long[(int) (endIndex - startIndex)];
+    positions.getElements((int) (startIndex - baseIndex - 1), result, 0, result.length);
+    return result;
+  }
+
+  public void append(LogEntry entry, long position) {
+    positions.add(position);
+    cache.add(entry);
+    cacheBytes += entry.getSizeBytes();
+    if (entry.term() != lastTerm) {
+      terms.put(getLastIndex(), entry.term());
+      refreshLastTerm();
+    }
+    if (entry.membership() != null) {
+      memberships.put(getLastIndex(), entry.membership());
+    }
+  }
+
+  /** Removes the entries from {@code firstRemovedIndex} on. */
+  public void truncate(long firstRemovedIndex) {
+    checkIndex(firstRemovedIndex, baseIndex + 1);
+    removeFromCache((int) Math.max(0, firstRemovedIndex - getFirstCachedIndex()), cache.size());
+    positions.size((int) (firstRemovedIndex - baseIndex - 1));
+    terms.tailMap(firstRemovedIndex, true).clear();
+    memberships.tailMap(firstRemovedIndex, true).clear();
+    syncedIndex = Math.min(syncedIndex, firstRemovedIndex - 1);
+    refreshLastTerm();
+  }
+
+  /** Removes all entries. */
+  public void reset(LogPrefix base) {
+    positions.clear();
+    removeFromCache(0, cache.size());
+    terms.clear();
+    memberships.clear();
+    baseIndex = base.index();
+    syncedIndex = base.index();
+    rebase(base);
+  }
+
+  /** Replaces the entries up to {@code base.index()} by {@code base}. */
+  public void rebase(LogPrefix base) {
+    checkIndex(base.index(), baseIndex);
+    evict(base.index());
+    positions.removeElements(0, (int) (base.index() - baseIndex));
+    positions.trim(2 * positions.size() + 1024);
+    baseIndex = base.index();
+    syncedIndex = Math.max(syncedIndex, baseIndex);
+    terms.headMap(baseIndex, true).clear();
+    terms.put(baseIndex, base.term());
+    memberships.headMap(baseIndex, true).clear();
+    memberships.put(baseIndex, base.membership());
+    refreshLastTerm();
+  }
+
+  /** Forgets the uncached entries up to {@code maxIndex} that lie below {@code startPosition}. */
+  public void compact(long startPosition, long maxIndex) {
+    long limit = Math.min(maxIndex, getFirstCachedIndex() - 1);
+    long index = baseIndex;
+    while (index < limit && getPosition(index + 1) < startPosition) {
+      index++;
+    }
+    if (index > baseIndex) {
+      rebase(getPrefix(index));
+    }
+  }
+
+  /** Removes the entries up to {@code index} from the cache. */
+  public void evict(long index) {
+    removeFromCache(0, (int) Math.max(0, index - getFirstCachedIndex() + 1));
+  }
+
+  /** Records that the write-ahead log is durable below {@code syncedPosition}. */
+  public void markSynced(long syncedPosition) {
+    while (syncedIndex < getLastIndex() && getPosition(syncedIndex + 1) < syncedPosition) {
+      syncedIndex++;
+    }
+  }
+
+  private void removeFromCache(int start, int end) {
+    List<LogEntry> removed = cache.subList(start, end);
+    for (LogEntry entry : removed) {
+      cacheBytes -= entry.getSizeBytes();
+    }
+    removed.clear();
+  }
+
+  private void refreshLastTerm() {
+    Map.Entry<Long, Long> last = getFloorEntry(terms, Long.MAX_VALUE);
+    lastTermStartIndex = last.getKey();
+    lastTerm = last.getValue();
+  }
+
+  private void checkIndex(long index, long minIndex) {
+    if (index < minIndex || index > getLastIndex()) {
+      throw new IllegalStateException(
+          "log index " + index + " is not in " + minIndex + ".." + getLastIndex());
+    }
+  }
+
+  private static <V> Map.Entry<Long, V> getFloorEntry(NavigableMap<Long, V> map, long index) {
+    Map.Entry<Long, V> entry = map.floorEntry(index);
+    if (entry == null) {
+      throw new IllegalStateException("log index " + index + " is below the base");
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,60 @@
+package lockstep.raft;
+
+import java.util.List;
+import lockstep.wire.Tag;
+
+/** A message between two replicas of one shard. Any may be lost, duplicated or reordered. */
+public sealed interface RaftMessage {
+  /** Returns the sender's term, except in a pre-vote and its grant, where it is the next term. */
+  long term();
+
+  /** A message that only the leader of {@link #term} sends. */
+  sealed interface LeaderMessage extends RaftMessage {}
+
+  /**
+   * AppendEntries; a heartbeat if {@code entries} is empty.
+   *
+   * @param readRound the leader's latest ReadIndex round, which replies echo
+   */
+  @Tag(0)
+  record Append(
+      long term,
+      long previousIndex,
+      long previousTerm,
+      List<LogEntry> entries,
+      long commitIndex,
+      long readRound)
+      implements LeaderMessage {}
+
+  /**
+   * The follower's log equals the leader's up to {@code matchIndex}.
+   *
+   * @param syncedIndex how much of that prefix is durable; only this counts toward a commit
+   */
+  @Tag(1)
+  record AppendAccepted(
+      long term, long matchIndex, long syncedIndex, long readRound, boolean isReadyToLead)
+      implements RaftMessage {}
+
+  /** The follower lacks {@code previousIndex}, and its log may match up to {@code hintIndex}. */
+  @Tag(2)
+  record AppendRejected(long term, long previousIndex, long hintIndex, long readRound)
+      implements RaftMessage {}
+
+  /** RequestVote. A pre-vote changes no state (Ongaro's thesis, section 9.6). */
+  @Tag(3)
+  record VoteRequest(long term, long lastIndex, long lastTerm, boolean isPreVote)
+      implements RaftMessage {}
+
+  /** Answers a {@link VoteRequest}. */
+  @Tag(4)
+  record VoteReply(long term, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+
+  /** Tells a follower to start an election without a pre-vote (section 3.10). */
+  @Tag(5)
+  record TimeoutNow(long term) implements LeaderMessage {}
+
+  /** The heartbeat for a follower that needs entries up to {@code baseIndex}, which are deleted. */
+  @Tag(6)
+  record SnapshotRequired(long term, long baseIndex, long readRound) implements LeaderMessage {}
+}

@@ -1,0 +1,288 @@
+package lockstep.raft;
+
+import java.util.Objects;
+import lockstep.raft.RaftMessage.Append;
+import lockstep.raft.RaftMessage.AppendRejected;
+import lockstep.raft.RaftMessage.LeaderMessage;
+import lockstep.raft.RaftMessage.SnapshotRequired;
+import lockstep.raft.RaftMessage.VoteReply;
+import lockstep.raft.RaftMessage.VoteRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft protocol for one replica, with no I/O of its own. This class owns the transitions
+ * between roles. After each call the host inspects {@link #getLeader} and {@link #getCommitIndex}.
+ */
+public final class RaftReplica {
+  private static final int NO_NODE = -1;
+  private static final String NO_LEADER_CAUSE = "no leader was known";
+
+  private record RefusedPreVote(ReplicaAddress source, VoteRequest request, long nanos) {}
+
+  private final RaftState state;
+  private final RaftHost host;
+  private final ElectionTimer electionTimer;
+  private Role role;
+  private String electionCause = NO_LEADER_CAUSE;
+  private @Nullable RefusedPreVote refusedPreVote;
+
+  public RaftReplica(SavedState saved, RaftHost host, RaftTimeouts timeouts) {
+    this.host = host;
+    state = new RaftState(saved, host, timeouts);
+    electionTimer = new ElectionTimer(state);
+    role = new Follower(state);
+  }
+
+  public long getReplicaId() {
+    return state.replicaId;
+  }
+
+  public long getTerm() {
+    return state.getTerm();
+  }
+
+  public long getVotedFor() {
+    return state.getVotedFor();
+  }
+
+  public long getCommitIndex() {
+    return state.getCommitIndex();
+  }
+
+  public RaftLog getLog() {
+    return state.log;
+  }
+
+  /** Returns the latest membership, committed or not. */
+  public Membership getMembership() {
+    return state.getMembership();
+  }
+
+  /** Returns the current term of leadership, or null if this replica does not lead. */
+  public @Nullable Leader getLeader() {
+    return role instanceof Leader leader ? leader : null;
+  }
+
+  public boolean isCandidate() {
+    return role instanceof Candidate;
+  }
+
+  /** Returns why this replica last stood for election, as a clause for the log. */
+  public String getElectionCause() {
+    return electionCause;
+  }
+
+  /** Starts the election timer. Call it before the first message or tick. */
+  public void start() {
+    electionTimer.scheduleByRank(NO_NODE);
+  }
+
+  public void handleMessage(ReplicaAddress source, RaftMessage message) {
+    if (message instanceof VoteRequest request && request.isPreVote()) {
+      handlePreVote(source, request);
+      return;
+    }
+    boolean isPreVoteGrant =
+        message instanceof VoteReply reply && reply.isPreVote() && reply.isGranted();
+    if (message.term() > getTerm() && !isPreVoteGrant) {
+      enterTerm(message.term());
+    }
+    if (message.term() < getTerm()) {
+      if (message instanceof LeaderMessage) {
+        state.send(source, new AppendRejected(getTerm(), 0, 0, 0));
+      }
+    } else if (message instanceof LeaderMessage leaderMessage) {
+      handleLeaderMessage(source, leaderMessage);
+    } else if (message instanceof VoteRequest request) {
+      handleVoteRequest(source, request);
+    } else if (message instanceof VoteReply reply) {
+      if (role instanceof Candidate candidate) {
+        candidate.handleReply(source, reply);
+        advanceElection();
+      }
+    } else if (role instanceof Leader leader && !isStaleTermNotice(message)) {
+      leader.handleReply(source, message);
+    }
+  }
+
+  /** Reports that the write-ahead log is durable below {@code syncedPosition}. */
+  public void handleSynced(long syncedPosition) {
+    state.markSynced(syncedPosition);
+    if (role instanceof Leader leader) {
+      leader.advanceQuorumState();
+    } else if (role instanceof Follower follower) {
+      follower.handleSynced();
+    } else {
+      advanceElection();
+    }
+  }
+
+  public void handleTick() {
+    if (role instanceof Leader leader) {
+      leader.handleTick();
+      if (!leader.hasActiveQuorum()) {
+        stepDown();
+      }
+    } else if (role instanceof Follower follower && follower.isLeaderSilent()) {
+      abandonLeader(follower, "sent no heartbeat");
+    } else {
+      campaignIfDue();
+    }
+  }
+
+  /** Reports that the leader of the current term has stepped down. */
+  public void handleResignation() {
+    if (role instanceof Follower follower && follower.getLeader() != null) {
+      abandonLeader(follower, "resigned");
+    }
+  }
+
+  public void handleNodeFailure(int nodeId) {
+    if (role instanceof Follower follower
+        && follower.getLeader() != null
+        && follower.getLeader().nodeId() == nodeId) {
+      abandonLeader(follower, "is down");
+    }
+  }
+
+  /** Reports a new connection to or from {@code nodeId}; earlier messages may have been lost. */
+  public void handleNodeConnected(int nodeId) {
+    if (role instanceof Leader leader) {
+      leader.handleNodeConnected(nodeId);
+    }
+  }
+
+  /** Gives up leadership or candidacy within the current term. */
+  public void stepDown() {
+    if (role instanceof Leader leader) {
+      leader.stop();
+    }
+    role = new Follower(state);
+    electionCause = NO_LEADER_CAUSE;
+    electionTimer.scheduleAfterVote();
+  }
+
+  /**
+   * Accounts for a snapshot of {@code prefix} that is already durable. Returns whether the log had
+   * to be discarded, in which case the state machine must be loaded from the snapshot.
+   */
+  public boolean installSnapshot(LogPrefix prefix) {
+    boolean isCovered =
+        prefix.index() <= getCommitIndex() || state.log.contains(prefix.index(), prefix.term());
+    if (prefix.term() > getTerm()) {
+      enterTerm(prefix.term());
+    }
+    if (!isCovered) {
+      stepDown();
+      state.log.reset(prefix);
+      host.saveReset(prefix);
+    }
+    state.advanceCommitIndex(prefix.index());
+    return !isCovered;
+  }
+
+  /** A rejection of index 0, which every log contains, only tells a deposed leader the term. */
+  private static boolean isStaleTermNotice(RaftMessage message) {
+    return message instanceof AppendRejected rejected && rejected.previousIndex() == 0;
+  }
+
+  private void enterTerm(long term) {
+    state.setVote(term, 0);
+    stepDown();
+  }
+
+  private void handleLeaderMessage(ReplicaAddress source, LeaderMessage message) {
+    if (role instanceof Leader) {
+      throw new IllegalStateException(
+          "replicas " + state.replicaId + " and " + source.replicaId() + " lead term " + getTerm());
+    }
+    Follower follower = role instanceof Follower current ? current : new Follower(state);
+    role = follower;
+    follower.recordContact(source);
+    if (message instanceof Append append) {
+      follower.handleAppend(source, append);
+    } else if (message instanceof SnapshotRequired required) {
+      follower.handleSnapshotRequired(source, required);
+    } else if (canCampaign()) {
+      electionCause = "node " + source.nodeId() + " handed over";
+      startElection(false);
+    }
+  }
+
+  private void handlePreVote(ReplicaAddress source, VoteRequest request) {
+    if (hasLiveLeader()) {
+      // The candidate may have detected a failure a moment before this node does.
+      refusedPreVote = new RefusedPreVote(source, request, host.nanoTime());
+      state.send(source, new VoteReply(getTerm(), true, false));
+      return;
+    }
+    boolean isUpToDate = state.isCandidateUpToDate(request);
+    boolean isGranted = isUpToDate && request.term() > getTerm();
+    state.send(source, new VoteReply(isGranted ? request.term() : getTerm(), true, isGranted));
+    if (!isUpToDate && role instanceof Follower && request.term() > getTerm()) {
+      electionTimer.expire();
+      campaignIfDue();
+    }
+  }
+
+  private void handleVoteRequest(ReplicaAddress source, VoteRequest request) {
+    boolean isGranted =
+        (getVotedFor() == 0 || getVotedFor() == source.replicaId())
+            && state.isCandidateUpToDate(request);
+    if (isGranted && getVotedFor() == 0) {
+      state.setVote(getTerm(), source.replicaId());
+    }
+    state.send(source, new VoteReply(getTerm(), false, isGranted));
+  }
+
+  private boolean hasLiveLeader() {
+    return role instanceof Leader
+        || (role instanceof Follower follower
+            && follower.getLeader() != null
+            && host.isNodeAlive(follower.getLeader().nodeId()));
+  }
+
+  private void abandonLeader(Follower follower, String cause) {
+    int leaderNodeId = Objects.requireNonNull(follower.getLeader()).nodeId();
+    electionCause = "the leader on node " + leaderNodeId + " " + cause;
+    follower.forgetLeader();
+    electionTimer.scheduleByRank(leaderNodeId);
+    RefusedPreVote refused = refusedPreVote;
+    refusedPreVote = null;
+    if (refused != null && host.nanoTime() - refused.nanos() < state.timeouts.failureNanos()) {
+      handlePreVote(refused.source(), refused.request());
+    }
+    campaignIfDue();
+  }
+
+  private boolean canCampaign() {
+    return host.isReadyToLead() && state.getMembership().isVoter(state.replicaId);
+  }
+
+  private void campaignIfDue() {
+    boolean hasLeader = role instanceof Follower follower && follower.getLeader() != null;
+    if (!hasLeader && electionTimer.isExpired() && state.isVoteSynced() && canCampaign()) {
+      startElection(true);
+    }
+  }
+
+  private void startElection(boolean isPreVote) {
+    role = new Candidate(state, isPreVote);
+    if (isPreVote) {
+      electionTimer.scheduleAfterPreVote();
+    } else {
+      electionTimer.scheduleAfterVote();
+    }
+    advanceElection();
+  }
+
+  private void advanceElection() {
+    if (role instanceof Candidate candidate && candidate.hasWon()) {
+      if (candidate.isPreVote()) {
+        startElection(false);
+      } else {
+        role = new Leader(state);
+      }
+    }
+  }
+}

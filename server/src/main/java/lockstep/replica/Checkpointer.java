@@ -1,0 +1,113 @@
+package lockstep.replica;
+
+import java.util.function.Consumer;
+import lockstep.raft.LogPrefix;
+import lockstep.raft.RaftReplica;
+import lockstep.replica.ReplicaMessage.SnapshotChunk;
+import lockstep.shard.StateMachine;
+import lockstep.storage.SnapshotStore;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces a replica's published snapshot, by writing or by fetching one; never both at once. */
+final class Checkpointer {
+  private record Capture(LogPrefix prefix, StateMachine.Snapshot snapshot) {}
+
+  private final int shard;
+  private final RaftReplica raft;
+  private final ReplicaContext context;
+  private final Consumer<LogPrefix> onPublished;
+
+  private long snapshotIndex;
+  private @Nullable Capture capture;
+  private @Nullable SnapshotFetch fetch;
+  private boolean isWriting;
+
+  Checkpointer(
+      int shard,
+      RaftReplica raft,
+      long snapshotIndex,
+      ReplicaContext context,
+      Consumer<LogPrefix> onPublished) {
+    this.shard = shard;
+    this.raft = raft;
+    this.snapshotIndex = snapshotIndex;
+    this.context = context;
+    this.onPublished = onPublished;
+  }
+
+  /** Returns the index of the published snapshot, or 0 if there is none. */
+  long getSnapshotIndex() {
+    return snapshotIndex;
+  }
+
+  /** Returns whether a background task may still replace the published snapshot. */
+  boolean isPublishing() {
+    return isWriting || fetch != null;
+  }
+
+  boolean isFetching() {
+    return fetch != null;
+  }
+
+  boolean isBusy() {
+    return isPublishing() || capture != null;
+  }
+
+  /** Captures {@code machine}. A leader's state is speculative, so writing waits for the commit. */
+  void startWriting(StateMachine machine, long appliedIndex) {
+    capture = new Capture(raft.getLog().getPrefix(appliedIndex), machine.captureSnapshot());
+    writeIfCommitted();
+  }
+
+  void startFetching(int sourceNodeId) {
+    if (!isPublishing() && context.canFetchSnapshot()) {
+      capture = null;
+      fetch = new SnapshotFetch(shard, sourceNodeId, raft.getCommitIndex(), context, this::finish);
+    }
+  }
+
+  void handleChunk(SnapshotChunk chunk) {
+    if (fetch != null) {
+      fetch.handleChunk(chunk);
+    }
+  }
+
+  void handleTruncation(long firstRemovedIndex) {
+    if (capture != null && capture.prefix().index() >= firstRemovedIndex) {
+      capture = null;
+    }
+  }
+
+  void handleTick() {
+    if (fetch != null) {
+      fetch.handleTick();
+    }
+    writeIfCommitted();
+  }
+
+  private void writeIfCommitted() {
+    Capture committed = capture;
+    if (committed == null || committed.prefix().index() > raft.getCommitIndex()) {
+      return;
+    }
+    capture = null;
+    isWriting = true;
+    context.runInBackground(
+        () -> {
+          SnapshotStore.Writer writer = context.getServices().snapshots().create(shard);
+          SnapshotFormat.writePrefix(writer.getOutput(), committed.prefix());
+          committed.snapshot().writeTo(writer.getOutput());
+          writer.publish();
+        },
+        () -> finish(committed.prefix()));
+  }
+
+  private void finish(@Nullable LogPrefix published) {
+    isWriting = false;
+    fetch = null;
+    if (published != null) {
+      snapshotIndex = published.index();
+      onPublished.accept(published);
+    }
+  }
+}

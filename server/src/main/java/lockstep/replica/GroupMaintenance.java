@@ -1,0 +1,123 @@
+package lockstep.replica;
+
+import lockstep.peer.Peer;
+import lockstep.peer.PeerDirectory;
+import lockstep.raft.Leader;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
+import lockstep.raft.RaftReplica;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's care for its group: it repairs the membership and hands over when it should. */
+final class GroupMaintenance {
+  /** Failure timeouts for which a node must have been healthy before leadership returns to it. */
+  private static final int SETTLING_TIMEOUT_COUNT = 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupMaintenance.class);
+
+  private final int shard;
+  private final RaftReplica raft;
+  private final Leadership leadership;
+  private final Leader leader;
+  private final ReplicaContext context;
+  private final PeerDirectory directory;
+  private long nextTransferNanos;
+
+  GroupMaintenance(int shard, RaftReplica raft, Leadership leadership, ReplicaContext context) {
+    this.shard = shard;
+    this.raft = raft;
+    this.leadership = leadership;
+    this.leader = leadership.getLeader();
+    this.context = context;
+    this.directory = context.getServices().directory();
+    nextTransferNanos = context.nanoTime();
+  }
+
+  void handleTick() {
+    if (!leader.canChangeMembership()) {
+      return;
+    }
+    Membership repaired = findRepair(raft.getMembership());
+    if (repaired != null) {
+      leadership.changeMembership(repaired);
+    } else if (context.nanoTime() - nextTransferNanos >= 0) {
+      transferIfDue();
+    }
+  }
+
+  /** Makes {@code nodeId} the preferred leader and hands over; returns why not, or null. */
+  @Nullable String preferLeader(int nodeId) {
+    Member target = raft.getMembership().findMemberOnNode(nodeId);
+    if (target == null || !target.isVoter()) {
+      return "node " + nodeId + " is not a voter of shard " + shard;
+    }
+    boolean isSelf = target.replicaId() == raft.getReplicaId();
+    if (!leader.canChangeMembership() || !(isSelf || leader.isReadyToLead(target))) {
+      return "shard " + shard + " is not ready to move to node " + nodeId + "; try again";
+    }
+    leadership.changeMembership(raft.getMembership().withPreferredLeader(target));
+    if (!isSelf) {
+      startTransfer(target, "an administrator asked");
+    }
+    return null;
+  }
+
+  /**
+   * A replica whose node has a new data directory has forgotten its votes. It returns as a learner
+   * under a new id, and a learner that has caught up becomes a voter.
+   */
+  private @Nullable Membership findRepair(Membership membership) {
+    for (Member member : membership.members()) {
+      Peer peer = directory.findPeer(member.nodeId());
+      if (peer == null || !peer.isAlive()) {
+        continue;
+      }
+      long incarnation = peer.getIncarnation();
+      if (incarnation != member.incarnation()) {
+        LOGGER.info(
+            "shard {}: node {} lost its data and rejoins as a learner", shard, member.nodeId());
+        return membership.withLearner(member.nodeId(), incarnation);
+      }
+      if (!member.isVoter() && leader.isReadyToLead(member)) {
+        LOGGER.info("shard {}: node {} has caught up and becomes a voter", shard, member.nodeId());
+        return membership.withPromotion(member);
+      }
+    }
+    return null;
+  }
+
+  private void transferIfDue() {
+    boolean isDegraded = directory.isDegraded();
+    long settlingNanos = isDegraded ? 0 : SETTLING_TIMEOUT_COUNT * getFailureNanos();
+    for (Member member : raft.getMembership().members()) {
+      if (member.replicaId() == raft.getReplicaId() && !isDegraded) {
+        return;
+      }
+      Peer peer = directory.findPeer(member.nodeId());
+      if (peer != null
+          && member.isVoter()
+          && peer.isHealthyFor(settlingNanos, context.nanoTime())
+          && leader.isReadyToLead(member)) {
+        if (isDegraded || context.tryStartRebalance()) {
+          startTransfer(
+              member, isDegraded ? "this node is degraded" : "it is the preferred leader");
+        }
+        return;
+      }
+    }
+  }
+
+  private void startTransfer(Member target, String reason) {
+    LOGGER.info("shard {}: handing over to node {}, because {}", shard, target.nodeId(), reason);
+    leadership.closeEntry();
+    leader.startTransfer(target);
+    // A transfer stops the shard, so one that fails is not repeated at once.
+    nextTransferNanos = context.nanoTime() + SETTLING_TIMEOUT_COUNT * getFailureNanos();
+  }
+
+  private long getFailureNanos() {
+    return context.getServices().timeouts().failureNanos();
+  }
+}

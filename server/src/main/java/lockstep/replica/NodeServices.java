@@ -1,0 +1,22 @@
+package lockstep.replica;
+
+import lockstep.cluster.RoutingTable;
+import lockstep.peer.PeerDirectory;
+import lockstep.raft.RaftTimeouts;
+import lockstep.shard.StateMachineFactory;
+import lockstep.storage.SnapshotStore;
+import lockstep.storage.WriteAheadLog;
+
+/**
+ * The thread-safe parts of a node that its replicas use.
+ *
+ * @param logCacheBytes memory per replica for committed entries that a follower still needs
+ */
+public record NodeServices(
+    PeerDirectory directory,
+    RoutingTable routes,
+    WriteAheadLog wal,
+    SnapshotStore snapshots,
+    StateMachineFactory stateMachineFactory,
+    RaftTimeouts timeouts,
+    int logCacheBytes) {}

@@ -1,0 +1,326 @@
+package lockstep.replica;
+
+import java.util.List;
+import lockstep.admin.AdminReply.MemberStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.cluster.Route;
+import lockstep.raft.Leader;
+import lockstep.raft.LogPrefix;
+import lockstep.raft.RaftLog;
+import lockstep.raft.RaftMessage;
+import lockstep.raft.RaftReplica;
+import lockstep.raft.ReplicaAddress;
+import lockstep.raft.SavedState;
+import lockstep.shard.StateMachine;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of a shard: its Raft core and its state machine. A follower applies entries when they
+ * commit; a leader applies them as it appends them.
+ */
+final class Replica {
+  /** Entries applied per loop task, so that a replica that catches up does not stall the others. */
+  private static final long APPLY_BATCH_BYTES = 256 * 1024;
+
+  /** Entries that may still await application when a replica offers to lead. */
+  private static final long MAX_APPLY_BACKLOG = 4096;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  private final ShardHost host;
+  private final int shard;
+  private final ReplicaContext context;
+  private final RaftReplica raft;
+  private final RaftLog log;
+  private final ReplicaState state;
+  private final Checkpointer checkpointer;
+  private final long startNanos;
+
+  private @Nullable Leadership leadership;
+  private @Nullable GroupMaintenance maintenance;
+  private boolean isRecovering = true;
+  private boolean isHalted;
+  private boolean isApplyScheduled;
+  private long evictableIndex;
+
+  Replica(ShardHost host, SavedState saved, long snapshotIndex, ReplicaContext context) {
+    this.host = host;
+    this.shard = host.getShard();
+    this.context = context;
+    log = saved.log();
+    startNanos = context.nanoTime();
+    raft =
+        new RaftReplica(
+            saved,
+            new ReplicaIo(host, saved.replicaId(), this, context),
+            context.getServices().timeouts());
+    state = new ReplicaState(shard, log, context, this::advance);
+    checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
+    state.reload(snapshotIndex);
+  }
+
+  long getReplicaId() {
+    return raft.getReplicaId();
+  }
+
+  @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  @Nullable GroupMaintenance getMaintenance() {
+    return maintenance;
+  }
+
+  Checkpointer getCheckpointer() {
+    return checkpointer;
+  }
+
+  @Nullable StateMachine getMachine() {
+    return state.getMachine();
+  }
+
+  boolean isReadyToLead() {
+    return !isHalted
+        && state.getMachine() != null
+        && raft.getCommitIndex() - state.getAppliedIndex() <= MAX_APPLY_BACKLOG;
+  }
+
+  /** Returns whether this replica is a voter whose state is loaded. */
+  boolean isServing() {
+    return !isRecovering && isReadyToLead() && raft.getMembership().isVoter(getReplicaId());
+  }
+
+  /** Returns the position of the first entry that the snapshot lacks, or Long.MAX_VALUE. */
+  long getFirstNeededPosition() {
+    long index = checkpointer.getSnapshotIndex() + 1;
+    return index <= log.getLastIndex() ? log.getPosition(index) : Long.MAX_VALUE;
+  }
+
+  void handleRaftMessage(ReplicaAddress source, RaftMessage message) {
+    if (isRecovering) {
+      return;
+    }
+    if (message.term() > raft.getTerm()) {
+      closeEntry();
+    }
+    raft.handleMessage(source, message);
+    advance();
+  }
+
+  void handleSynced(long syncedPosition) {
+    raft.handleSynced(syncedPosition);
+    advance();
+  }
+
+  void handleNodeFailure(int nodeId) {
+    raft.handleNodeFailure(nodeId);
+    advance();
+  }
+
+  void handleNodeConnected(int nodeId) {
+    raft.handleNodeConnected(nodeId);
+  }
+
+  void handleRoute(Route route) {
+    if (route.leader() == null && route.term() == raft.getTerm()) {
+      raft.handleResignation();
+      advance();
+    }
+  }
+
+  void handleTick() {
+    checkpointer.handleTick();
+    if (isRecovering && !tryFinishRecovery()) {
+      return;
+    }
+    closeEntry();
+    raft.handleTick();
+    advance();
+    if (leadership != null && maintenance != null) {
+      maintenance.handleTick();
+      leadership.handleTick();
+    }
+    trimLog();
+  }
+
+  /** Starts a snapshot. Returns false if the published one is already current. */
+  boolean startCheckpoint() {
+    closeEntry();
+    StateMachine machine = state.getMachine();
+    boolean isNeeded = machine != null && state.getAppliedIndex() > checkpointer.getSnapshotIndex();
+    if (machine != null && isNeeded && !checkpointer.isBusy()) {
+      checkpointer.startWriting(machine, state.getAppliedIndex());
+    }
+    return isNeeded;
+  }
+
+  void fetchSnapshot(int sourceNodeId) {
+    checkpointer.startFetching(sourceNodeId);
+  }
+
+  void handleTruncation(long firstRemovedIndex) {
+    checkpointer.handleTruncation(firstRemovedIndex);
+    if (state.getAppliedIndex() >= firstRemovedIndex) {
+      LOGGER.info("shard {}: entries from {} did not commit; reloading", shard, firstRemovedIndex);
+      stopLeadership();
+      state.reload(checkpointer.getSnapshotIndex());
+    }
+  }
+
+  /** Ends this replica, which has been removed from its group. */
+  void stop() {
+    closeEntry();
+    raft.stepDown();
+    stopLeadership();
+    state.discard();
+    isHalted = true;
+  }
+
+  ReplicaStatus getStatus() {
+    Leader leader = raft.getLeader();
+    StateMachine machine = state.getMachine();
+    List<MemberStatus> members =
+        leader == null
+            ? List.of()
+            : raft.getMembership().members().stream()
+                .map(
+                    member ->
+                        new MemberStatus(
+                            member.nodeId(), member.isVoter(), leader.isCaughtUp(member)))
+                .toList();
+    return new ReplicaStatus(
+        shard,
+        getRole(),
+        raft.getTerm(),
+        log.getLastIndex(),
+        raft.getCommitIndex(),
+        machine == null ? 0 : state.getAppliedIndex(),
+        members,
+        machine == null ? null : machine.getStatistics());
+  }
+
+  private ReplicaRole getRole() {
+    if (isRecovering) {
+      return ReplicaRole.RECOVERING;
+    } else if (raft.getLeader() != null) {
+      return ReplicaRole.LEADER;
+    } else if (raft.isCandidate()) {
+      return ReplicaRole.CANDIDATE;
+    }
+    return raft.getMembership().isVoter(getReplicaId())
+        ? ReplicaRole.FOLLOWER
+        : ReplicaRole.LEARNER;
+  }
+
+  private boolean tryFinishRecovery() {
+    NodeServices services = context.getServices();
+    boolean hasTimeoutPassed =
+        context.nanoTime() - startNanos > services.timeouts().getElectionNanos();
+    // A learner's log may not yet name any replica that still exists; the route does.
+    Route route = services.routes().getRoute(shard);
+    if (RecoveryGate.isOpen(raft.getMembership(), services.directory(), hasTimeoutPassed)
+        || (route.term() > 0
+            && RecoveryGate.isOpen(route.membership(), services.directory(), hasTimeoutPassed))) {
+      isRecovering = false;
+      raft.start();
+    }
+    return !isRecovering;
+  }
+
+  /** Acts on whatever the last call into Raft changed. */
+  private void advance() {
+    Leader leader = raft.getLeader();
+    if (leadership != null && leadership.getLeader() != leader) {
+      stopLeadership();
+    }
+    if (leader == null) {
+      applyCommittedEntries();
+      return;
+    }
+    Leadership current = leadership != null ? leadership : startLeadership(leader);
+    if (current.hasLostCommittedEntries()) {
+      LOGGER.error(
+          "shard {}: a client has seen entries beyond index {}, so a majority of disks was rolled"
+              + " back; this replica will not lead again until it is restarted",
+          shard,
+          log.getLastIndex());
+      isHalted = true;
+      closeEntry();
+      raft.stepDown();
+      stopLeadership();
+    } else {
+      current.advance();
+    }
+  }
+
+  private Leadership startLeadership(Leader leader) {
+    StateMachine machine = state.getMachine();
+    if (machine == null) {
+      throw new IllegalStateException("shard " + shard + " was elected without its state");
+    }
+    LOGGER.info(
+        "shard {}: leading term {}, because {}", shard, raft.getTerm(), raft.getElectionCause());
+    leadership = new Leadership(shard, raft, leader, state, machine, context);
+    maintenance = new GroupMaintenance(shard, raft, leadership, context);
+    return leadership;
+  }
+
+  private void stopLeadership() {
+    if (leadership != null) {
+      LOGGER.info("shard {}: no longer leading; the term is {}", shard, raft.getTerm());
+      leadership.stop();
+      leadership = null;
+      maintenance = null;
+    }
+  }
+
+  private void closeEntry() {
+    if (leadership != null) {
+      leadership.closeEntry();
+    }
+  }
+
+  private void applyCommittedEntries() {
+    state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES);
+    if (state.getMachine() != null
+        && state.getAppliedIndex() < raft.getCommitIndex()
+        && !isApplyScheduled) {
+      isApplyScheduled = true;
+      context.executeAfterIo(
+          () -> {
+            isApplyScheduled = false;
+            advance();
+          });
+    }
+  }
+
+  private void handlePublished(LogPrefix prefix) {
+    closeEntry();
+    boolean wasLogDiscarded = raft.installSnapshot(prefix);
+    if (raft.getLeader() == null) {
+      stopLeadership();
+    }
+    if (wasLogDiscarded || state.getMachine() == null) {
+      state.reload(prefix.index());
+    }
+    host.finishCheckpoint();
+    advance();
+  }
+
+  /** Entries stay cached for one more tick, in case this replica is elected and must send them. */
+  private void trimLog() {
+    long evictedIndex = evictableIndex;
+    evictableIndex =
+        Math.min(Math.min(raft.getCommitIndex(), state.getAppliedIndex()), log.getSyncedIndex());
+    evictedIndex = Math.min(evictedIndex, evictableIndex);
+    Leader leader = raft.getLeader();
+    if (leader != null && log.getCacheBytes() <= context.getServices().logCacheBytes()) {
+      evictedIndex = Math.min(evictedIndex, leader.getReplicatedIndex());
+    }
+    log.evict(evictedIndex);
+    log.compact(context.getServices().wal().getStartPosition(), checkpointer.getSnapshotIndex());
+  }
+}

@@ -1,0 +1,82 @@
+package lockstep.replica;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import lockstep.cluster.Route;
+import lockstep.protocol.ServerMessage;
+import lockstep.shard.ClientEndpoint;
+
+/** What the replicas of one event loop share. Unless noted, methods are called on that loop. */
+public interface ReplicaContext {
+  /** Blocking work. */
+  interface IoTask<T> {
+    T run() throws IOException;
+  }
+
+  /** Blocking work without a result. */
+  interface IoAction {
+    void run() throws IOException;
+  }
+
+  NodeServices getServices();
+
+  /** Returns the time at which the current frame or task started. */
+  long nanoTime();
+
+  long nextRandom(long bound);
+
+  /** Runs {@code task} on the loop. Thread-safe. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} on the loop, after it has polled its connections again. */
+  void executeAfterIo(Runnable task);
+
+  /**
+   * Runs {@code task} off the loop, then {@code onResult} on it. If {@code task} finds damage the
+   * node restarts as suspect; any other {@link IOException} halts it.
+   */
+  <T> void runInBackground(IoTask<T> task, Consumer<T> onResult);
+
+  default void runInBackground(IoAction action, Runnable onDone) {
+    runInBackground(
+        () -> {
+          action.run();
+          return true;
+        },
+        (Boolean unused) -> onDone.run());
+  }
+
+  default void runInBackground(IoAction action) {
+    runInBackground(action, () -> {});
+  }
+
+  /**
+   * Appends {@code record} to the log and returns its position. {@code host} learns of the sync.
+   */
+  long save(ShardHost host, WalRecord record);
+
+  /** Returns the size of the records of all loops that were not yet durable at the last tick. */
+  long getUnsyncedBytes();
+
+  /** Calls {@link Leadership#flush} once the loop has handled the inputs that are waiting. */
+  void scheduleFlush(Leadership leadership);
+
+  /** Sends {@code message} to any node, this one included; it may be lost. */
+  void sendToNode(int nodeId, ReplicaMessage message);
+
+  void sendToClient(ClientEndpoint client, ServerMessage message);
+
+  /** Announces {@code route} to all nodes and clients. */
+  void publishRoute(Route route);
+
+  boolean isShardReachable(int shard);
+
+  /** Returns whether a leader may move for balance now; a true result uses the allowance up. */
+  boolean tryStartRebalance();
+
+  /** Returns whether another snapshot may be fetched now. */
+  boolean canFetchSnapshot();
+
+  /** Restarts the node without its data, which is missing something that the node once had. */
+  void reportSuspectDisk(String reason);
+}

@@ -1,0 +1,103 @@
+package lockstep.replica;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import lockstep.raft.LogEntry;
+import lockstep.raft.LogPrefix;
+import lockstep.raft.RaftHost;
+import lockstep.raft.RaftMessage;
+import lockstep.raft.ReplicaAddress;
+
+/** Connects a replica's Raft core to the node's log, connections and clock. */
+final class ReplicaIo implements RaftHost {
+  private static final int MAX_LOADED_BYTES = 1 << 20;
+
+  private final ShardHost host;
+  private final int shard;
+  private final long replicaId;
+  private final Replica replica;
+  private final ReplicaContext context;
+
+  ReplicaIo(ShardHost host, long replicaId, Replica replica, ReplicaContext context) {
+    this.host = host;
+    this.shard = host.getShard();
+    this.replicaId = replicaId;
+    this.replica = replica;
+    this.context = context;
+  }
+
+  @Override
+  public long nanoTime() {
+    return context.nanoTime();
+  }
+
+  @Override
+  public long nextRandom(long bound) {
+    return context.nextRandom(bound);
+  }
+
+  @Override
+  public void send(ReplicaAddress target, RaftMessage message) {
+    context.sendToNode(
+        target.nodeId(), new ReplicaMessage.Raft(shard, replicaId, target.replicaId(), message));
+  }
+
+  @Override
+  public boolean isNodeAlive(int nodeId) {
+    return context.getServices().directory().isAlive(nodeId);
+  }
+
+  @Override
+  public boolean isReadyToLead() {
+    return replica.isReadyToLead();
+  }
+
+  @Override
+  public long saveVote(long term, long votedFor) {
+    return host.saveIdentity(new WalRecord.Vote(shard, replicaId, term, votedFor));
+  }
+
+  @Override
+  public long saveEntry(long index, LogEntry entry, long commitIndex) {
+    host.countLogBytes(entry.getSizeBytes());
+    return context.save(host, new WalRecord.Entry(shard, index, commitIndex, entry));
+  }
+
+  @Override
+  public long saveReset(LogPrefix prefix) {
+    return context.save(host, new WalRecord.Reset(shard, prefix));
+  }
+
+  @Override
+  public void loadEntries(long[] positions, Consumer<List<LogEntry>> consumer) {
+    context.runInBackground(() -> readEntries(positions), consumer);
+  }
+
+  @Override
+  public void fetchSnapshot(int nodeId) {
+    replica.fetchSnapshot(nodeId);
+  }
+
+  @Override
+  public void handleTruncation(long firstRemovedIndex) {
+    replica.handleTruncation(firstRemovedIndex);
+  }
+
+  private List<LogEntry> readEntries(long[] positions) throws IOException {
+    List<LogEntry> entries = new ArrayList<>();
+    long bytes = 0;
+    try {
+      for (int index = 0; index < positions.length && bytes < MAX_LOADED_BYTES; index++) {
+        LogEntry entry = ReplicaState.readEntry(context.getServices().wal(), positions[index]);
+        entries.add(entry);
+        bytes += entry.getSizeBytes();
+      }
+      return entries;
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package lockstep.replica;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import lockstep.raft.LogEntry;
+import lockstep.raft.RaftLog;
+import lockstep.shard.StateMachine;
+import lockstep.storage.DamagedStorageException;
+import lockstep.storage.WriteAheadLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's state machine and how much of the log it reflects. There is no undo: when applied
+ * entries are truncated, the state is loaded again, off the loop, from the snapshot and the log.
+ */
+final class ReplicaState {
+  private record Loaded(StateMachine machine, long appliedIndex) {}
+
+  private final int shard;
+  private final RaftLog log;
+  private final ReplicaContext context;
+  private final Runnable onLoaded;
+
+  private @Nullable StateMachine machine;
+  private long appliedIndex;
+  private long generation;
+
+  ReplicaState(int shard, RaftLog log, ReplicaContext context, Runnable onLoaded) {
+    this.shard = shard;
+    this.log = log;
+    this.context = context;
+    this.onLoaded = onLoaded;
+  }
+
+  /** Returns the state machine, or null while it is being loaded. */
+  @Nullable StateMachine getMachine() {
+    return machine;
+  }
+
+  /** Returns the last applied index; while loading, the index that the load will reach. */
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Records that the leader has applied the commands of entry {@code index} as it made them. */
+  void markApplied(long index) {
+    appliedIndex = index;
+  }
+
+  /** Applies cached entries up to {@code index}, stopping after about {@code maxBytes}. */
+  void applyThrough(long index, long maxBytes) {
+    long bytes = 0;
+    while (machine != null && appliedIndex < index && bytes < maxBytes) {
+      LogEntry entry = log.getCachedEntry(++appliedIndex);
+      applyEntry(machine, appliedIndex, entry);
+      bytes += entry.getSizeBytes();
+    }
+  }
+
+  /** Drops the state, and the result of any load in progress. */
+  void discard() {
+    machine = null;
+    generation++;
+  }
+
+  /** Loads the state up to the first cached entry; all entries before that are committed. */
+  void reload(long snapshotIndex) {
+    discard();
+    long loadGeneration = generation;
+    appliedIndex = Math.max(snapshotIndex, log.getFirstCachedIndex() - 1);
+    long[] positions = log.getPositions(snapshotIndex + 1, appliedIndex + 1);
+    context.runInBackground(
+        () -> loadState(snapshotIndex, positions),
+        result -> {
+          if (loadGeneration != generation || result.isEmpty()) {
+            return;
+          }
+          machine = result.get().machine();
+          appliedIndex = result.get().appliedIndex();
+          machine.preloadBundles();
+          onLoaded.run();
+        });
+  }
+
+  /**
+   * Returns nothing if a newer snapshot has replaced the one at {@code snapshotIndex}, or has freed
+   * the entries after it. Whoever published that snapshot reloads.
+   */
+  private Optional<Loaded> loadState(long snapshotIndex, long[] positions) throws IOException {
+    NodeServices services = context.getServices();
+    int shardCount = services.directory().getDescriptor().shardCount();
+    try {
+      StateMachine loaded;
+      if (snapshotIndex == 0) {
+        loaded = services.stateMachineFactory().createEmpty(shard, shardCount);
+      } else {
+        try (InputStream input = services.snapshots().open(shard)) {
+          long foundIndex = SnapshotFormat.readPrefix(input).index();
+          if (foundIndex != snapshotIndex) {
+            return Optional.empty();
+          }
+          loaded = services.stateMachineFactory().restore(shard, shardCount, input);
+        }
+      }
+      for (int offset = 0; offset < positions.length; offset++) {
+        applyEntry(
+            loaded, snapshotIndex + 1 + offset, readEntry(services.wal(), positions[offset]));
+      }
+      return Optional.of(new Loaded(loaded, snapshotIndex + positions.length));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  static LogEntry readEntry(WriteAheadLog wal, long position) throws IOException {
+    if (WalRecord.CODEC.decode(wal.read(position)) instanceof WalRecord.Entry record) {
+      return record.entry();
+    }
+    throw new DamagedStorageException("the record at position " + position + " is not an entry");
+  }
+
+  private static void applyEntry(StateMachine target, long index, LogEntry entry) {
+    if (entry.payload().length > 0) {
+      target.applyEntry(index, entry.payload());
+    }
+  }
+}

@@ -1,0 +1,322 @@
+package lockstep.replica;
+
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.cluster.Placement;
+import lockstep.cluster.Route;
+import lockstep.peer.PeerDirectory;
+import lockstep.protocol.ClientMessage.ShardMessage;
+import lockstep.protocol.ServerMessage;
+import lockstep.raft.LogPrefix;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
+import lockstep.raft.RaftLog;
+import lockstep.raft.ReplicaAddress;
+import lockstep.raft.SavedState;
+import lockstep.replica.WalRecord.Identity;
+import lockstep.replica.WalRecord.Tombstone;
+import lockstep.replica.WalRecord.Vote;
+import lockstep.shard.ClientEndpoint;
+import lockstep.shard.StateMachine;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in one shard, whether or not it has a replica. It creates and deletes the replica
+ * as the committed membership demands, and knows how much of the write-ahead log the shard needs.
+ * Confined to the shard's event loop, except for {@link #getUsage}.
+ */
+public final class ShardHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
+
+  /**
+   * What a shard costs the node.
+   *
+   * @param pinnedPosition the lowest write-ahead log position that it needs
+   * @param logBytes size of its entries since its last snapshot
+   * @param isSettled whether it has no replica, or one that serves as a voter
+   */
+  public record Usage(
+      long pinnedPosition,
+      long stateBytes,
+      long logBytes,
+      boolean isCheckpointing,
+      boolean isSettled) {}
+
+  private final int shard;
+  private final ReplicaContext context;
+  private final PeerDirectory directory;
+  private final SnapshotSender snapshotSender;
+
+  private @Nullable Replica replica;
+  private @Nullable Identity identity;
+  private long identityPosition;
+  private long pinnedPosition;
+  private long logBytes;
+
+  /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
+  private boolean hasStaleSnapshot;
+
+  private boolean isDeletingSnapshot;
+  private volatile Usage usage = new Usage(0, 0, 0, false, false);
+
+  public ShardHost(int shard, ReplicaContext context) {
+    this.shard = shard;
+    this.context = context;
+    directory = context.getServices().directory();
+    snapshotSender = new SnapshotSender(shard, context);
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  /** Returns the usage at the last tick. Thread-safe. */
+  public Usage getUsage() {
+    return usage;
+  }
+
+  /** Resumes the replica on disk, or creates the shard's first one if this node is a founder. */
+  public void start(RecoveredShard recovered) {
+    identity = recovered.identity();
+    identityPosition = recovered.identityPosition();
+    if (identity instanceof Vote vote) {
+      resumeReplica(vote, recovered);
+    } else if (identity instanceof Tombstone) {
+      hasStaleSnapshot = recovered.snapshot() != null;
+    } else {
+      Member member = findOwnMember(getOrigin().membership());
+      if (member != null) {
+        createReplica(member);
+      }
+    }
+  }
+
+  public void handleClientMessage(ClientEndpoint client, ShardMessage message) {
+    Leadership leadership = getLeadership();
+    if (leadership != null) {
+      leadership.handleClientMessage(client, message);
+    } else {
+      context.sendToClient(client, new ServerMessage.NotLeader(getRoute().toShardRoute()));
+    }
+  }
+
+  public void handleMessage(int sourceNodeId, ReplicaMessage message) {
+    if (replica == null) {
+      return;
+    }
+    if (message instanceof ReplicaMessage.Raft raft) {
+      if (raft.targetReplicaId() == replica.getReplicaId()) {
+        replica.handleRaftMessage(
+            new ReplicaAddress(sourceNodeId, raft.sourceReplicaId()), raft.message());
+      }
+    } else if (message instanceof ReplicaMessage.Link link) {
+      Leadership leadership = replica.getLeadership();
+      if (leadership != null) {
+        leadership.handleLinkMessage(link.sourceShard(), link.message());
+      }
+    } else if (message instanceof ReplicaMessage.SnapshotRequest request) {
+      snapshotSender.handleRequest(sourceNodeId, request);
+    } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
+      replica.getCheckpointer().handleChunk(chunk);
+    }
+  }
+
+  public void handleSynced(long syncedPosition) {
+    if (replica != null) {
+      replica.handleSynced(syncedPosition);
+    }
+  }
+
+  public void handleNodeFailure(int nodeId) {
+    if (replica != null) {
+      replica.handleNodeFailure(nodeId);
+    }
+  }
+
+  public void handleNodeConnected(int nodeId) {
+    if (replica != null) {
+      replica.handleNodeConnected(nodeId);
+    }
+  }
+
+  /** Reports that messages to the leader of {@code otherShard} may have been lost. */
+  public void handleLinkReset(int otherShard) {
+    Leadership leadership = getLeadership();
+    if (leadership != null && otherShard != shard) {
+      leadership.handleLinkReset(otherShard);
+    }
+  }
+
+  /** Reports that this shard's route has changed. */
+  public void handleRoute() {
+    if (replica != null) {
+      replica.handleRoute(getRoute());
+    }
+  }
+
+  public void handleTick() {
+    followMembership(getRoute().membership());
+    snapshotSender.handleTick();
+    if (replica != null) {
+      replica.handleTick();
+    }
+    publishUsage();
+  }
+
+  /** Moves the shard's pin forward, by a snapshot if it has new entries. */
+  public void startCheckpoint() {
+    if (replica == null || !replica.startCheckpoint()) {
+      finishCheckpoint();
+    }
+    publishUsage();
+  }
+
+  public boolean isFetchingSnapshot() {
+    return replica != null && replica.getCheckpointer().isFetching();
+  }
+
+  /** Returns how many inputs wait for the shard's leader. */
+  public int getWaitingInputCount() {
+    Leadership leadership = getLeadership();
+    return leadership == null ? 0 : leadership.getWaitingInputCount();
+  }
+
+  /** Makes {@code nodeId} the shard's leader; returns why that is impossible, or null. */
+  public @Nullable String transferLeadership(int nodeId) {
+    GroupMaintenance maintenance = replica == null ? null : replica.getMaintenance();
+    return maintenance == null
+        ? "node " + directory.getOwnNodeId() + " does not lead shard " + shard
+        : maintenance.preferLeader(nodeId);
+  }
+
+  public @Nullable ReplicaStatus getStatus() {
+    return replica == null ? null : replica.getStatus();
+  }
+
+  long saveIdentity(Identity record) {
+    identity = record;
+    identityPosition = context.save(this, record);
+    return identityPosition;
+  }
+
+  void countLogBytes(int bytes) {
+    logBytes += bytes;
+  }
+
+  void finishCheckpoint() {
+    logBytes = 0;
+    if (identity != null) {
+      saveIdentity(identity);
+    }
+  }
+
+  private @Nullable Leadership getLeadership() {
+    return replica == null ? null : replica.getLeadership();
+  }
+
+  private Route getRoute() {
+    return context.getServices().routes().getRoute(shard);
+  }
+
+  private LogPrefix getOrigin() {
+    return new LogPrefix(0, 0, Placement.getInitialMembership(directory.getDescriptor(), shard));
+  }
+
+  private @Nullable Member findOwnMember(Membership membership) {
+    Member member = membership.findMemberOnNode(directory.getOwnNodeId());
+    return member != null && member.incarnation() == directory.getOwnIncarnation() ? member : null;
+  }
+
+  private void resumeReplica(Vote vote, RecoveredShard recovered) {
+    LogPrefix base = recovered.snapshot() != null ? recovered.snapshot() : getOrigin();
+    RaftLog log = recovered.log();
+    if (log == null) {
+      log = new RaftLog(base);
+      context.save(this, new WalRecord.Reset(shard, base));
+      saveIdentity(vote);
+    }
+    // A fetched snapshot can be durable before the term that it came from.
+    Vote current =
+        base.term() > vote.term() ? new Vote(shard, vote.replicaId(), base.term(), 0) : vote;
+    SavedState saved =
+        new SavedState(
+            current.replicaId(), current.term(), current.votedFor(), recovered.commitIndex(), log);
+    replica = new Replica(this, saved, base.index(), context);
+  }
+
+  private void createReplica(Member member) {
+    saveIdentity(new Vote(shard, member.replicaId(), 0, 0));
+    replica =
+        new Replica(
+            this,
+            new SavedState(member.replicaId(), 0, 0, 0, new RaftLog(getOrigin())),
+            0,
+            context);
+  }
+
+  private void followMembership(Membership committed) {
+    if (replica != null) {
+      if (committed.hasRemoved(replica.getReplicaId())
+          && !replica.getCheckpointer().isPublishing()) {
+        LOGGER.info(
+            "shard {}: deleting replica {}, which was removed", shard, replica.getReplicaId());
+        replica.stop();
+        saveIdentity(new Tombstone(shard, replica.getReplicaId()));
+        replica = null;
+        hasStaleSnapshot = true;
+      }
+      return;
+    }
+    if (hasStaleSnapshot) {
+      deleteStaleSnapshot();
+      return;
+    }
+    Member member = findOwnMember(committed);
+    if (member == null || (identity != null && member.replicaId() <= identity.replicaId())) {
+      return;
+    }
+    if (member.isVoter()) {
+      context.reportSuspectDisk("it lacks replica " + member.replicaId() + " of shard " + shard);
+    } else {
+      LOGGER.info("shard {}: creating replica {} as a learner", shard, member.replicaId());
+      createReplica(member);
+    }
+  }
+
+  /** Without a durable tombstone, a restart would find a log that has lost its snapshot. */
+  private void deleteStaleSnapshot() {
+    if (!isDeletingSnapshot && identityPosition < context.getServices().wal().getSyncedPosition()) {
+      isDeletingSnapshot = true;
+      context.runInBackground(
+          () -> context.getServices().snapshots().delete(shard),
+          () -> {
+            isDeletingSnapshot = false;
+            hasStaleSnapshot = false;
+          });
+    }
+  }
+
+  /** The pin moves only to durable records, so nothing is deleted before its successor is safe. */
+  private void publishUsage() {
+    long syncedPosition = context.getServices().wal().getSyncedPosition();
+    long entryPosition = replica == null ? Long.MAX_VALUE : replica.getFirstNeededPosition();
+    if (identity == null) {
+      pinnedPosition = syncedPosition;
+    } else if (identityPosition < syncedPosition
+        && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
+      pinnedPosition = Math.min(identityPosition, entryPosition);
+    }
+    StateMachine machine = replica == null ? null : replica.getMachine();
+    usage =
+        new Usage(
+            pinnedPosition,
+            machine == null ? 0 : machine.getStatistics().stateBytes(),
+            logBytes,
+            (identity != null && identityPosition >= syncedPosition)
+                || (replica != null && replica.getCheckpointer().isBusy()),
+            replica == null
+                ? getRoute().membership().findMemberOnNode(directory.getOwnNodeId()) == null
+                : replica.isServing());
+  }
+}

@@ -1,0 +1,38 @@
+package lockstep.replica;
+
+import lockstep.raft.LogEntry;
+import lockstep.raft.LogPrefix;
+import lockstep.wire.Codec;
+import lockstep.wire.Tag;
+
+/** A record of the node's write-ahead log. */
+public sealed interface WalRecord {
+  Codec<WalRecord> CODEC = Codec.of(WalRecord.class);
+
+  int shard();
+
+  /**
+   * Replaces the entries from {@code index} on.
+   *
+   * @param commitIndex the replica's commit index when it wrote this record
+   */
+  @Tag(0)
+  record Entry(int shard, long index, long commitIndex, LogEntry entry) implements WalRecord {}
+
+  /** Empties the log, which continues after a snapshot of {@code prefix}. */
+  @Tag(1)
+  record Reset(int shard, LogPrefix prefix) implements WalRecord {}
+
+  /** The latest such record of a shard is always retained; a checkpoint repeats it. */
+  sealed interface Identity extends WalRecord {
+    long replicaId();
+  }
+
+  /** The node hosts replica {@code replicaId}, which has voted for {@code votedFor} (0: nobody). */
+  @Tag(2)
+  record Vote(int shard, long replicaId, long term, long votedFor) implements Identity {}
+
+  /** The node deleted replica {@code replicaId}, and never creates one with this or a lower id. */
+  @Tag(3)
+  record Tombstone(int shard, long replicaId) implements Identity {}
+}

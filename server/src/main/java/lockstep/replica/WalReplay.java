@@ -1,0 +1,119 @@
+package lockstep.replica;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Placement;
+import lockstep.raft.LogPrefix;
+import lockstep.raft.Membership;
+import lockstep.raft.RaftLog;
+import lockstep.storage.DamagedStorageException;
+import lockstep.storage.NodeStorage;
+import lockstep.storage.SnapshotStore;
+import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds the log index of every shard from the write-ahead log, at start-up. */
+public final class WalReplay implements NodeStorage.ReplayVisitor {
+  private static final int EVICTION_INTERVAL_ENTRIES = 64;
+  private static final Membership UNKNOWN_MEMBERSHIP = new Membership(List.of(), 0);
+
+  private final Map<Integer, ShardReplay> shards = new HashMap<>();
+
+  @Override
+  public void visitRecord(long position, byte[] buffer, int offset, int length) {
+    WalRecord record = WalRecord.CODEC.read(new WireReader(buffer, offset, length));
+    shards.computeIfAbsent(record.shard(), shard -> new ShardReplay()).apply(record, position);
+  }
+
+  @Override
+  public void discardRecords() {
+    shards.clear();
+  }
+
+  public boolean isEmpty() {
+    return shards.isEmpty();
+  }
+
+  /** Joins each shard's log to its snapshot. Returns one element per shard of the cluster. */
+  public List<RecoveredShard> finish(ClusterDescriptor descriptor, SnapshotStore snapshots)
+      throws IOException {
+    List<Integer> shardsWithSnapshot = snapshots.listShards();
+    List<RecoveredShard> recovered = new ArrayList<>();
+    for (int shard = 0; shard < descriptor.shardCount(); shard++) {
+      LogPrefix snapshot = null;
+      if (shardsWithSnapshot.contains(shard)) {
+        try (InputStream input = snapshots.open(shard)) {
+          snapshot = SnapshotFormat.readPrefix(input);
+        }
+      }
+      LogPrefix origin = new LogPrefix(0, 0, Placement.getInitialMembership(descriptor, shard));
+      recovered.add(shards.getOrDefault(shard, new ShardReplay()).finish(shard, origin, snapshot));
+    }
+    shards.clear();
+    return recovered;
+  }
+
+  private static final class ShardReplay {
+    private WalRecord.@Nullable Identity identity;
+    private long identityPosition;
+    private long commitIndex;
+    private @Nullable RaftLog log;
+
+    void apply(WalRecord record, long position) {
+      if (record instanceof WalRecord.Entry entry) {
+        appendEntry(entry, position);
+      } else if (record instanceof WalRecord.Reset reset) {
+        log = new RaftLog(reset.prefix());
+      } else if (record instanceof WalRecord.Identity latest) {
+        identity = latest;
+        identityPosition = position;
+        if (latest instanceof WalRecord.Tombstone) {
+          log = null;
+          commitIndex = 0;
+        }
+      }
+    }
+
+    private void appendEntry(WalRecord.Entry entry, long position) {
+      if (log == null
+          || entry.index() <= log.getBaseIndex()
+          || entry.index() > log.getLastIndex() + 1) {
+        // The earlier entries were in deleted segments; the snapshot must supply this base.
+        log = new RaftLog(new LogPrefix(entry.index() - 1, 0, UNKNOWN_MEMBERSHIP));
+      } else if (entry.index() <= log.getLastIndex()) {
+        log.truncate(entry.index());
+      }
+      log.append(entry.entry(), position);
+      commitIndex = Math.max(commitIndex, entry.commitIndex());
+      if (entry.index() % EVICTION_INTERVAL_ENTRIES == 0) {
+        log.evict(commitIndex);
+      }
+    }
+
+    RecoveredShard finish(int shard, LogPrefix origin, @Nullable LogPrefix snapshot)
+        throws DamagedStorageException {
+      if (identity == null && (log != null || snapshot != null)) {
+        throw new DamagedStorageException("shard " + shard + " has data but no vote record");
+      }
+      LogPrefix base = snapshot != null ? snapshot : origin;
+      if (log != null && log.getBaseIndex() > base.index()) {
+        throw new DamagedStorageException(
+            "shard %d has a snapshot at index %d, but its log starts after index %d"
+                .formatted(shard, base.index(), log.getBaseIndex()));
+      }
+      if (log == null
+          || (log.getBaseIndex() < base.index() && !log.contains(base.index(), base.term()))) {
+        return new RecoveredShard(identity, identityPosition, base.index(), null, snapshot);
+      }
+      log.rebase(base);
+      log.markSynced(Long.MAX_VALUE);
+      return new RecoveredShard(
+          identity, identityPosition, Math.max(commitIndex, base.index()), log, snapshot);
+    }
+  }
+}
