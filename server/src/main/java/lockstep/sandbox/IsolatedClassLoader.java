@@ -1,11 +1,17 @@
 package lockstep.sandbox;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import lockstep.sandbox.guard.Instrumenter;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -46,12 +52,18 @@ final class IsolatedClassLoader extends ClassLoader {
 
   private static final int CONSTANT_CLASS_TAG = 7;
 
+  /** Stands for a class file that has been taken for definition, and need not be kept. */
+  private static final FutureTask<byte[]> TAKEN = new FutureTask<>(() -> new byte[0]);
+
   static {
     registerAsParallelCapable();
   }
 
   private final ClassLoader classPath = IsolatedClassLoader.class.getClassLoader();
   private final Queue<String> referencedClassNames = new ConcurrentLinkedQueue<>();
+
+  /** Reading and instrumenting take longer than loading, so other threads do them ahead. */
+  private final Map<String, FutureTask<byte[]>> classFileTasks = new ConcurrentHashMap<>();
 
   IsolatedClassLoader() {
     super("lockstep-sandbox", getPlatformClassLoader());
@@ -73,21 +85,38 @@ final class IsolatedClassLoader extends ClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    byte[] classFile;
-    try (InputStream input =
-        classPath.getResourceAsStream(name.replace('.', '/').concat(".class"))) {
-      if (input == null) {
-        throw new ClassNotFoundException(name);
-      }
-      classFile = input.readAllBytes();
-    } catch (IOException e) {
+    FutureTask<byte[]> task = classFileTasks.put(name, TAKEN);
+    if (task == null || task == TAKEN) {
+      task = new FutureTask<>(() -> prepareClassFile(name));
+    }
+    task.run();
+    try {
+      byte[] classFile = task.get();
+      return defineClass(name, classFile, 0, classFile.length);
+    } catch (ExecutionException e) {
+      throw new ClassNotFoundException(name, e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
       throw new ClassNotFoundException(name, e);
     }
-    if (isReachableClojureClass(name)) {
-      recordReferencedClasses(classFile);
-      classFile = Instrumenter.instrumentBuiltInClass(classFile);
+  }
+
+  private byte[] prepareClassFile(String name) throws IOException {
+    String resourceName = name.replace('.', '/').concat(".class");
+    byte[] classFile;
+    try (InputStream input = classPath.getResourceAsStream(resourceName)) {
+      if (input == null) {
+        throw new FileNotFoundException(resourceName);
+      }
+      classFile = input.readAllBytes();
     }
-    return defineClass(name, classFile, 0, classFile.length);
+    if (!isReachableClojureClass(name)) {
+      return classFile;
+    }
+    ClassReader reader = new ClassReader(classFile);
+    prefetchReferencedClasses(reader);
+    // A namespace's __init class runs only while the namespace loads.
+    return name.endsWith("__init") ? classFile : Instrumenter.instrumentBuiltInClass(reader);
   }
 
   @Override
@@ -108,17 +137,24 @@ final class IsolatedClassLoader extends ClassLoader {
     }
   }
 
-  private void recordReferencedClasses(byte[] classFile) {
-    ClassReader reader = new ClassReader(classFile);
+  private void prefetchReferencedClasses(ClassReader reader) {
     char[] buffer = new char[reader.getMaxStringLength()];
     for (int index = 1; index < reader.getItemCount(); index++) {
       int offset = reader.getItem(index);
       if (offset > 0 && reader.readByte(offset - 1) == CONSTANT_CLASS_TAG) {
         String name = reader.readUTF8(offset, buffer).replace('/', '.');
         if (isReachableClojureClass(name)) {
-          referencedClassNames.add(name);
+          prefetchClass(name);
         }
       }
+    }
+  }
+
+  private void prefetchClass(String name) {
+    FutureTask<byte[]> task = new FutureTask<>(() -> prepareClassFile(name));
+    if (classFileTasks.putIfAbsent(name, task) == null) {
+      referencedClassNames.add(name);
+      ForkJoinPool.commonPool().execute(task);
     }
   }
 

@@ -6,12 +6,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
+import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
@@ -30,7 +31,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  * Inserts the calls of {@link Guard} and {@link GuardTable} into a class. The inserted code has no
  * branches, so the class's stack map frames stay valid and no class hierarchy is needed.
  */
-public final class Instrumenter {
+public final class Instrumenter extends ClassVisitor {
   private static final String GUARD = Type.getInternalName(Guard.class);
   private static final String REFLECTION_GUARD = "lockstep/sandbox/runtime/ReflectionGuard";
 
@@ -41,36 +42,54 @@ public final class Instrumenter {
   /** Indexed by the operand of NEWARRAY, minus T_BOOLEAN. */
   private static final int[] PRIMITIVE_BYTES = {1, 2, 4, 8, 1, 2, 4, 8};
 
-  private final ClassNode node = new ClassNode();
   private final boolean isShipped;
+  private final String className;
+  private final boolean isInterface;
+  private int wrapperCount;
 
-  private Instrumenter(boolean isShipped) {
+  private Instrumenter(ClassReader reader, ClassWriter writer, boolean isShipped) {
+    super(Opcodes.ASM9, writer);
     this.isShipped = isShipped;
+    this.className = reader.getClassName();
+    this.isInterface = (reader.getAccess() & Opcodes.ACC_INTERFACE) != 0;
   }
 
   /** Instruments a class of Clojure itself. */
-  public static byte[] instrumentBuiltInClass(byte[] classFile) {
-    return new Instrumenter(false).instrumentClass(classFile);
+  public static byte[] instrumentBuiltInClass(ClassReader reader) {
+    // Sharing the constant pool lets ASM copy the unchanged methods without parsing them.
+    return instrumentClass(reader, new ClassWriter(reader, 0), false);
   }
 
   /** Instruments a class that the bundle verifier has accepted. */
   public static byte[] instrumentShippedClass(byte[] classFile) {
-    return new Instrumenter(true).instrumentClass(classFile);
+    return instrumentClass(new ClassReader(classFile), new ClassWriter(0), true);
   }
 
-  private byte[] instrumentClass(byte[] classFile) {
-    new ClassReader(classFile).accept(node, ClassReader.SKIP_DEBUG);
-    if (isShipped) {
-      List.copyOf(node.methods).forEach(this::wrapGuardedMethodReferences);
-    }
-    for (MethodNode method : node.methods) {
-      if (method.instructions.size() > 0 && !method.name.equals("<clinit>")) {
-        instrumentMethod(method);
-      }
-    }
-    ClassWriter writer = new ClassWriter(0);
-    node.accept(writer);
+  private static byte[] instrumentClass(ClassReader reader, ClassWriter writer, boolean isShipped) {
+    reader.accept(new Instrumenter(reader, writer, isShipped), ClassReader.SKIP_DEBUG);
     return writer.toByteArray();
+  }
+
+  @Override
+  public MethodVisitor visitMethod(
+      int access, String name, String descriptor, String signature, String[] exceptions) {
+    boolean isFunctionConstructor = name.equals("<init>") && !className.startsWith("clojure/lang/");
+    if (!isShipped && (name.equals("<clinit>") || isFunctionConstructor)) {
+      return super.visitMethod(access, name, descriptor, signature, exceptions);
+    }
+    return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
+      @Override
+      public void visitEnd() {
+        writeMethod(this);
+      }
+    };
+  }
+
+  private void writeMethod(MethodNode method) {
+    if (method.instructions.size() > 0) {
+      instrumentMethod(method);
+    }
+    method.accept(cv);
   }
 
   private void instrumentMethod(MethodNode method) {
@@ -78,6 +97,7 @@ public final class Instrumenter {
     if (isShipped) {
       method.access &= ~Opcodes.ACC_SYNCHRONIZED;
       guardHandlers(method);
+      wrapGuardedMethodReferences(method);
     }
     int firstFreeLocal = method.maxLocals;
     boolean hasVirtualCall = false;
@@ -107,7 +127,7 @@ public final class Instrumenter {
 
   private boolean isDispatchClass() {
     for (String prefix : DISPATCH_CLASS_PREFIXES) {
-      if (node.name.startsWith(prefix)) {
+      if (className.startsWith(prefix)) {
         return true;
       }
     }
@@ -180,7 +200,7 @@ public final class Instrumenter {
   }
 
   private boolean isReflectiveAccess(MethodInsnNode call) {
-    if (!node.name.equals("clojure/lang/Reflector")) {
+    if (!className.equals("clojure/lang/Reflector")) {
       return false;
     }
     return switch (call.owner) {
@@ -243,14 +263,14 @@ public final class Instrumenter {
           if (call.bsmArgs[index] instanceof Handle target
               && GuardTable.hasGuards(target.getOwner())
               && target.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
-            call.bsmArgs[index] = addWrapperMethod(target);
+            call.bsmArgs[index] = addWrapperMethod(target, Type.getArgumentTypes(call.desc));
           }
         }
       }
     }
   }
 
-  private Handle addWrapperMethod(Handle target) {
+  private Handle addWrapperMethod(Handle target, Type[] capturedTypes) {
     int opcode =
         switch (target.getTag()) {
           case Opcodes.H_INVOKESTATIC -> Opcodes.INVOKESTATIC;
@@ -263,10 +283,12 @@ public final class Instrumenter {
     boolean isConstructor = opcode == Opcodes.INVOKESPECIAL;
     Type result = isConstructor ? Type.getObjectType(call.owner) : Type.getReturnType(call.desc);
     Type[] operands = getOperands(call);
+    // A static method must declare the exact type of a captured receiver.
+    System.arraycopy(capturedTypes, 0, operands, 0, capturedTypes.length);
     MethodNode wrapper =
         new MethodNode(
             Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC,
-            "guarded$" + node.methods.size(),
+            "guarded$" + wrapperCount++,
             Type.getMethodDescriptor(result, operands),
             null,
             null);
@@ -281,9 +303,8 @@ public final class Instrumenter {
     wrapper.instructions.add(call);
     wrapper.visitInsn(result.getOpcode(Opcodes.IRETURN));
     wrapper.maxStack = wrapper.maxLocals + 2;
-    node.methods.add(wrapper);
-    boolean isInterface = (node.access & Opcodes.ACC_INTERFACE) != 0;
-    return new Handle(Opcodes.H_INVOKESTATIC, node.name, wrapper.name, wrapper.desc, isInterface);
+    writeMethod(wrapper);
+    return new Handle(Opcodes.H_INVOKESTATIC, className, wrapper.name, wrapper.desc, isInterface);
   }
 
   private static MethodInsnNode createStep() {
