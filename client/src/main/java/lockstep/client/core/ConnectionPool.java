@@ -57,7 +57,7 @@ final class ConnectionPool {
     this.network = network;
     this.random = random;
     this.listener = listener;
-    this.lane = random.nextInt(LANE_COUNT);
+    this.lane = random.nextInt(1, LANE_COUNT); // Lane 0 is reserved for servers.
     seeds.forEach(address -> serversByAddress.put(address, new Server(address)));
   }
 

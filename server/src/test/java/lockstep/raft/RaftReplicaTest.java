@@ -1,0 +1,237 @@
+package lockstep.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lockstep.raft.RaftGroup.Envelope;
+import lockstep.raft.RaftMessage.Append;
+import lockstep.raft.RaftMessage.AppendAccepted;
+import org.junit.jupiter.api.Test;
+
+class RaftReplicaTest {
+  private static RaftGroup startGroup(int voterCount) {
+    RaftGroup group = new RaftGroup(voterCount);
+    group.advance(2);
+    assertThat(group.getLeaders()).containsExactly(0);
+    return group;
+  }
+
+  @Test
+  void electsTheNextVoterWithoutWaitingForATimer() {
+    RaftGroup group = startGroup(3);
+    group.fail(0);
+    assertThat(group.get(1).getLeader()).isNotNull();
+    assertThat(group.get(1).getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void electsTheVoterWithTheLongerLogWithoutWaitingForATimer() {
+    RaftGroup group = startGroup(3);
+    group.isolate(1);
+    group.propose(0, "a");
+    group.fail(0);
+    assertThat(group.get(2).getLeader()).isNotNull();
+    assertThat(group.getPayloads(1)).containsExactly("a");
+  }
+
+  @Test
+  void answersAPreVoteAgainOnceItDetectsTheFailureToo() {
+    RaftGroup group = startGroup(3);
+    group.isolate(0);
+    group.get(1).handleNodeFailure(0);
+    group.settle();
+    assertThat(group.get(1).getLeader()).isNull();
+
+    group.get(2).handleNodeFailure(0);
+    group.settle();
+    assertThat(group.get(1).getLeader()).isNotNull();
+  }
+
+  @Test
+  void aPartiallyPartitionedFollowerCausesNoElection() {
+    RaftGroup group = startGroup(3);
+    group.isDropped = envelope -> envelope.source() + envelope.target() == 1;
+    group.advance(40);
+    group.heal();
+    group.advance(4);
+    assertThat(group.getLeaders()).containsExactly(0);
+    assertThat(group.get(1).getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderThatSendsButCannotReceiveIsReplaced() {
+    RaftGroup group = startGroup(3);
+    group.isDropped = envelope -> envelope.target() == 0;
+    group.advance(24);
+    assertThat(group.getLeaders()).containsExactly(1);
+  }
+
+  @Test
+  void commitsOnlyWhatAMajorityHasSynced() {
+    RaftGroup group = startGroup(3);
+    group.stalledDisks.addAll(List.of(0, 1));
+    long index = group.propose(0, "a");
+    group.advance(3);
+    assertThat(group.get(0).getCommitIndex()).isLessThan(index);
+
+    group.stalledDisks.remove(1);
+    group.settle();
+    assertThat(group.get(0).getCommitIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void sendsAVoteOnlyOnceItIsSynced() {
+    RaftGroup group = startGroup(3);
+    group.stalledDisks.add(2);
+    group.fail(0);
+    assertThat(group.get(2).getVotedFor()).isEqualTo(2);
+    assertThat(group.get(1).getLeader()).isNull();
+
+    group.stalledDisks.clear();
+    group.settle();
+    assertThat(group.get(1).getLeader()).isNotNull();
+  }
+
+  @Test
+  void commitsAnEarlierTermOnlyThroughAnEntryOfItsOwn() {
+    RaftGroup group = startGroup(3);
+    group.isDropped = envelope -> envelope.target() == 0;
+    long index = group.propose(0, "a");
+    group.isDropped =
+        envelope ->
+            envelope.source() == 0
+                || envelope.target() == 0
+                || envelope.message() instanceof Append;
+    group.get(2).handleNodeFailure(0);
+    group.get(1).handleNodeFailure(0);
+    group.settle();
+
+    group.deliver(new Envelope(2, 1, new AppendAccepted(2, index, index, 0, true)));
+    assertThat(group.get(1).getLeader()).isNotNull();
+    assertThat(group.get(1).getCommitIndex()).isLessThan(index);
+  }
+
+  @Test
+  void delayedRepliesDoNotConfirmALaterReadRound() {
+    RaftGroup group = startGroup(3);
+    Leader leader = group.get(0).getLeader();
+    group.isDropped = envelope -> envelope.target() == 0;
+    long firstRound = leader.startReadRound();
+    group.settle();
+    List<Envelope> delayedReplies = List.copyOf(group.droppedMessages);
+    group.fail(0);
+
+    leader.startReadRound();
+    delayedReplies.forEach(group::deliver);
+    assertThat(leader.getConfirmedReadRound()).isEqualTo(firstRound);
+  }
+
+  @Test
+  void replacesTheUncommittedEntriesOfADeposedLeader() {
+    RaftGroup group = startGroup(3);
+    group.propose(0, "a");
+    group.fail(0);
+    group.propose(0, "lost");
+    group.propose(1, "b");
+    group.heal();
+    group.advance(3);
+    assertThat(group.getPayloads(0)).containsExactly("a", "b");
+    assertThat(group.getLeaders()).containsExactly(1);
+  }
+
+  @Test
+  void changesMembershipOnlyAfterACommitInItsTermAndOneStepAtATime() {
+    RaftGroup group = startGroup(3);
+    group.isDropped =
+        envelope ->
+            envelope.source() == 0
+                || envelope.target() == 0
+                || envelope.message() instanceof Append;
+    group.get(2).handleNodeFailure(0);
+    group.get(1).handleNodeFailure(0);
+    group.settle();
+    Leader leader = group.get(1).getLeader();
+    assertThat(leader.canChangeMembership()).isFalse();
+
+    group.heal();
+    group.advance(2);
+    group.addReplica();
+    leader.changeMembership(group.get(1).getMembership().withLearner(3, 1));
+    assertThat(leader.canChangeMembership()).isFalse();
+    group.settle();
+    assertThat(leader.canChangeMembership()).isTrue();
+  }
+
+  @Test
+  void undoesAMembershipChangeThatIsTruncated() {
+    RaftGroup group = startGroup(3);
+    Membership original = group.get(0).getMembership();
+    group.fail(0);
+    group.get(0).getLeader().changeMembership(original.withoutMember(original.findMember(3)));
+    assertThat(group.get(0).getMembership().members()).hasSize(2);
+    group.heal();
+    group.advance(3);
+    assertThat(group.get(0).getMembership()).isEqualTo(original);
+  }
+
+  @Test
+  void aLearnerDoesNotCountTowardACommit() {
+    RaftGroup group = startGroup(3);
+    group.addReplica();
+    group.get(0).getLeader().changeMembership(group.get(0).getMembership().withLearner(3, 1));
+    group.settle();
+    group.stalledDisks.addAll(List.of(1, 2));
+    long index = group.propose(0, "a");
+    assertThat(group.getPayloads(3)).containsExactly("a");
+    assertThat(group.get(0).getCommitIndex()).isLessThan(index);
+  }
+
+  @Test
+  void handsOverOnceTheTargetHasTheWholeLog() {
+    RaftGroup group = startGroup(3);
+    group.stalledDisks.add(2);
+    group.propose(0, "a");
+    group.get(0).getLeader().startTransfer(group.get(0).getMembership().findMemberOnNode(2));
+    group.settle();
+    assertThat(group.getLeaders()).containsExactly(0);
+
+    group.stalledDisks.clear();
+    group.settle();
+    assertThat(group.getLeaders()).containsExactly(2);
+  }
+
+  @Test
+  void catchesAFollowerUpFromEntriesThatAreNoLongerCached() {
+    RaftGroup group = startGroup(3);
+    group.isolate(2);
+    group.propose(0, "a");
+    group.get(0).getLog().evict(group.propose(0, "b"));
+    group.heal();
+    group.propose(0, "c");
+    assertThat(group.getPayloads(2)).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void catchesAFollowerUpFromASnapshotWhenEntriesAreDeleted() {
+    RaftGroup group = startGroup(3);
+    group.isolate(2);
+    LogPrefix snapshot = group.get(0).getLog().getPrefix(group.propose(0, "a"));
+    group.get(0).getLog().rebase(snapshot);
+    group.heal();
+    group.propose(0, "b");
+    assertThat(group.getSnapshotSources(2)).contains(0);
+
+    assertThat(group.get(2).installSnapshot(snapshot)).isTrue();
+    group.advance(2);
+    assertThat(group.getPayloads(2)).containsExactly("b");
+  }
+
+  @Test
+  void ignoresASnapshotThatTheLogAlreadyCovers() {
+    RaftGroup group = startGroup(3);
+    LogPrefix snapshot = group.get(0).getLog().getPrefix(group.propose(0, "a"));
+    group.propose(0, "b");
+    assertThat(group.get(2).installSnapshot(snapshot)).isFalse();
+    assertThat(group.getPayloads(2)).containsExactly("a", "b");
+  }
+}
