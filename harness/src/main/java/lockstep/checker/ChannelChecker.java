@@ -10,7 +10,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import lockstep.checker.HistoryEvent.ChannelEmptied;
 import lockstep.checker.HistoryEvent.Delivered;
+import lockstep.checker.HistoryEvent.EndOfChannel;
 import lockstep.checker.HistoryEvent.Revoked;
+import lockstep.checker.HistoryEvent.TakeCancelled;
 import lockstep.checker.RecordedOperation.Outcome;
 import lockstep.checker.ValueHistory.Settlement;
 
@@ -21,7 +23,7 @@ import lockstep.checker.ValueHistory.Settlement;
 final class ChannelChecker {
   private final History history;
   private final Collection<ValueHistory> values;
-  private final TakerFaults faults;
+  private final ClientFaults faults;
   private final Set<Integer> emptiedChannels;
 
   /** Per channel, when the first close that may have taken effect started. */
@@ -30,15 +32,27 @@ final class ChannelChecker {
   /** Per channel, when the first close completed. */
   private final Map<Integer, Long> closeEndTimes = new HashMap<>();
 
+  /** Per channel, when a take was first cancelled. */
+  private final Map<Integer, Long> cancellationTimes = new HashMap<>();
+
+  /** Per channel, when a take first found it closed and empty. */
+  private final Map<Integer, Long> endOfChannelTimes = new HashMap<>();
+
   /** Indexes {@code history}, and marks the operations whose puts or acks were observed. */
   ChannelChecker(History history) {
     this.history = history;
     values = ValueHistory.groupByValue(history);
-    faults = new TakerFaults(history);
+    faults = new ClientFaults(history);
     emptiedChannels =
         history.getEvents(ChannelEmptied.class).stream()
             .map(ChannelEmptied::channel)
             .collect(Collectors.toSet());
+    for (EndOfChannel end : history.getEvents(EndOfChannel.class)) {
+      endOfChannelTimes.merge(end.channel(), end.time(), Math::min);
+    }
+    for (TakeCancelled cancelled : history.getEvents(TakeCancelled.class)) {
+      cancellationTimes.merge(cancelled.channel(), cancelled.time(), Math::min);
+    }
     for (RecordedOperation operation : history.operations) {
       for (Effect effect : operation.invocation.effects()) {
         if (effect instanceof Effect.Close close && operation.outcome != Outcome.NOT_APPLIED) {
@@ -70,6 +84,13 @@ final class ChannelChecker {
       valuesByChannel.computeIfAbsent(value.put.channel(), channel -> new ArrayList<>()).add(value);
     }
     valuesByChannel.values().forEach(ChannelOrderChecker::checkChannel);
+    endOfChannelTimes.forEach(
+        (channel, time) -> {
+          if (time < closeStartTimes.getOrDefault(channel, RecordedOperation.NEVER)) {
+            throw new ViolationException(
+                "close", "open channel " + channel + " ended at time " + time);
+          }
+        });
     for (Revoked revoked : history.getEvents(Revoked.class)) {
       if (!faults.hasFault(revoked.clientId(), Long.MIN_VALUE, revoked.time())) {
         throw new ViolationException("redelivery", "the client had no fault before " + revoked);
@@ -83,11 +104,18 @@ final class ChannelChecker {
       if (delivery.time() < value.putter.getStartTime()) {
         throw new ViolationException("channel", delivery + " precedes " + value.putter);
       }
+      if (delivery.attempt() == 1
+          && delivery.requestTime()
+              > endOfChannelTimes.getOrDefault(delivery.channel(), Long.MAX_VALUE)) {
+        throw new ViolationException("close", "the channel was reported empty before " + delivery);
+      }
       if (previous != null) {
         checkRedelivery(value, previous, delivery);
       }
       int unobservedCount = delivery.attempt() - 1 - (previous == null ? 0 : previous.attempt());
-      if (unobservedCount > 0 && !faults.hasAnyFaultBefore(delivery.time())) {
+      if (unobservedCount > 0
+          && cancellationTimes.getOrDefault(delivery.channel(), Long.MAX_VALUE) > delivery.time()
+          && !faults.hasAnyFaultBefore(delivery.time())) {
         throw new ViolationException(
             "redelivery", "no client had a fault or received the attempt before " + delivery);
       }

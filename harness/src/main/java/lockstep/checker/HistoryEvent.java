@@ -63,7 +63,7 @@ public sealed interface HistoryEvent {
 
   /** An injected fault allows the servers to consider the client failed during this interval. */
   @Tag(5)
-  record TakerFault(int clientId, long startTime, long endTime) implements HistoryEvent {}
+  record ClientFault(int clientId, long startTime, long endTime) implements HistoryEvent {}
 
   /** At the end of the history the channel, whose buffer drops nothing, had no value left. */
   @Tag(6)
@@ -71,7 +71,7 @@ public sealed interface HistoryEvent {
 
   /** A watch reported {@code version}: its initial value, or an event. Its times increase. */
   @Tag(7)
-  record WatchNotified(long watchId, long requestTime, long time, Version version)
+  record WatchNotified(int clientId, long watchId, long requestTime, long time, Version version)
       implements HistoryEvent {}
 
   /** The watch was still active, and had received its events, some time after {@link Quiesced}. */
@@ -81,6 +81,14 @@ public sealed interface HistoryEvent {
   /** No write takes effect after {@code time}, so later reads return the final versions. */
   @Tag(9)
   record Quiesced(long time) implements HistoryEvent {}
+
+  /** A client cancelled a take or a poll, so its library may return a delivery unseen. */
+  @Tag(10)
+  record TakeCancelled(int channel, long time) implements HistoryEvent {}
+
+  /** A take found the channel closed and empty. */
+  @Tag(11)
+  record EndOfChannel(int channel, long time) implements HistoryEvent {}
 
   /** A value of {@code key}. Number 0, with writer 0, is the initial value. */
   record Version(long key, long number, long writerId) {}

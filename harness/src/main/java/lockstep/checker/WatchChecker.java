@@ -16,6 +16,7 @@ final class WatchChecker {
   private WatchChecker() {}
 
   static void checkHistory(History history, Collection<KeyHistory> keys, long minSkipDistance) {
+    ClientFaults faults = new ClientFaults(history);
     Set<Long> finishedWatchIds =
         history.getEvents(WatchFinished.class).stream()
             .map(WatchFinished::watchId)
@@ -27,7 +28,11 @@ final class WatchChecker {
         WatchNotified previous = lastEvents.put(event.watchId(), event);
         long distance =
             previous == null ? 1 : event.version().number() - previous.version().number();
-        if (distance < 1 || (distance > 1 && distance < minSkipDistance)) {
+        // A watch also skips when the session of a failed client has expired.
+        boolean canSkip =
+            distance >= minSkipDistance
+                || faults.hasFault(event.clientId(), event.requestTime(), event.time());
+        if (distance < 1 || (distance > 1 && !canSkip)) {
           throw new ViolationException(GUARANTEE, event + " directly follows " + previous);
         }
       }

@@ -1,5 +1,6 @@
 package lockstep.harness;
 
+import lockstep.simulation.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -9,6 +10,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lockstep",
     subcommands = {
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class HarnessMain {

@@ -16,13 +16,13 @@ import lockstep.checker.Effect.Put;
 import lockstep.checker.Effect.Write;
 import lockstep.checker.HistoryEvent.Access;
 import lockstep.checker.HistoryEvent.ChannelEmptied;
+import lockstep.checker.HistoryEvent.ClientFault;
 import lockstep.checker.HistoryEvent.Committed;
 import lockstep.checker.HistoryEvent.Delivered;
 import lockstep.checker.HistoryEvent.Invoked;
 import lockstep.checker.HistoryEvent.NotApplied;
 import lockstep.checker.HistoryEvent.Quiesced;
 import lockstep.checker.HistoryEvent.Revoked;
-import lockstep.checker.HistoryEvent.TakerFault;
 import lockstep.checker.HistoryEvent.Version;
 import lockstep.checker.HistoryEvent.WatchFinished;
 import lockstep.checker.HistoryEvent.WatchNotified;
@@ -76,7 +76,7 @@ class HistoryCheckerTest {
   }
 
   private void addNotification(long time, long number) {
-    events.add(new WatchNotified(1, 0, time, new Version(X, number, number)));
+    events.add(new WatchNotified(0, 1, 0, time, new Version(X, number, number)));
   }
 
   private void assertValid() {
@@ -256,10 +256,10 @@ class HistoryCheckerTest {
     addCommitted(1, 0, 10, put(1));
     addDelivery(1, 20, 1, 1, 1);
     addDelivery(2, 40, 1, 1, 2);
-    events.add(new TakerFault(2, 0, 100));
-    events.add(new TakerFault(1, 0, 15));
+    events.add(new ClientFault(2, 0, 100));
+    events.add(new ClientFault(1, 0, 15));
     assertViolates("redelivery");
-    events.add(new TakerFault(1, 25, 30));
+    events.add(new ClientFault(1, 25, 30));
     assertValid();
   }
 
@@ -285,7 +285,7 @@ class HistoryCheckerTest {
     addCommitted(1, 0, 10, put(1));
     addDelivery(1, 20, 1, 1, 1);
     addUnknown(2, 25, new Write(X, true), new Ack(1, 1));
-    events.add(new TakerFault(1, 30, 100));
+    events.add(new ClientFault(1, 30, 100));
     addDelivery(2, 40, 1, 1, 2);
     assertValid();
     addTransaction(3, 50, 60, read(X, 1, 2));
@@ -329,6 +329,16 @@ class HistoryCheckerTest {
     addCommitted(2, 5, 30, put(1));
     assertValid();
     addCommitted(3, 20, 30, put(2));
+    assertViolates("close");
+  }
+
+  @Test
+  void detectsValueAfterEndOfChannel() {
+    addCommitted(1, 0, 10, put(1));
+    addCommitted(2, 20, 30, new Close(CHANNEL));
+    events.add(new HistoryEvent.EndOfChannel(CHANNEL, 40));
+    assertValid();
+    events.add(new Delivered(1, 50, 60, CHANNEL, 1, 1, 1, true));
     assertViolates("close");
   }
 

@@ -6,20 +6,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import lockstep.checker.HistoryEvent.TakerFault;
+import lockstep.checker.HistoryEvent.ClientFault;
 
 /** Answers in logarithmic time whether a client had a fault in an interval. */
-final class TakerFaults {
+final class ClientFaults {
   /** Per client and start time, the latest end of the faults that have started by then. */
   private final Map<Integer, NavigableMap<Long, Long>> latestEndTimes = new HashMap<>();
 
   private final long firstStartTime;
 
-  TakerFaults(History history) {
-    List<TakerFault> faults = history.getEvents(TakerFault.class);
-    faults.sort(Comparator.comparingLong(TakerFault::startTime));
+  ClientFaults(History history) {
+    List<ClientFault> faults = history.getEvents(ClientFault.class);
+    faults.sort(Comparator.comparingLong(ClientFault::startTime));
     firstStartTime = faults.isEmpty() ? Long.MAX_VALUE : faults.get(0).startTime();
-    for (TakerFault fault : faults) {
+    for (ClientFault fault : faults) {
       NavigableMap<Long, Long> endTimes =
           latestEndTimes.computeIfAbsent(fault.clientId(), clientId -> new TreeMap<>());
       long previousEnd = endTimes.isEmpty() ? Long.MIN_VALUE : endTimes.lastEntry().getValue();

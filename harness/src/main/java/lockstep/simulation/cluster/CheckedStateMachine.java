@@ -1,0 +1,223 @@
+package lockstep.simulation.cluster;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import lockstep.checker.ViolationException;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.ClientEndpoint;
+import lockstep.shard.LeaderContext;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.ShardLeader;
+import lockstep.shard.ShardStatistics;
+import lockstep.shard.StateMachine;
+import lockstep.simulation.environment.Scheduler;
+
+/**
+ * Reports a production state machine's entries and states to a {@link ReplicaComparator}. It keeps
+ * a hash of all entries that led to its state, and stores that in front of each snapshot.
+ */
+final class CheckedStateMachine implements StateMachine {
+  /** States are compared at one entry in this many, the same ones on every replica. */
+  private static final int STATE_CHECK_INTERVAL = 16;
+
+  /** The entries up to {@code index} have {@code hash}. */
+  record LogPosition(long index, long hash) {
+    private static final int BYTES = 2 * Long.BYTES;
+
+    static LogPosition readFrom(InputStream input) throws IOException {
+      ByteBuffer bytes = ByteBuffer.wrap(input.readNBytes(BYTES));
+      return new LogPosition(bytes.getLong(), bytes.getLong());
+    }
+
+    private byte[] encode() {
+      return ByteBuffer.allocate(BYTES).putLong(index).putLong(hash).array();
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final ReplicaComparator comparator;
+  private final StateMachine delegate;
+  private final int shard;
+  private final String name;
+  private final Consumer<CheckedStateMachine> onInUse;
+  private LogPosition position;
+  private boolean isLeading;
+
+  /** Applied in the current task: committed, unless the task goes on to start a term. */
+  private final List<LogPosition> unconfirmedPositions = new ArrayList<>();
+
+  CheckedStateMachine(
+      Scheduler scheduler,
+      ReplicaComparator comparator,
+      StateMachine delegate,
+      int shard,
+      String hostName,
+      LogPosition position,
+      Consumer<CheckedStateMachine> onInUse) {
+    this.onInUse = onInUse;
+    this.scheduler = scheduler;
+    this.comparator = comparator;
+    this.delegate = delegate;
+    this.shard = shard;
+    this.name = hostName + "/shard" + shard;
+    this.position = position;
+  }
+
+  boolean isLeading() {
+    return isLeading;
+  }
+
+  LogPosition getPosition() {
+    return position;
+  }
+
+  private void advanceLog(long index, byte[] entry) {
+    if (index <= position.index) {
+      throw new ViolationException(
+          "log agreement", name + " applied index " + index + " after " + position.index);
+    }
+    long hash = (position.hash * 31 + index) * 0x9E3779B97F4A7C15L;
+    position = new LogPosition(index, hash ^ ObjectName.computeHash(entry, 0, entry.length));
+    if (position.hash % STATE_CHECK_INTERVAL == 0) {
+      checkState("in memory");
+    }
+  }
+
+  /** Compares the current state with that of the other replicas after the same entries. */
+  void checkState(String origin) {
+    checkSnapshot(position, encodeSnapshot(delegate.captureSnapshot()), origin);
+  }
+
+  private void checkSnapshot(LogPosition snapshotPosition, byte[] snapshot, String origin) {
+    comparator.checkState(
+        shard,
+        snapshotPosition.index,
+        snapshotPosition.hash,
+        ObjectName.computeHash(snapshot, 0, snapshot.length),
+        name + (isLeading ? " (leader, " : " (") + origin + ")");
+  }
+
+  private static byte[] encodeSnapshot(Snapshot snapshot) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      snapshot.writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  @Override
+  public void applyEntry(long index, byte[] entry) {
+    delegate.applyEntry(index, entry);
+    advanceLog(index, entry);
+    if (unconfirmedPositions.isEmpty()) {
+      scheduler.schedule(0, this::confirmPositions);
+    }
+    unconfirmedPositions.add(position);
+  }
+
+  private void confirmPositions() {
+    for (LogPosition applied : unconfirmedPositions) {
+      comparator.checkCommittedLog(shard, applied.index, applied.hash, name);
+    }
+    unconfirmedPositions.clear();
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    checkState("at a capture");
+    Snapshot snapshot = delegate.captureSnapshot();
+    LogPosition capturedPosition = position;
+    return output -> {
+      byte[] bytes = encodeSnapshot(snapshot);
+      checkSnapshot(capturedPosition, bytes, "when a snapshot was written");
+      output.write(capturedPosition.encode());
+      output.write(bytes);
+    };
+  }
+
+  @Override
+  public ShardLeader startLeading(LeaderContext context) {
+    scheduler.trace(name, "starts leading at index", context.getLastIndex());
+    unconfirmedPositions.clear();
+    onInUse.accept(this);
+    isLeading = true;
+    return new CheckedLeader(
+        context,
+        delegate.startLeading(
+            scheduler.isTracing() ? new TracingLeaderContext(scheduler, name, context) : context));
+  }
+
+  @Override
+  public void preloadBundles() {
+    delegate.preloadBundles();
+  }
+
+  @Override
+  public ShardStatistics getStatistics() {
+    onInUse.accept(this);
+    return delegate.getStatistics();
+  }
+
+  private final class CheckedLeader implements ShardLeader {
+    private final LeaderContext context;
+    private final ShardLeader leader;
+
+    CheckedLeader(LeaderContext context, ShardLeader leader) {
+      this.context = context;
+      this.leader = leader;
+    }
+
+    @Override
+    public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
+      scheduler.trace(name, "<-", client, message);
+      leader.handleClientMessage(client, message);
+    }
+
+    @Override
+    public void handleLinkMessage(int sourceShard, LinkMessage message) {
+      scheduler.trace(name, "<- shard", sourceShard, message);
+      leader.handleLinkMessage(sourceShard, message);
+    }
+
+    @Override
+    public void handleLinkReset(int targetShard) {
+      scheduler.trace(name, "resets its link to shard", targetShard);
+      leader.handleLinkReset(targetShard);
+    }
+
+    @Override
+    public void handleTick() {
+      leader.handleTick();
+    }
+
+    @Override
+    public int getEntryBytes() {
+      return leader.getEntryBytes();
+    }
+
+    @Override
+    public byte[] takeEntry() {
+      long index = context.getOpenEntryIndex();
+      byte[] entry = leader.takeEntry();
+      scheduler.trace(name, "appends index", index);
+      advanceLog(index, entry);
+      return entry;
+    }
+
+    @Override
+    public void stop() {
+      scheduler.trace(name, "stops leading");
+      isLeading = false;
+      leader.stop();
+    }
+  }
+}

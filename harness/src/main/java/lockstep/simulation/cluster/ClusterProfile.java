@@ -1,0 +1,62 @@
+package lockstep.simulation.cluster;
+
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import lockstep.shard.ShardOptions;
+import lockstep.simulation.environment.Scheduler;
+
+/**
+ * The size, the settings and the hardware of one seed's cluster. The storage limits are small, so
+ * that snapshots, WAL deletion and snapshot transfer happen within a few seconds.
+ *
+ * @param maxNetworkLatency nanoseconds, like the other delays
+ */
+public record ClusterProfile(
+    int nodeCount,
+    int replicaCount,
+    int shardCount,
+    int maxLoopCount,
+    int walSegmentBytes,
+    long minWalBytes,
+    int logCacheBytes,
+    ShardOptions shardOptions,
+    long maxNetworkLatency,
+    long socketBufferBytes,
+    long maxSyncLatency,
+    long maxWakeUpDelay) {
+  /** Draws a profile from the seed of {@code scheduler}. */
+  public static ClusterProfile drawProfile(Scheduler scheduler) {
+    SplittableRandom random = scheduler.getRandom();
+    int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
+    int walSegmentBytes = (32 << 10) << random.nextInt(4);
+    ShardOptions defaults = ShardOptions.DEFAULTS;
+    Duration takerTimeout =
+        random.nextBoolean()
+            ? defaults.takerTimeout()
+            : Duration.ofMillis(random.nextInt(1200, 2000));
+    return new ClusterProfile(
+        replicaCount + Math.max(0, random.nextInt(-2, replicaCount == 3 ? 3 : 2)),
+        replicaCount,
+        random.nextInt(1, 6),
+        random.nextInt(1, 4),
+        walSegmentBytes,
+        (long) walSegmentBytes << random.nextInt(4),
+        (int) scheduler.drawLogUniform(64, 64 << 10),
+        new ShardOptions(
+            takerTimeout.plusMillis(scheduler.drawLogUniform(100, 6000)),
+            takerTimeout,
+            defaults.reconnectTimeout()),
+        scheduler.drawLogUniform(50 * MICROSECOND, 4 * MILLISECOND),
+        scheduler.drawLogUniform(4 << 10, 256 << 10),
+        scheduler.drawLogUniform(50 * MICROSECOND, 8 * MILLISECOND),
+        scheduler.drawLogUniform(5 * MICROSECOND, 500 * MICROSECOND));
+  }
+
+  /** Returns whether takers have the production timeout, which no server fault may use up. */
+  public boolean hasDefaultTakerTimeout() {
+    return shardOptions.takerTimeout().equals(ShardOptions.DEFAULTS.takerTimeout());
+  }
+}

@@ -1,0 +1,95 @@
+package lockstep.simulation.cluster;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.shard.ShardStatistics;
+
+/** The statuses of the nodes that answered one round of requests. */
+public record ClusterStatus(ClusterProfile profile, List<NodeStatus> nodes) {
+  boolean hasAllNodes() {
+    return nodes.size() == profile.nodeCount();
+  }
+
+  /** Returns whether every node is up, and every shard has a leader and all its voters. */
+  public boolean isHealthy() {
+    return hasAllNodes() && IntStream.range(0, profile.shardCount()).allMatch(this::isShardHealthy);
+  }
+
+  private boolean isShardHealthy(int shard) {
+    List<ReplicaStatus> replicas = getReplicas(shard).toList();
+    ReplicaStatus leader = findLeader(shard).orElse(null);
+    return leader != null
+        && leader.members().size() == profile.replicaCount()
+        && leader.members().stream().allMatch(member -> member.isVoter() && member.isCaughtUp())
+        && replicas.size() == profile.replicaCount()
+        && replicas.stream().filter(replica -> replica.role() == ReplicaRole.FOLLOWER).count()
+            == profile.replicaCount() - 1
+        && replicas.stream()
+            .allMatch(replica -> replica.term() == leader.term() && replica.statistics() != null);
+  }
+
+  private Stream<ReplicaStatus> getReplicas(int shard) {
+    return nodes.stream()
+        .flatMap(node -> node.replicas().stream())
+        .filter(replica -> replica.shard() == shard);
+  }
+
+  private Optional<ReplicaStatus> findLeader(int shard) {
+    return getReplicas(shard).filter(replica -> replica.role() == ReplicaRole.LEADER).findFirst();
+  }
+
+  /** Returns whether the leaders of {@code earlier} still lead and have committed its entries. */
+  public boolean hasCommitted(ClusterStatus earlier) {
+    return IntStream.range(0, profile.shardCount())
+        .allMatch(
+            shard -> {
+              ReplicaStatus before = earlier.findLeader(shard).orElse(null);
+              ReplicaStatus after = findLeader(shard).orElse(null);
+              return before != null
+                  && after != null
+                  && before.term() == after.term()
+                  && after.commitIndex() >= before.lastIndex();
+            });
+  }
+
+  /** Returns whether every replica has applied and committed the same entries as its leader. */
+  public boolean areReplicasCurrent() {
+    return IntStream.range(0, profile.shardCount())
+        .allMatch(
+            shard ->
+                getReplicas(shard)
+                        .flatMap(
+                            replica ->
+                                Stream.of(
+                                    replica.lastIndex(),
+                                    replica.commitIndex(),
+                                    replica.appliedIndex()))
+                        .distinct()
+                        .count()
+                    == 1);
+  }
+
+  /** Returns the sum of {@code statistic} over all replicas. */
+  public long sumStatistic(ToLongFunction<ShardStatistics> statistic) {
+    return nodes.stream()
+        .flatMap(node -> node.replicas().stream())
+        .flatMap(replica -> Stream.ofNullable(replica.statistics()))
+        .mapToLong(statistic)
+        .sum();
+  }
+
+  @Override
+  public String toString() {
+    return nodes.stream()
+        .flatMap(
+            node -> node.replicas().stream().map(replica -> "node" + node.nodeId() + " " + replica))
+        .collect(Collectors.joining("\n  ", nodes.size() + " nodes answered:\n  ", ""));
+  }
+}

@@ -1,0 +1,180 @@
+package lockstep.simulation.cluster;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import lockstep.admin.AdminReply;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminRequest;
+import lockstep.checker.ViolationException;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.node.NodeOptions;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.environment.SimulationFailure;
+import lockstep.transport.Address;
+
+/** The servers of a simulation, as an operator sees them. */
+public final class SimulatedCluster {
+  private static final int PORT = 7400;
+  private static final long MAX_POLL_INTERVAL = 500 * MILLISECOND;
+
+  private final Scheduler scheduler;
+  private final ClusterProfile profile;
+  private final long progressTimeout;
+  private final List<Address> addresses;
+  private final List<SimulatedServer> servers = new ArrayList<>();
+  private final AdminClient admin;
+
+  /** Creates stopped servers. Each wait of this class fails after {@code progressTimeout}. */
+  public SimulatedCluster(
+      Scheduler scheduler, SimulatedNetwork network, ClusterProfile profile, long progressTimeout) {
+    this.scheduler = scheduler;
+    this.profile = profile;
+    this.progressTimeout = progressTimeout;
+    admin = new AdminClient(scheduler, network);
+    addresses =
+        IntStream.range(0, profile.nodeCount())
+            .mapToObj(nodeId -> new Address("node" + nodeId, PORT))
+            .toList();
+    ReplicaComparator comparator = new ReplicaComparator();
+    for (int nodeId = 0; nodeId < profile.nodeCount(); nodeId++) {
+      NodeOptions options =
+          new NodeOptions(
+              "simulation",
+              nodeId,
+              "zone" + nodeId,
+              addresses.get(nodeId),
+              NodeOptions.DEFAULT_FAILURE_TIMEOUT,
+              profile.walSegmentBytes(),
+              profile.minWalBytes(),
+              profile.logCacheBytes());
+      servers.add(new SimulatedServer(scheduler, network, profile, comparator, options));
+    }
+  }
+
+  public ClusterProfile getProfile() {
+    return profile;
+  }
+
+  public List<Address> getAddresses() {
+    return addresses;
+  }
+
+  public List<SimulatedServer> getServers() {
+    return servers;
+  }
+
+  /** Starts the servers, creates the cluster through one of them, and waits until it is healthy. */
+  public void createCluster() {
+    servers.forEach(SimulatedServer::endOutage);
+    List<NodeStatus> nodes =
+        waitForStatus("all servers answer", ClusterStatus::hasAllNodes).nodes();
+    ClusterDescriptor descriptor =
+        new ClusterDescriptor(
+            scheduler.getRandom().nextLong() | 1,
+            profile.shardCount(),
+            profile.replicaCount(),
+            nodes.stream()
+                .map(
+                    node ->
+                        new ClusterDescriptor.Founder(
+                            node.nodeId(), node.incarnation(), node.zone()))
+                .toList(),
+            1,
+            nodes.stream()
+                .map(
+                    node ->
+                        new ClusterDescriptor.NodeDescriptor(
+                            node.nodeId(), addresses.get(node.nodeId()), node.zone()))
+                .toList());
+    admin.sendRequest(
+        scheduler.drawElement(addresses),
+        new AdminRequest.CreateCluster(descriptor),
+        reply -> {
+          if (!(reply instanceof AdminReply.Done)) {
+            throw new SimulationFailure("CreateCluster was answered with " + reply);
+          }
+        });
+    waitForStatus("the new cluster is healthy", ClusterStatus::isHealthy);
+  }
+
+  /** Asks {@code server} to hand {@code shard} over to {@code target}, and ignores the answer. */
+  public void transferLeadership(SimulatedServer server, int shard, SimulatedServer target) {
+    admin.sendRequest(
+        server.getOptions().listenAddress(),
+        new AdminRequest.TransferLeadership(shard, target.getOptions().nodeId()),
+        reply -> {});
+  }
+
+  /** Asks every server for its status, and calls {@code onStatus} once all have had their time. */
+  public void requestStatus(Consumer<ClusterStatus> onStatus) {
+    List<AdminReply> replies = new ArrayList<>();
+    for (SimulatedServer server : servers) {
+      admin.sendRequest(
+          server.getOptions().listenAddress(),
+          new AdminRequest.GetStatus(),
+          reply -> {
+            if (reply instanceof NodeStatus status) {
+              server.checkIncarnation(status.incarnation());
+            }
+            replies.add(reply);
+            if (replies.size() == servers.size()) {
+              onStatus.accept(
+                  new ClusterStatus(
+                      profile,
+                      replies.stream()
+                          .filter(NodeStatus.class::isInstance)
+                          .map(NodeStatus.class::cast)
+                          .sorted(Comparator.comparingInt(NodeStatus::nodeId))
+                          .toList()));
+            }
+          });
+    }
+  }
+
+  /** Runs the simulation until a status satisfies {@code condition}, and returns that status. */
+  public ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition) {
+    long deadline = scheduler.getTime() + progressTimeout;
+    for (long interval = 20 * MILLISECOND; ; interval = Math.min(2 * interval, MAX_POLL_INTERVAL)) {
+      List<ClusterStatus> statuses = new ArrayList<>();
+      requestStatus(statuses::add);
+      scheduler.runUntil(() -> !statuses.isEmpty(), progressTimeout);
+      ClusterStatus status = statuses.get(0);
+      if (condition.test(status)) {
+        return status;
+      }
+      if (scheduler.getTime() > deadline) {
+        throw new SimulationFailure("progress: timed out until " + description + "; " + status);
+      }
+      scheduler.runFor(interval);
+    }
+  }
+
+  /** Checks that the replicas in {@code status}, which are idle and current, have equal states. */
+  public void compareReplicas(ClusterStatus status) {
+    for (int shard = 0; shard < profile.shardCount(); shard++) {
+      List<CheckedStateMachine.LogPosition> positions = new ArrayList<>();
+      for (NodeStatus node : status.nodes()) {
+        for (AdminReply.ReplicaStatus replica : node.replicas()) {
+          if (replica.shard() == shard) {
+            CheckedStateMachine stateMachine =
+                Objects.requireNonNull(servers.get(node.nodeId()).getStateMachine(shard));
+            stateMachine.checkState("at the end");
+            positions.add(stateMachine.getPosition());
+          }
+        }
+      }
+      if (positions.stream().distinct().count() != 1) {
+        throw new ViolationException(
+            "log agreement", "the replicas of shard " + shard + " ended at " + positions);
+      }
+    }
+  }
+}

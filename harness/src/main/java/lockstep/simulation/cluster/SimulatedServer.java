@@ -1,0 +1,252 @@
+package lockstep.simulation.cluster;
+
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import lockstep.checker.ViolationException;
+import lockstep.node.Node;
+import lockstep.node.NodeEnvironment;
+import lockstep.node.NodeOptions;
+import lockstep.shard.ShardStateMachineFactory;
+import lockstep.shard.StateMachine;
+import lockstep.shard.StateMachineFactory;
+import lockstep.simulation.cluster.CheckedStateMachine.LogPosition;
+import lockstep.simulation.environment.Host;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedDisk;
+import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.simulation.environment.SimulationFailure;
+import lockstep.simulation.workload.ProgramEvaluator;
+import lockstep.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs a production {@link Node}, and restarts it after a failed disk call. */
+public final class SimulatedServer {
+  private static final long MAX_RESTART_DELAY = 500 * MILLISECOND;
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final ClusterProfile profile;
+  private final ReplicaComparator comparator;
+  private final NodeOptions options;
+  private final Host host;
+  private final SimulatedDisk disk;
+  private final Map<Integer, CheckedStateMachine> stateMachines = new TreeMap<>();
+  private @Nullable SimulatedProcess process;
+
+  /** The number of faults that keep this server stopped. */
+  private int outageCount = 1;
+
+  private long startTime;
+  private long incarnation;
+  private boolean isDamaged;
+
+  SimulatedServer(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      ClusterProfile profile,
+      ReplicaComparator comparator,
+      NodeOptions options) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.profile = profile;
+    this.comparator = comparator;
+    this.options = options;
+    host = network.addHost(options.listenAddress().host());
+    disk = new SimulatedDisk(scheduler, profile.maxSyncLatency());
+  }
+
+  public NodeOptions getOptions() {
+    return options;
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the running process, or null. */
+  public @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns when the current process started. */
+  public long getStartTime() {
+    return startTime;
+  }
+
+  /** Returns whether this server believes that it leads {@code shard}. */
+  public boolean isLeading(int shard) {
+    CheckedStateMachine stateMachine = stateMachines.get(shard);
+    return stateMachine != null && stateMachine.isLeading();
+  }
+
+  @Nullable CheckedStateMachine getStateMachine(int shard) {
+    return stateMachines.get(shard);
+  }
+
+  /** Kills the process, if any, and keeps it stopped until {@link #endOutage}. */
+  public void startOutage(boolean isPowerLoss) {
+    outageCount++;
+    if (isPowerLoss) {
+      network.powerOff(host);
+    }
+    killProcess();
+    if (isPowerLoss) {
+      disk.losePower();
+    }
+  }
+
+  public void endOutage() {
+    if (--outageCount == 0) {
+      startProcess();
+    }
+  }
+
+  /** Allows the node to discard its data directory, which is otherwise a violation. */
+  public void recordDamage() {
+    isDamaged = true;
+  }
+
+  void checkIncarnation(long reportedIncarnation) {
+    if (incarnation != 0 && reportedIncarnation != incarnation && !isDamaged) {
+      throw new ViolationException("durability", host + " discarded an undamaged data directory");
+    }
+    incarnation = reportedIncarnation;
+  }
+
+  /** Reports that the cluster has repaired all damage to this server's files. */
+  public void recordRepair() {
+    isDamaged = false;
+  }
+
+  private void killProcess() {
+    if (process != null) {
+      process.kill();
+      process = null;
+      stateMachines.clear();
+    }
+  }
+
+  private void restartProcess(long maxDelay) {
+    startOutage(false);
+    scheduler.schedule(scheduler.drawLogUniform(MILLISECOND, maxDelay), this::endOutage);
+  }
+
+  private void startProcess() {
+    scheduler.trace(host, "starts");
+    SimulatedProcess started =
+        new SimulatedProcess(scheduler, host.toString(), profile.maxWakeUpDelay());
+    process = started;
+    startTime = scheduler.getTime();
+    Executor background =
+        started.createThreadPool(
+            () ->
+                disk.drawLatency() + scheduler.drawLogUniform(10 * MICROSECOND, 30 * MILLISECOND));
+    List<EventLoop> shardLoops =
+        Stream.<EventLoop>generate(started::createLoop)
+            .limit(1 + scheduler.getRandom().nextInt(profile.maxLoopCount()))
+            .toList();
+    ProcessSupervisor supervisor = new ProcessSupervisor(started);
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            started.createLoop(),
+            shardLoops,
+            disk.createSyncingThread(started),
+            background,
+            network.attachProcess(host, started),
+            disk.mount(started),
+            scheduler.getRandom().split(),
+            new CheckedFactory(
+                new ShardStateMachineFactory(
+                    profile.shardOptions(), new ProgramEvaluator(scheduler, background))),
+            supervisor);
+    try {
+      Node.start(options, environment);
+    } catch (IOException | RuntimeException | Error e) {
+      supervisor.halt(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return host.toString();
+  }
+
+  private final class ProcessSupervisor implements NodeEnvironment.Supervisor {
+    private final SimulatedProcess supervised;
+
+    ProcessSupervisor(SimulatedProcess supervised) {
+      this.supervised = supervised;
+    }
+
+    @Override
+    public void restart(String reason) {
+      if (supervised.isAlive()) {
+        scheduler.trace(host, "restarts:", reason);
+        restartProcess(20 * MILLISECOND);
+      }
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+      if (!supervised.isAlive()) {
+        return;
+      }
+      scheduler.trace(host, "halts:", cause);
+      if (SimulatedDisk.isInjected(cause)) {
+        restartProcess(MAX_RESTART_DELAY);
+      } else {
+        scheduler.fail(new SimulationFailure(host + " halted because of " + cause, cause));
+      }
+    }
+  }
+
+  private final class CheckedFactory implements StateMachineFactory {
+    private final StateMachineFactory delegate;
+
+    CheckedFactory(StateMachineFactory delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public StateMachine createEmpty(int shard, int shardCount) {
+      return wrap(shard, delegate.createEmpty(shard, shardCount), new LogPosition(0, shard + 1));
+    }
+
+    @Override
+    public StateMachine restore(int shard, int shardCount, InputStream snapshot)
+        throws IOException {
+      LogPosition position = LogPosition.readFrom(snapshot);
+      scheduler.trace(host, "restores shard", shard, "at index", position.index());
+      CheckedStateMachine restored =
+          wrap(shard, delegate.restore(shard, shardCount, snapshot), position);
+      comparator.checkCommittedLog(shard, position.index(), position.hash(), host + " (snapshot)");
+      restored.checkState("restored");
+      return restored;
+    }
+
+    private CheckedStateMachine wrap(int shard, StateMachine stateMachine, LogPosition position) {
+      // A node may discard what it has loaded, so a state machine counts only once it is used.
+      return new CheckedStateMachine(
+          scheduler,
+          comparator,
+          stateMachine,
+          shard,
+          host.toString(),
+          position,
+          used -> stateMachines.put(shard, used));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package lockstep.simulation.cluster;
+
+import lockstep.protocol.ServerMessage;
+import lockstep.shard.ClientEndpoint;
+import lockstep.shard.LeaderContext;
+import lockstep.shard.LinkMessage;
+import lockstep.simulation.environment.Scheduler;
+
+/** Traces the outputs of a leader when it computes them, which is before they are released. */
+record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext delegate)
+    implements LeaderContext {
+  @Override
+  public long nanoTime() {
+    return delegate.nanoTime();
+  }
+
+  @Override
+  public long getOpenEntryIndex() {
+    return delegate.getOpenEntryIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return delegate.getLastIndex();
+  }
+
+  @Override
+  public void sendToClient(ClientEndpoint client, ServerMessage message) {
+    scheduler.trace(name, "->", client, message);
+    delegate.sendToClient(client, message);
+  }
+
+  @Override
+  public void sendToShard(int shard, LinkMessage message) {
+    scheduler.trace(name, "-> shard", shard, message);
+    delegate.sendToShard(shard, message);
+  }
+
+  @Override
+  public boolean isShardReachable(int shard) {
+    return delegate.isShardReachable(shard);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    delegate.execute(task);
+  }
+}

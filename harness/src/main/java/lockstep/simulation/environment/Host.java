@@ -1,0 +1,50 @@
+package lockstep.simulation.environment;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lockstep.transport.Network;
+import org.jspecify.annotations.Nullable;
+
+/** A machine on the {@link SimulatedNetwork}. It runs one process at a time. */
+public final class Host {
+  /** The listening socket of the current process. */
+  record Listener(SimulatedProcess process, Network.Acceptor acceptor) {}
+
+  private final String name;
+  final Set<Socket> sockets = new LinkedHashSet<>();
+
+  /** Per destination, the number of faults that drop this host's packets. Never iterated. */
+  final Map<Host, Integer> blockCounts = new HashMap<>();
+
+  @Nullable Listener listener;
+  boolean isPoweredOn = true;
+  long extraDelay;
+
+  Host(String name) {
+    this.name = name;
+  }
+
+  /** Adds a random delay of up to {@code nanos} to each packet from or to this host. */
+  public void setExtraDelay(long nanos) {
+    extraDelay = nanos;
+  }
+
+  /** Returns the connections that are open on this host. */
+  public List<Socket> getSockets() {
+    return new ArrayList<>(sockets);
+  }
+
+  boolean canReach(Host destination) {
+    return destination.isPoweredOn
+        && (blockCounts.isEmpty() || !blockCounts.containsKey(destination));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

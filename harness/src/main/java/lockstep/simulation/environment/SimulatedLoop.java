@@ -1,0 +1,82 @@
+package lockstep.simulation.environment;
+
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import lockstep.transport.EventLoop;
+
+/**
+ * A thread that works in turns, like a Netty loop: the pending socket events, then a random number
+ * of tasks. Other threads and processes run between two turns.
+ */
+public final class SimulatedLoop implements EventLoop {
+  private static final int MAX_TASKS_PER_TURN = 16;
+
+  private final SimulatedProcess process;
+  private final LongSupplier wakeUpDelay;
+  private final ArrayDeque<Runnable> socketEvents = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final Runnable turnTask = this::runTurn;
+  private boolean isTurnPending;
+
+  SimulatedLoop(SimulatedProcess process, LongSupplier wakeUpDelay) {
+    this.process = process;
+    this.wakeUpDelay = wakeUpDelay;
+  }
+
+  @Override
+  public long nanoTime() {
+    return process.readClock();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    requestTurn();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    long deadline = nanoTime() + delayNanos;
+    process.schedule(
+        process.convertToVirtualTime(delayNanos),
+        () -> {
+          long remainingNanos = deadline - nanoTime();
+          if (remainingNanos > 0) {
+            schedule(remainingNanos, task);
+          } else {
+            execute(task);
+          }
+        });
+  }
+
+  void addSocketEvent(Runnable event) {
+    socketEvents.add(event);
+    requestTurn();
+  }
+
+  private void requestTurn() {
+    if (!isTurnPending) {
+      isTurnPending = true;
+      process.schedule(wakeUpDelay.getAsLong(), turnTask);
+    }
+  }
+
+  private void runTurn() {
+    // A loop that was interrupted after its poll runs its timers before it sees newer frames.
+    int choice = process.scheduler.getRandom().nextInt(8 * MAX_TASKS_PER_TURN);
+    if (tasks.isEmpty() || choice >= MAX_TASKS_PER_TURN) {
+      runQueued(socketEvents, socketEvents.size());
+    }
+    runQueued(tasks, 1 + choice % MAX_TASKS_PER_TURN);
+    isTurnPending = false;
+    if (!tasks.isEmpty() || !socketEvents.isEmpty()) {
+      requestTurn();
+    }
+  }
+
+  private void runQueued(ArrayDeque<Runnable> queue, int maxCount) {
+    for (int count = 0; count < maxCount && !queue.isEmpty() && process.isAlive(); count++) {
+      queue.remove().run();
+    }
+  }
+}

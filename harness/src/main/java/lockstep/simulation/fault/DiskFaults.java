@@ -1,0 +1,154 @@
+package lockstep.simulation.fault;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import lockstep.simulation.cluster.ClusterStatus;
+import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedDisk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Slow, full and failing disks, and damage to stored data. Damage stays within the fault model: it
+ * affects a minority of each shard's replicas until the cluster has repaired it.
+ */
+final class DiskFaults {
+  private static final long REPAIR_POLL_INTERVAL = 150 * MILLISECOND;
+
+  /** Time in which connected peers learn a node's WAL position, or report it to the node. */
+  private static final long WITNESS_DURATION = 700 * MILLISECOND;
+
+  private final FaultContext context;
+  private final Scheduler scheduler;
+  private final Set<SimulatedServer> damagedServers = new LinkedHashSet<>();
+  private final Map<SimulatedServer, List<SimulatedDisk.Image>> images = new HashMap<>();
+  private long lastDamageTime;
+
+  DiskFaults(FaultContext context) {
+    this.context = context;
+    this.scheduler = context.scheduler;
+    context.cluster.getServers().forEach(this::captureImage);
+  }
+
+  void slowDownDisk() {
+    SimulatedServer server = context.selectServer();
+    long duration = context.drawDuration();
+    long delay = scheduler.drawLogUniform(10 * MILLISECOND, 3 * SECOND);
+    context.recordServerFault(duration + delay, "disk delay in ms", delay / MILLISECOND, server);
+    server.getDisk().setExtraDelay(delay);
+    context.scheduleUndo(duration, () -> server.getDisk().setExtraDelay(0));
+  }
+
+  void fillDisk() {
+    SimulatedServer server = context.selectServer();
+    long duration = context.drawDuration();
+    context.recordServerFault(duration, "full disk", server);
+    server.getDisk().setFull(true);
+    context.scheduleUndo(duration, () -> server.getDisk().setFull(false));
+  }
+
+  void failSync() {
+    SimulatedServer server = context.selectServer();
+    context.recordServerFault(SECOND, "failed sync", server);
+    server.getDisk().failSync((int) scheduler.drawLogUniform(1, 16));
+    context.scheduleUndo(SECOND, () -> server.getDisk().failSync(0));
+  }
+
+  /** Keeps a copy of the files of {@code server} for a later fault. */
+  void captureImage(SimulatedServer server) {
+    images.computeIfAbsent(server, key -> new ArrayList<>()).add(server.getDisk().captureImage());
+  }
+
+  private String restoreImage(SimulatedServer server, boolean isInPlace) {
+    SimulatedDisk.Image image = scheduler.drawElement(images.getOrDefault(server, List.of()));
+    server.getDisk().restoreImage(image, isInPlace);
+    return isInPlace ? "rollback in place" : "old copy";
+  }
+
+  /** Does damage that a node must detect by itself, whichever of its peers are down. */
+  void damageDisk() {
+    Function<SimulatedServer, String> damage =
+        switch (scheduler.getRandom().nextInt(4)) {
+          case 0 ->
+              server -> {
+                server.getDisk().erase();
+                return "empty disk";
+              };
+          case 1 -> server -> restoreImage(server, false);
+          case 2 -> server -> "flipped bit in " + server.getDisk().flipRandomBit(false);
+          default -> server -> "truncated " + server.getDisk().truncateRandomFile();
+        };
+    applyDamage(context.drawDuration(), damage);
+  }
+
+  /**
+   * Does damage that only the node's peers can detect, and runs the simulation with no other fault
+   * before and after it, so that they are up.
+   */
+  void damageDiskBeforeWitnesses() {
+    context.endAllFaults();
+    context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
+    scheduler.runFor(WITNESS_DURATION);
+    context.workload.startBursts();
+    scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 20 * MILLISECOND));
+    long duration = scheduler.drawLogUniform(MILLISECOND, SECOND);
+    applyDamage(
+        duration,
+        scheduler.drawBoolean(0.7)
+            ? server -> restoreImage(server, true)
+            : server -> "flipped bit in " + server.getDisk().flipRandomBit(true));
+    scheduler.runFor(duration + WITNESS_DURATION);
+  }
+
+  private void applyDamage(long duration, Function<SimulatedServer, String> damage) {
+    SimulatedServer server = context.selectServer();
+    int maxDamagedCount = (context.cluster.getProfile().replicaCount() - 1) / 2;
+    if (!damagedServers.contains(server) && damagedServers.size() == maxDamagedCount) {
+      return;
+    }
+    if (damagedServers.isEmpty()) {
+      scheduleRepairPoll(null);
+    }
+    damagedServers.add(server);
+    lastDamageTime = scheduler.getTime();
+    server.startOutage(scheduler.drawBoolean(0.5));
+    server.recordDamage();
+    context.recordServerFault(duration, damage.apply(server), server);
+    context.scheduleUndo(duration, server::endOutage);
+  }
+
+  /** Polls until the cluster is healthy twice in a row, and has committed that membership. */
+  private void scheduleRepairPoll(@Nullable ClusterStatus healthyStatus) {
+    long previousPollTime = scheduler.getTime();
+    scheduler.schedule(
+        REPAIR_POLL_INTERVAL,
+        () ->
+            context.cluster.requestStatus(
+                status -> {
+                  if (!status.isHealthy()
+                      || lastDamageTime >= previousPollTime
+                      || !haveDamagedServersRestarted()) {
+                    scheduleRepairPoll(null);
+                  } else if (healthyStatus == null || !status.hasCommitted(healthyStatus)) {
+                    scheduleRepairPoll(status);
+                  } else {
+                    scheduler.trace("fault: repaired", damagedServers);
+                    damagedServers.forEach(SimulatedServer::recordRepair);
+                    damagedServers.clear();
+                  }
+                }));
+  }
+
+  private boolean haveDamagedServersRestarted() {
+    return damagedServers.stream()
+        .allMatch(server -> server.getStartTime() < scheduler.getTime() - WITNESS_DURATION);
+  }
+}

@@ -1,0 +1,86 @@
+package lockstep.simulation.fault;
+
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import lockstep.simulation.cluster.SimulatedCluster;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.workload.Workload;
+
+/**
+ * Injects overlapping faults at random. Each seed uses its own subset of the kinds of fault, so
+ * that a bug which needs many faults of one kind, or none of another, is found too.
+ */
+public final class FaultInjector {
+  private final Scheduler scheduler;
+  private final FaultContext context;
+  private final DiskFaults diskFaults;
+  private final List<Runnable> weightedFaults = new ArrayList<>();
+
+  /** Creates an injector for {@code cluster}, which must be healthy. */
+  public FaultInjector(
+      Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster, Workload workload) {
+    this.scheduler = scheduler;
+    context = new FaultContext(scheduler, cluster, workload);
+    diskFaults = new DiskFaults(context);
+    ProcessFaults processFaults = new ProcessFaults(context, network);
+    NetworkFaults networkFaults = new NetworkFaults(context, network);
+    List<Runnable> faults =
+        List.of(
+            processFaults::crashServer,
+            processFaults::cutPowerOfServer,
+            processFaults::cutPowerOfAllServers,
+            processFaults::interruptRecovery,
+            processFaults::pauseServer,
+            processFaults::transferLeadership,
+            processFaults::jumpClock,
+            processFaults::driftClock,
+            processFaults::replaceClient,
+            processFaults::pauseClient,
+            () -> networkFaults.partitionServers(false),
+            () -> networkFaults.partitionServers(true),
+            networkFaults::partitionPair,
+            networkFaults::partitionClient,
+            networkFaults::delayPackets,
+            networkFaults::resetConnections,
+            diskFaults::slowDownDisk,
+            diskFaults::fillDisk,
+            diskFaults::failSync,
+            diskFaults::damageDisk);
+    double probability = scheduler.drawElement(List.of(0.15, 0.4, 0.9));
+    weightedFaults.add(scheduler.drawElement(faults));
+    for (Runnable fault : faults) {
+      if (scheduler.drawBoolean(probability)) {
+        weightedFaults.addAll(Collections.nCopies(scheduler.getRandom().nextInt(1, 5), fault));
+      }
+    }
+  }
+
+  /** Runs the simulation under faults for some seconds, and then ends them all. */
+  public void runWithFaults() {
+    long endTime = scheduler.getTime() + scheduler.drawLogUniform(2 * SECOND, 10 * SECOND);
+    long maxInterval = scheduler.drawLogUniform(150 * MILLISECOND, 2 * SECOND);
+    double witnessedDamageProbability = scheduler.drawBoolean(0.2) ? 0.1 : 0;
+    while (scheduler.getTime() < endTime) {
+      scheduler.runFor(scheduler.drawLogUniform(maxInterval / 32, maxInterval));
+      if (scheduler.drawBoolean(0.3)) {
+        diskFaults.captureImage(context.selectServer());
+      }
+      if (scheduler.drawBoolean(witnessedDamageProbability)) {
+        diskFaults.damageDiskBeforeWitnesses();
+      } else {
+        context.workload.startBursts();
+        long delay = scheduler.drawLogUniform(200 * MICROSECOND, 20 * MILLISECOND);
+        scheduler.schedule(delay, scheduler.drawElement(weightedFaults));
+        scheduler.runFor(delay);
+      }
+    }
+    scheduler.runFor(scheduler.getRandom().nextLong(maxInterval));
+    context.endAllFaults();
+  }
+}

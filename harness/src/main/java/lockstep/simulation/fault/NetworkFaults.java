@@ -1,0 +1,122 @@
+package lockstep.simulation.fault;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.environment.Host;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.environment.Socket;
+import lockstep.simulation.workload.SimulatedClient;
+
+/** Partitions, delays and connection resets. */
+final class NetworkFaults {
+  private final FaultContext context;
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+
+  NetworkFaults(FaultContext context, SimulatedNetwork network) {
+    this.context = context;
+    this.scheduler = context.scheduler;
+    this.network = network;
+  }
+
+  private List<Host> getServerHosts() {
+    return context.cluster.getServers().stream().map(SimulatedServer::getHost).toList();
+  }
+
+  private void blockPaths(List<Host> sources, List<Host> destinations, long duration) {
+    for (Host source : sources) {
+      for (Host destination : destinations) {
+        network.blockPath(source, destination);
+        context.scheduleUndo(duration, () -> network.unblockPath(source, destination));
+      }
+    }
+  }
+
+  private void separateHosts(List<Host> first, List<Host> second, boolean isOneWay, long duration) {
+    boolean isForward = scheduler.drawBoolean(0.5);
+    context.recordServerFault(
+        duration, "partition", first, isOneWay ? (isForward ? "-/>" : "</-") : "|", second);
+    if (!isOneWay || isForward) {
+      blockPaths(first, second, duration);
+    }
+    if (!isOneWay || !isForward) {
+      blockPaths(second, first, duration);
+    }
+  }
+
+  /** Splits the servers in two. Sometimes each client is on one side too. */
+  void partitionServers(boolean isOneWay) {
+    long duration = context.drawDuration();
+    Host isolated = context.selectServer().getHost();
+    double joinProbability = scheduler.drawBoolean(0.6) ? 0 : 0.4;
+    List<Host> first = new ArrayList<>();
+    List<Host> second = new ArrayList<>();
+    for (Host host : getServerHosts()) {
+      (host.equals(isolated) || scheduler.drawBoolean(joinProbability) ? first : second).add(host);
+    }
+    if (scheduler.drawBoolean(0.4)) {
+      for (SimulatedClient client : context.workload.getActiveClients()) {
+        context.recordClientFault(client, duration);
+        (scheduler.drawBoolean(0.5) ? first : second).add(client.getHost());
+      }
+    }
+    separateHosts(first, second, isOneWay, duration);
+  }
+
+  /** Cuts the path between two servers, which both still reach the others. */
+  void partitionPair() {
+    Host first = context.selectServer().getHost();
+    List<Host> others = getServerHosts().stream().filter(host -> !host.equals(first)).toList();
+    separateHosts(
+        List.of(first),
+        List.of(scheduler.drawElement(others)),
+        scheduler.drawBoolean(0.3),
+        context.drawDuration());
+  }
+
+  void partitionClient() {
+    long duration = context.drawDuration();
+    SimulatedClient client = context.selectClient();
+    List<Host> servers =
+        scheduler.drawBoolean(0.5) ? getServerHosts() : List.of(context.selectServer().getHost());
+    context.recordClientFault(client, duration);
+    separateHosts(List.of(client.getHost()), servers, scheduler.drawBoolean(0.5), duration);
+  }
+
+  void delayPackets() {
+    long duration = context.drawDuration();
+    long delay = scheduler.drawLogUniform(2 * MILLISECOND, 600 * MILLISECOND);
+    Host host =
+        scheduler.drawBoolean(0.7)
+            ? context.selectServer().getHost()
+            : context.selectClient().getHost();
+    context.recordServerFault(duration, "packet delay in ms", delay / MILLISECOND, host);
+    if (delay > 50 * MILLISECOND) {
+      context.recordFaultOfAllClients(duration);
+    }
+    host.setExtraDelay(delay);
+    context.scheduleUndo(duration, () -> host.setExtraDelay(0));
+  }
+
+  /** Resets some or all connections of one host. Some peers keep a half-open connection. */
+  void resetConnections() {
+    boolean isClient = scheduler.drawBoolean(0.4);
+    Host host = isClient ? context.selectClient().getHost() : context.selectServer().getHost();
+    double probability = scheduler.drawBoolean(0.3) ? 1 : 0.3;
+    context.recordServerFault(0, "connection resets", host);
+    for (Socket socket : host.getSockets()) {
+      if (scheduler.drawBoolean(probability)) {
+        for (SimulatedClient client : context.workload.getActiveClients()) {
+          if (client.getHost().equals(host) || client.getHost().equals(socket.getPeerHost())) {
+            context.recordClientFault(client, 0);
+          }
+        }
+        socket.reset(scheduler.drawBoolean(0.7));
+      }
+    }
+  }
+}

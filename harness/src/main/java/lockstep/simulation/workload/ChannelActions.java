@@ -1,0 +1,323 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import lockstep.checker.Effect;
+import lockstep.checker.HistoryEvent;
+import lockstep.checker.ViolationException;
+import lockstep.client.core.Cancellable;
+import lockstep.client.core.ClientCore;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.Reservation;
+import lockstep.client.core.ResultHandler;
+import lockstep.client.core.TakeHandler;
+import lockstep.client.core.TakerEpoch;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.workload.WorkloadProfile.Channel;
+import org.jspecify.annotations.Nullable;
+
+/** One client's puts and takes. It acknowledges or gives back every value that it takes. */
+final class ChannelActions {
+  private static final int MAX_WAITING_TAKES = 12;
+
+  private final ClientContext context;
+  private final Scheduler scheduler;
+  private final List<Take> waitingTakes = new ArrayList<>();
+
+  /** The channels on which a take may use the demand of an earlier, cancelled one. */
+  private final Set<Channel> channelsWithCancelledTake = new HashSet<>();
+
+  ChannelActions(ClientContext context) {
+    this.context = context;
+    this.scheduler = context.scheduler;
+  }
+
+  void createChannel(Channel channel) {
+    submitWithoutEffects(
+        new Operation.CreateChannel(channel.name(), channel.buffer()),
+        List.of(new Result.ChannelOpened(channel.buffer())),
+        ClientCore.NO_TIMEOUT);
+  }
+
+  void awaitValue(Channel channel) {
+    submitWithoutEffects(
+        new Operation.AwaitValue(channel.name()),
+        List.of(new Result.Done(), new Result.Closed(), new Result.NotApplied()),
+        scheduler.drawLogUniform(MILLISECOND, SECOND));
+  }
+
+  private void submitWithoutEffects(
+      Operation operation, List<Result> expectedResults, long timeout) {
+    long id = context.history.takeId();
+    context.submitOperation(
+        id,
+        List.of(),
+        operation,
+        null,
+        timeout,
+        result -> {
+          if (!expectedResults.contains(result)) {
+            throw ClientContext.createUnexpectedResult(id, result);
+          }
+        });
+  }
+
+  void putValue(Channel channel, boolean isOffer) {
+    long id = context.history.takeId();
+    byte[] value = ProgramRun.LONG_CODEC.encode(id);
+    context.submitOperation(
+        id,
+        List.of(new Effect.Put(channel.id(), id, !isOffer)),
+        isOffer
+            ? new Operation.Offer(channel.name(), value)
+            : new Operation.Put(channel.name(), value),
+        null,
+        context.drawTimeout(),
+        result -> recordPutResult(id, !isOffer, result));
+  }
+
+  private void recordPutResult(long id, boolean canPark, Result result) {
+    if (result instanceof Result.Closed) {
+      context.recordCommit(id, List.of(), List.of(id));
+    } else if (!canPark && result instanceof Result.WouldBlock) {
+      context.recordNotApplied(id);
+    } else {
+      recordPlainResult(id, result);
+    }
+  }
+
+  /** Puts as {@code alts!} does: reserves room, and then uses it or gives it back. */
+  void reserveAndPut(Channel channel) {
+    long id = context.history.takeId();
+    boolean canPark = scheduler.drawBoolean(0.7);
+    context.recordInvocation(
+        id, List.of(new Effect.Put(channel.id(), id, false)), "a reservation on " + channel.name());
+    ResultHandler handler =
+        context.createHandler(
+            id, ClientCore.NO_TIMEOUT, result -> recordPutResult(id, canPark, result));
+    context.core.reserve(
+        channel.name(),
+        canPark,
+        new Reservation.Handler() {
+          @Override
+          public void handleGranted(Reservation reservation) {
+            context.loop.schedule(
+                scheduler.drawLogUniform(MICROSECOND, 100 * MILLISECOND),
+                () -> {
+                  if (context.isClosing || scheduler.drawBoolean(0.3)) {
+                    reservation.cancel();
+                    handler.handleResult(new Result.NotApplied());
+                  } else {
+                    reservation.put(ProgramRun.LONG_CODEC.encode(id), handler);
+                  }
+                });
+          }
+
+          @Override
+          public void handleRefused(Result result) {
+            handler.handleResult(result);
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            handler.handleFailure(failure);
+          }
+        });
+  }
+
+  void closeChannel(Channel channel) {
+    long id = context.history.takeId();
+    context.submitOperation(
+        id,
+        List.of(new Effect.Close(channel.id())),
+        new Operation.CloseChannel(channel.name()),
+        null,
+        context.drawTimeout(),
+        result -> recordPlainResult(id, result));
+  }
+
+  private void recordPlainResult(long id, Result result) {
+    if (result instanceof Result.Done) {
+      context.recordCommit(id, List.of(), List.of());
+    } else if (result instanceof Result.NotApplied) {
+      context.recordNotApplied(id);
+    } else {
+      throw ClientContext.createUnexpectedResult(id, result);
+    }
+  }
+
+  void takeValue(Channel channel) {
+    if (waitingTakes.size() < MAX_WAITING_TAKES) {
+      startTake(channel, false);
+    }
+  }
+
+  /** Takes from {@code channel} again and again, until the client is closed. */
+  void drainChannel(Channel channel) {
+    startTake(channel, true);
+  }
+
+  private void startTake(Channel channel, boolean isRepeated) {
+    Take take = new Take(channel, false, isRepeated, ClientCore.NO_TIMEOUT);
+    waitingTakes.add(take);
+    take.request = context.core.take(channel.name(), take);
+  }
+
+  void pollValue(Channel channel) {
+    Take take = new Take(channel, true, false, context.drawTimeout());
+    context.pendingOperations.put(take.id, "a poll of " + channel.name());
+    context.core.poll(channel.name(), take.timeout, take);
+  }
+
+  void cancelRandomTake() {
+    if (!waitingTakes.isEmpty()) {
+      Take take = scheduler.drawElement(waitingTakes);
+      take.isCancelled = true;
+      channelsWithCancelledTake.add(take.channel);
+      recordCancellation(take.channel);
+      if (take.request != null) {
+        take.request.cancel();
+      }
+    }
+  }
+
+  private void recordCancellation(Channel channel) {
+    context.history.addEvent(
+        new HistoryEvent.TakeCancelled(channel.id(), scheduler.takeTimestamp()));
+  }
+
+  private void settleDelivery(DeliveryId delivery, long value) {
+    int choice = scheduler.getRandom().nextInt(context.isFinishing ? 3 : 10);
+    if (choice >= 5) {
+      TransactionBuilder transaction = new TransactionBuilder(context);
+      transaction.addRandomSteps();
+      transaction.addAck(delivery, value);
+      transaction.submitTransaction(result -> handleSettlement(delivery, value, result));
+      return;
+    }
+    long id = context.history.takeId();
+    boolean isAck = choice < 4;
+    context.submitOperation(
+        id,
+        List.of(
+            isAck
+                ? new Effect.Ack(value, delivery.attempt())
+                : new Effect.Nack(value, delivery.attempt())),
+        isAck ? new Operation.Ack(delivery) : new Operation.Nack(delivery, true),
+        null,
+        context.drawTimeout(),
+        result -> {
+          recordPlainResult(id, isRevoked(result) ? new Result.NotApplied() : result);
+          handleSettlement(delivery, value, result);
+        });
+  }
+
+  private static boolean isRevoked(Result result) {
+    return result instanceof Result.Failed failed && failed.kind() == FailureKind.DELIVERY_REVOKED;
+  }
+
+  private void handleSettlement(DeliveryId delivery, long value, Result result) {
+    if (isRevoked(result)) {
+      context.recordRevocation();
+    } else if (result instanceof Result.Failed || result instanceof Result.NotApplied) {
+      holdDelivery(delivery, value);
+    }
+  }
+
+  /** Waits as if working on the value, at times for longer than any timeout, and settles it. */
+  private void holdDelivery(DeliveryId delivery, long value) {
+    long holdId = context.history.takeId();
+    context.pendingOperations.put(holdId, delivery);
+    long maxDuration =
+        !context.isFinishing && scheduler.drawBoolean(0.05) ? 7 * SECOND : MILLISECOND;
+    context.loop.schedule(
+        scheduler.drawLogUniform(20 * MICROSECOND, maxDuration),
+        () -> {
+          context.finishOperation(holdId);
+          if (!context.isClosing) {
+            settleDelivery(delivery, value);
+          }
+        });
+  }
+
+  private final class Take implements TakeHandler {
+    private final long id = context.history.takeId();
+    private final long requestTime = scheduler.takeTimestamp();
+    private final Channel channel;
+    private final boolean isPoll;
+    private final boolean isRepeated;
+    private final long timeout;
+    private @Nullable Cancellable request;
+    private boolean isCancelled;
+
+    Take(Channel channel, boolean isPoll, boolean isRepeated, long timeout) {
+      this.channel = channel;
+      this.isPoll = isPoll;
+      this.isRepeated = isRepeated;
+      this.timeout = timeout;
+    }
+
+    private void finishTake(long repeatDelay) {
+      if (isPoll) {
+        context.finishOperation(id);
+      } else if (!waitingTakes.remove(this)) {
+        throw new ViolationException("client", "take " + id + " completed twice");
+      }
+      if (isRepeated && !context.isClosing) {
+        context.loop.schedule(repeatDelay, () -> drainChannel(channel));
+      }
+    }
+
+    @Override
+    public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+      finishTake(0);
+      long value = ProgramRun.LONG_CODEC.decode(delivery.value());
+      context.history.addEvent(
+          new HistoryEvent.Delivered(
+              context.clientId,
+              channelsWithCancelledTake.contains(channel) ? 0 : requestTime,
+              scheduler.takeTimestamp(),
+              channel.id(),
+              value,
+              delivery.id().valueId(),
+              delivery.id().attempt(),
+              isPoll));
+      holdDelivery(delivery.id(), value);
+    }
+
+    @Override
+    public void handleDrained() {
+      finishTake(200 * MILLISECOND);
+      if (!context.isClosing) {
+        context.history.addEvent(
+            new HistoryEvent.EndOfChannel(channel.id(), scheduler.takeTimestamp()));
+      }
+    }
+
+    @Override
+    public void handleEmpty() {
+      finishTake(0);
+      if (!isPoll && !isCancelled && !context.isClosing) {
+        throw ClientContext.createUnexpectedResult(id, "a cancellation");
+      }
+    }
+
+    @Override
+    public void handleFailure(RequestFailure failure) {
+      finishTake(0);
+      context.checkFailure(failure, timeout);
+      recordCancellation(channel);
+    }
+  }
+}

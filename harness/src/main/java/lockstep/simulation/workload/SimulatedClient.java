@@ -1,0 +1,141 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
+
+import java.util.List;
+import lockstep.checker.HistoryEvent;
+import lockstep.client.core.ClientCore;
+import lockstep.simulation.environment.Host;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedLoop;
+import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.transport.Address;
+
+/** A client process on a host of its own, which runs the production client core. */
+public final class SimulatedClient {
+  private static final int MAX_PENDING_OPERATIONS = 48;
+
+  final ClientContext context;
+  final ObjectActions objects;
+  final ChannelActions channels;
+  private final Scheduler scheduler;
+  private final Host host;
+  private final SimulatedProcess process;
+
+  SimulatedClient(
+      int clientId,
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      List<Address> seeds,
+      WorkloadProfile profile,
+      HistoryRecorder history) {
+    this.scheduler = scheduler;
+    host = network.addHost("client" + clientId);
+    process = new SimulatedProcess(scheduler, host.toString(), 50 * MICROSECOND);
+    SimulatedLoop loop = process.createLoop();
+    ClientCore core =
+        new ClientCore(
+            loop, network.attachProcess(host, process), seeds, scheduler.getRandom().split());
+    context = new ClientContext(clientId, core, loop, scheduler, profile, history);
+    objects = new ObjectActions(context);
+    channels = new ChannelActions(context);
+    var unused = core.connect(ClientCore.NO_TIMEOUT);
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Records that the servers may consider this client failed for {@code durationNanos}. */
+  public void recordFault(long durationNanos) {
+    long time = scheduler.takeTimestamp();
+    context.history.addEvent(
+        new HistoryEvent.ClientFault(context.clientId, time, time + durationNanos));
+  }
+
+  /** Closes the client, as an application does, and then ends its process. */
+  public void closeClient() {
+    context.isClosing = true;
+    var unused = context.core.close().whenComplete((result, error) -> process.kill());
+  }
+
+  boolean isActive() {
+    return process.isAlive() && !context.isClosing;
+  }
+
+  /** Starts bursts of actions at random intervals, until the client is finishing. */
+  void scheduleBursts() {
+    context.loop.schedule(
+        scheduler.getRandom().nextLong(2 * context.profile.meanBurstInterval),
+        () -> {
+          if (!context.isFinishing) {
+            startBurst();
+            scheduleBursts();
+          }
+        });
+  }
+
+  void startBurst() {
+    long spread = scheduler.drawLogUniform(MICROSECOND, 4000 * MICROSECOND);
+    int size = 1 + scheduler.getRandom().nextInt(context.profile.maxBurstSize);
+    for (int count = 0; count < size; count++) {
+      context.loop.schedule(scheduler.getRandom().nextLong(spread), this::startAction);
+    }
+  }
+
+  /** Puts that wait on a full channel must not keep the client from its other actions. */
+  private static int getPendingLimit(WorkloadProfile.Action action) {
+    return switch (action) {
+      case PUT, RESERVE -> MAX_PENDING_OPERATIONS / 2;
+      case TRANSACT -> MAX_PENDING_OPERATIONS;
+      default -> 2 * MAX_PENDING_OPERATIONS;
+    };
+  }
+
+  private void startAction() {
+    WorkloadProfile profile = context.profile;
+    WorkloadProfile.Action action = profile.selectAction();
+
+    if (context.isFinishing
+        || context.isClosing
+        || context.pendingOperations.size() >= getPendingLimit(action)) {
+      return;
+    }
+    switch (action) {
+      case READ -> objects.readRandomKey();
+      case SWAP -> {
+        TransactionBuilder transaction = new TransactionBuilder(context);
+        transaction.addWrite(profile.selectKey());
+        transaction.submitTransaction(result -> {});
+      }
+      case TRANSACT -> {
+        TransactionBuilder transaction = new TransactionBuilder(context);
+        transaction.addRandomSteps();
+        transaction.submitTransaction(result -> {});
+      }
+      case WATCH -> objects.startWatch();
+      case PUT -> channels.putValue(profile.selectChannel(), false);
+      case OFFER -> channels.putValue(profile.selectChannel(), true);
+      case RESERVE -> channels.reserveAndPut(profile.selectChannel());
+      case TAKE -> channels.takeValue(profile.selectChannel());
+      case POLL -> channels.pollValue(profile.selectChannel());
+      case AWAIT_VALUE -> channels.awaitValue(profile.selectChannel());
+      case CANCEL_TAKE -> channels.cancelRandomTake();
+      case CLOSE_CHANNEL -> {
+        if (scheduler.drawBoolean(0.1)) {
+          channels.closeChannel(profile.selectChannel());
+        }
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return host.toString();
+  }
+}

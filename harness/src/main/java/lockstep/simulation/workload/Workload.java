@@ -1,0 +1,160 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.checker.HistoryEvent;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.environment.SimulationFailure;
+import lockstep.transport.Address;
+
+/** The clients of a simulation, and the history that they record. */
+public final class Workload {
+  private static final int DRAIN_TAKES_PER_CHANNEL = 4;
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final List<Address> serverAddresses;
+  private final long progressTimeout;
+  private final WorkloadProfile profile;
+  private final HistoryRecorder history;
+  private final List<SimulatedClient> clients = new ArrayList<>();
+  private long commonFaultEndTime;
+
+  /** Creates a workload whose operations must end within {@code progressTimeout} of healing. */
+  public Workload(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      List<Address> serverAddresses,
+      long progressTimeout) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.serverAddresses = serverAddresses;
+    this.progressTimeout = progressTimeout;
+    profile = new WorkloadProfile(scheduler);
+    history = new HistoryRecorder(scheduler);
+    scheduler.trace("workload", profile);
+  }
+
+  public List<HistoryEvent> getHistory() {
+    return history.events;
+  }
+
+  public List<SimulatedClient> getActiveClients() {
+    return clients.stream().filter(SimulatedClient::isActive).toList();
+  }
+
+  private SimulatedClient createClient() {
+    List<Address> seeds = new ArrayList<>(serverAddresses);
+    Collections.rotate(seeds, scheduler.getRandom().nextInt(seeds.size()));
+    SimulatedClient client =
+        new SimulatedClient(clients.size(), scheduler, network, seeds, profile, history);
+    clients.add(client);
+    if (scheduler.getTime() < commonFaultEndTime) {
+      client.recordFault(commonFaultEndTime - scheduler.getTime());
+    }
+    return client;
+  }
+
+  /** Creates the channels and starts the clients. */
+  public void startClients() {
+    SimulatedClient first = createClient();
+    profile.channels.forEach(first.channels::createChannel);
+    waitForOperations();
+    first.scheduleBursts();
+    for (int count = 1; count < profile.clientCount; count++) {
+      addClient();
+    }
+  }
+
+  public SimulatedClient addClient() {
+    SimulatedClient client = createClient();
+    client.scheduleBursts();
+    return client;
+  }
+
+  /** Records a fault of every client, also those that start within {@code durationNanos}. */
+  public void recordFaultOfAllClients(long durationNanos) {
+    commonFaultEndTime = Math.max(commonFaultEndTime, scheduler.getTime() + durationNanos);
+    getActiveClients().forEach(client -> client.recordFault(durationNanos));
+  }
+
+  /** Makes every client start some operations now, so that a fault finds them in flight. */
+  public void startBursts() {
+    getActiveClients().forEach(SimulatedClient::startBurst);
+  }
+
+  /** Stops new actions, starts a client that empties the channels, and waits for the rest. */
+  public void finishOperations() {
+    SimulatedClient drainer = createClient();
+    clients.forEach(client -> client.context.isFinishing = true);
+    for (WorkloadProfile.Channel channel : profile.channels) {
+      for (int count = 0; count < DRAIN_TAKES_PER_CHANNEL; count++) {
+        drainer.channels.drainChannel(channel);
+      }
+    }
+    waitForOperations();
+  }
+
+  /** Reads every key and lets the watches catch up. The shards must have no work left. */
+  public void recordFinalState() {
+    waitForOperations();
+    history.addEvent(new HistoryEvent.Quiesced(scheduler.takeTimestamp()));
+    profile.channels.stream()
+        .filter(WorkloadProfile.Channel::isLossless)
+        .forEach(channel -> history.addEvent(new HistoryEvent.ChannelEmptied(channel.id())));
+    List<SimulatedClient> activeClients = getActiveClients();
+    int firstReadIndex = history.events.size();
+    profile.keys.forEach(
+        key -> scheduler.drawElement(activeClients).objects.readObject(key, key.name()));
+    waitForOperations();
+
+    Map<Long, Long> finalNumbers = new HashMap<>();
+    for (HistoryEvent event : history.events.subList(firstReadIndex, history.events.size())) {
+      if (event instanceof HistoryEvent.Committed read) {
+        read.accesses()
+            .forEach(access -> finalNumbers.put(access.version().key(), access.version().number()));
+      }
+    }
+    // A watch that is still behind after the timeout is reported by the history checker.
+    scheduler.runUntil(
+        () ->
+            activeClients.stream()
+                .allMatch(client -> client.objects.haveWatchesReached(finalNumbers)),
+        5 * SECOND);
+    activeClients.forEach(client -> client.objects.recordFinishedWatches());
+  }
+
+  public void closeClients() {
+    getActiveClients().forEach(SimulatedClient::closeClient);
+    if (!scheduler.runUntil(
+        () -> clients.stream().noneMatch(client -> client.getProcess().isAlive()),
+        progressTimeout)) {
+      throw new SimulationFailure("progress: a client did not finish closing");
+    }
+  }
+
+  private void waitForOperations() {
+    if (!scheduler.runUntil(this::areOperationsFinished, progressTimeout)) {
+      StringBuilder message = new StringBuilder("progress: operations are still pending:");
+      for (SimulatedClient client : getActiveClients()) {
+        message.append("\n  ").append(client).append(' ').append(client.context.pendingOperations);
+      }
+      throw new SimulationFailure(message.toString());
+    }
+  }
+
+  private boolean areOperationsFinished() {
+    for (SimulatedClient client : clients) {
+      if (client.isActive() && !client.context.pendingOperations.isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

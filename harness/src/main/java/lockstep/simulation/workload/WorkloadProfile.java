@@ -1,0 +1,144 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import lockstep.client.core.ClientCore;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ObjectName;
+import lockstep.simulation.environment.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** The objects of one seed and its mix of actions. Each seed leaves some actions out entirely. */
+final class WorkloadProfile {
+  /** What a client can do next, and its largest weight. */
+  enum Action {
+    READ(8),
+    SWAP(8),
+    TRANSACT(16),
+    WATCH(2),
+    PUT(8),
+    OFFER(2),
+    RESERVE(2),
+    TAKE(12),
+    POLL(3),
+    AWAIT_VALUE(1),
+    CANCEL_TAKE(1),
+    CLOSE_CHANNEL(1);
+
+    private final int maxWeight;
+
+    Action(int maxWeight) {
+      this.maxWeight = maxWeight;
+    }
+  }
+
+  record Channel(int id, ObjectName name, ChannelBuffer buffer) {
+    boolean isLossless() {
+      return buffer.kind() == ChannelBuffer.Kind.FIXED
+          || buffer.kind() == ChannelBuffer.Kind.UNBUFFERED;
+    }
+  }
+
+  final List<Key> keys;
+  final List<Channel> channels;
+  final int clientCount;
+  final int maxBurstSize;
+  final long meanBurstInterval;
+  final double keyPredictionProbability;
+  final double transactionalPutProbability;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final List<Action> weightedActions = new ArrayList<>(List.of(Action.SWAP));
+  private final double shortTimeoutProbability;
+  private final double hotKeyProbability;
+  private final int bundleCount;
+  private final int maxPaddingBytes;
+
+  WorkloadProfile(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    random = scheduler.getRandom();
+    keys =
+        IntStream.range(0, (int) scheduler.drawLogUniform(2, 32)).mapToObj(this::drawKey).toList();
+    channels = IntStream.range(0, random.nextInt(1, 4)).mapToObj(this::drawChannel).toList();
+    clientCount = random.nextInt(2, 5);
+    maxBurstSize = (int) scheduler.drawLogUniform(2, 24);
+    meanBurstInterval = maxBurstSize * scheduler.drawLogUniform(10, 60) * MILLISECOND;
+    keyPredictionProbability = scheduler.drawElement(List.of(1.0, 0.9, 0.5));
+    transactionalPutProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.4));
+    shortTimeoutProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
+    hotKeyProbability = scheduler.drawElement(List.of(0.0, 0.3, 0.7));
+    bundleCount = (int) scheduler.drawLogUniform(1, 64);
+    maxPaddingBytes = (int) scheduler.drawLogUniform(1, 4096);
+    for (Action action : Action.values()) {
+      if (scheduler.drawBoolean(action == Action.CLOSE_CHANNEL ? 0.3 : 0.8)) {
+        weightedActions.addAll(Collections.nCopies(1 + random.nextInt(action.maxWeight), action));
+      }
+    }
+  }
+
+  private ObjectName drawName(String prefix, int id) {
+    return ObjectName.of(prefix + id + "/" + random.nextInt(1000));
+  }
+
+  private Key drawKey(int id) {
+    return new Key(id, drawName("key", id), random.nextInt(6) == 0 ? drawName("mirror", id) : null);
+  }
+
+  private Channel drawChannel(int id) {
+    int size = (int) scheduler.drawLogUniform(1, 64);
+    ChannelBuffer buffer =
+        switch (random.nextInt(10)) {
+          case 0 -> new ChannelBuffer(ChannelBuffer.Kind.DROPPING, size);
+          case 1 -> new ChannelBuffer(ChannelBuffer.Kind.SLIDING, size);
+          case 2, 3 -> new ChannelBuffer(ChannelBuffer.Kind.UNBUFFERED, 0);
+          default -> new ChannelBuffer(ChannelBuffer.Kind.FIXED, size);
+        };
+    return new Channel(id, drawName("channel", id), buffer);
+  }
+
+  Action selectAction() {
+    return scheduler.drawElement(weightedActions);
+  }
+
+  Key selectKey() {
+    return scheduler.drawBoolean(hotKeyProbability)
+        ? keys.get(random.nextInt(2))
+        : scheduler.drawElement(keys);
+  }
+
+  Channel selectChannel() {
+    return scheduler.drawElement(channels);
+  }
+
+  /** Returns a bundle for a call, or null for built-in code. A few are refused by the verifier. */
+  byte @Nullable [] selectBundle() {
+    if (random.nextInt(3) == 0) {
+      return null;
+    }
+    byte marker = random.nextInt(50) == 0 ? ProgramEvaluator.REFUSED_BUNDLE_MARKER : 0;
+    return new byte[] {marker, (byte) random.nextInt(bundleCount)};
+  }
+
+  int drawPaddingBytes() {
+    return random.nextInt(maxPaddingBytes);
+  }
+
+  /** Returns a timeout. Without one, an operation must complete once the faults have ended. */
+  long drawTimeout() {
+    return scheduler.drawBoolean(shortTimeoutProbability)
+        ? scheduler.drawLogUniform(MILLISECOND / 4, 2 * SECOND)
+        : ClientCore.NO_TIMEOUT;
+  }
+
+  @Override
+  public String toString() {
+    return "%d clients, keys %s, channels %s, actions %s"
+        .formatted(clientCount, keys, channels, weightedActions);
+  }
+}
