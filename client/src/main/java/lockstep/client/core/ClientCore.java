@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The bytes-level client: routing, sessions, resending, takers and watches.
  *
  * <p>All public methods are thread-safe and never block. Calls from one thread are sent in order.
- * Handlers and futures complete on the event loop, and must not block it.
+ * Handlers and futures complete on the event loop, and must not block it. Once the client is
+ * closed, a handler is told so on the calling thread.
  */
 public final class ClientCore {
   /** The timeout of an operation that may wait forever. */
@@ -127,9 +128,10 @@ public final class ClientCore {
     commands.addBounded(new Poll(commands, channel, timeoutNanos, handler), 0);
   }
 
-  /** Reserves room for one value, without a timeout; waits for room only if {@code canPark}. */
-  public Cancellable reserve(ObjectName channel, boolean canPark, Reservation.Handler handler) {
-    Reservation reservation = new Reservation(commands, channel, canPark, handler);
+  /** Reserves room for one value; waits for room only if {@code canPark}. */
+  public Cancellable reserve(
+      ObjectName channel, boolean canPark, long timeoutNanos, Reservation.Handler handler) {
+    Reservation reservation = new Reservation(commands, channel, canPark, timeoutNanos, handler);
     commands.addBounded(reservation.request, 0);
     return reservation;
   }
@@ -148,7 +150,9 @@ public final class ClientCore {
 
   /** Finishes submitted requests, ends all sessions and disconnects, within two seconds. */
   public CompletableFuture<Void> close() {
-    loop.execute(this::startClosing);
+    if (!closed.isDone()) {
+      loop.execute(this::startClosing);
+    }
     return closed;
   }
 
@@ -219,6 +223,7 @@ public final class ClientCore {
       isClosed = true;
       router.getShards().forEach(shard -> shard.finishClosing(CLOSED));
       router.pool.close();
+      commands.shutDown(CLOSED);
       closed.complete(null);
     }
   }

@@ -21,6 +21,7 @@ final class CommandQueue {
   private final AtomicReference<@Nullable Command> newest = new AtomicReference<>();
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Runnable drainTask = this::drain;
+  private volatile @Nullable RequestFailure shutdownFailure;
 
   CommandQueue(Scheduler scheduler, Consumer<Command> consumer) {
     this.scheduler = scheduler;
@@ -44,7 +45,19 @@ final class CommandQueue {
   /** Fails {@code command}, on the loop, for exceeding the limit that {@code message} describes. */
   void refuse(Command command, String message) {
     release(command);
-    scheduler.loop.execute(() -> command.fail(RequestFailure.createLimitExceeded(message)));
+    RequestFailure failure = RequestFailure.createLimitExceeded(message);
+    add(
+        new Command(Scheduler.NEVER) {
+          @Override
+          void start(Router router) {
+            command.fail(failure);
+          }
+
+          @Override
+          void fail(RequestFailure unused) {
+            command.fail(failure);
+          }
+        });
   }
 
   void add(Command command) {
@@ -53,8 +66,23 @@ final class CommandQueue {
       previous = newest.get();
       command.next = previous;
     } while (!newest.compareAndSet(previous, command));
-    if (previous == null) {
+    RequestFailure failure = shutdownFailure;
+    if (failure != null) {
+      failAll(failure);
+    } else if (previous == null) {
       scheduler.loop.execute(drainTask);
+    }
+  }
+
+  /** Makes later commands fail on the thread that adds them, since the loop may stop. */
+  void shutDown(RequestFailure failure) {
+    shutdownFailure = failure;
+    failAll(failure);
+  }
+
+  private void failAll(RequestFailure failure) {
+    for (Command command = newest.getAndSet(null); command != null; command = command.next) {
+      command.fail(failure);
     }
   }
 

@@ -30,7 +30,12 @@ public final class Reservation implements Cancellable {
     void handleFailure(RequestFailure failure);
   }
 
-  Reservation(CommandQueue commands, ObjectName channel, boolean canPark, Handler handler) {
+  Reservation(
+      CommandQueue commands,
+      ObjectName channel,
+      boolean canPark,
+      long timeoutNanos,
+      Handler handler) {
     this.commands = commands;
     this.channel = channel;
     this.request =
@@ -38,7 +43,7 @@ public final class Reservation implements Cancellable {
             commands,
             new Operation.Reserve(channel, canPark),
             null,
-            Scheduler.NEVER,
+            timeoutNanos,
             new ResultHandler() {
               @Override
               public void handleResult(Result result) {
@@ -47,9 +52,25 @@ public final class Reservation implements Cancellable {
 
               @Override
               public void handleFailure(RequestFailure failure) {
-                handler.handleFailure(RequestFailure.createUnavailable(failure.message()));
+                reportFailure(failure, handler);
               }
             });
+  }
+
+  private void reportFailure(RequestFailure failure, Handler handler) {
+    if (failure.resolution() == null) {
+      handler.handleFailure(failure);
+      return;
+    }
+    var unused =
+        failure
+            .resolution()
+            .thenRun(
+                () -> {
+                  sessionId = Objects.requireNonNull(request.session).getId();
+                  release();
+                });
+    handler.handleFailure(RequestFailure.createUnavailable(failure.message()));
   }
 
   private void reportResult(Result result, Handler handler) {

@@ -8,4 +8,19 @@ public interface ResultHandler {
   void handleResult(Result result);
 
   void handleFailure(RequestFailure failure);
+
+  /** Returns a handler that runs {@code action} whatever the outcome. */
+  static ResultHandler onCompletion(Runnable action) {
+    return new ResultHandler() {
+      @Override
+      public void handleResult(Result result) {
+        action.run();
+      }
+
+      @Override
+      public void handleFailure(RequestFailure failure) {
+        action.run();
+      }
+    };
+  }
 }

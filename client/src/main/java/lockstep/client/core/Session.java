@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 
 /**
@@ -25,14 +24,7 @@ final class Session {
   private static final int MAX_REMEMBERED_BUNDLES = 1024;
 
   /** For requests of the client's own whose result changes nothing. */
-  static final ResultHandler IGNORING_HANDLER =
-      new ResultHandler() {
-        @Override
-        public void handleResult(Result result) {}
-
-        @Override
-        public void handleFailure(RequestFailure failure) {}
-      };
+  static final ResultHandler IGNORING_HANDLER = ResultHandler.onCompletion(() -> {});
 
   private enum State {
     DETACHED,

@@ -243,17 +243,7 @@ final class Takers {
       session.submitInternal(
           new Operation.CancelDemand(channel),
           Scheduler.NEVER,
-          new ResultHandler() {
-            @Override
-            public void handleResult(Result result) {
-              finishCancelling();
-            }
-
-            @Override
-            public void handleFailure(RequestFailure failure) {
-              finishCancelling();
-            }
-          });
+          ResultHandler.onCompletion(this::finishCancelling));
     }
 
     private void finishCancelling() {

@@ -109,6 +109,7 @@ final class ChannelActions {
     context.core.reserve(
         channel.name(),
         canPark,
+        ClientCore.NO_TIMEOUT,
         new Reservation.Handler() {
           @Override
           public void handleGranted(Reservation reservation) {

@@ -1,0 +1,132 @@
+(ns lockstep.async
+  "Channels that live in a Lockstep cluster and work with clojure.core.async.
+
+  A value that is taken stays in the cluster until it is acknowledged with ack!. If the client
+  fails first, another taker gets it. consume and auto-ack acknowledge by themselves."
+  (:require [clojure.core.async :as a]
+            [lockstep.async.adapter :as adapter])
+  (:import [clojure.lang Var]
+           [java.time Duration]
+           [java.util.concurrent CompletionStage]
+           [java.util.function Consumer]
+           [lockstep.client LockstepClient]
+           [lockstep.client.channel ChannelConsumer ConsumerOptions DeliveryHandler RemoteChannel]
+           [lockstep.handle ChannelHandle]))
+
+(set! *warn-on-reflection* true)
+
+(defn- open-channel [^LockstepClient client name buffer xform ex-handler]
+  (cond-> (.openChannel (.getChannels client) name buffer)
+    xform (.withTransducer xform ex-handler)))
+
+(defn chan
+  "Returns the channel called name, creating it unless it exists. An existing channel keeps its
+  buffer. buffer is nil (unbuffered), a size, or a fixed, dropping or sliding buffer.
+
+  The transducer xform runs in this process, on the puts made through the returned handle.
+  ex-handler is as in clojure.core.async/chan.
+
+  Puts and takes wait without a timeout, across failovers. offer!, poll! and close! block for one
+  round trip, and throw after the client's timeout."
+  ([client name] (chan client name nil))
+  ([client name buffer] (chan client name buffer nil))
+  ([client name buffer xform] (chan client name buffer xform nil))
+  ([client name buffer xform ex-handler]
+   (when xform (assert buffer "buffer must be supplied when transducer is"))
+   (open-channel client name (adapter/convert-buffer buffer) xform ex-handler)))
+
+(defn promise-chan
+  "Returns the promise channel called name, creating it unless it exists. Every take gets the first
+  value that was put, and needs no acknowledgement."
+  ([client name] (promise-chan client name nil))
+  ([client name xform] (promise-chan client name xform nil))
+  ([client name xform ex-handler]
+   (open-channel client name adapter/promise-buffer xform ex-handler)))
+
+(defn ack!
+  "Finishes the delivery of value that this client holds: the one taken as this very object, or else
+  the oldest equal one. Inside ls/dosync it is part of the transaction. Returns nil. Throws
+  :lockstep/delivery-revoked if the client no longer holds the value."
+  [^ChannelHandle channel value]
+  (.acknowledge channel value))
+
+(defn nack!
+  "Gives back the delivery that ack! would finish. The value returns to its position in the channel,
+  and its delivery count rises. Not available inside ls/dosync."
+  [^RemoteChannel channel value]
+  (.reject channel value))
+
+(defn put!
+  "Inside ls/dosync, puts value when the transaction commits. Elsewhere it puts at once, blocking
+  while the buffer is full. Returns true, or false if the channel is closed."
+  [^ChannelHandle channel value]
+  (.putInTransaction channel value))
+
+(defn delivery-count
+  "Returns how many times the held value has been delivered, starting at 1."
+  [^RemoteChannel channel value]
+  (long (.getDeliveryCount (.getDelivery channel value))))
+
+(defn auto-ack
+  "Returns a port for the same channel that acknowledges each value as it is taken, for pipe, mult,
+  into and the like. A crash can lose a value that was taken this way."
+  [^RemoteChannel channel]
+  (.withAutoAck channel))
+
+(defn- wrap-handler
+  "Returns a DeliveryHandler that calls f on the value, with the caller's dynamic bindings."
+  ^DeliveryHandler [f]
+  (let [frame (Var/cloneThreadBindingFrame)]
+    (reify DeliveryHandler
+      (handle [_ delivery]
+        (Var/resetThreadBindingFrame frame)
+        (let [result (f (.getValue delivery))]
+          (when (instance? CompletionStage result)
+            result))))))
+
+(defn- set-dead-letter [^ConsumerOptions options channel]
+  (if (instance? RemoteChannel channel)
+    (.withDeadLetterChannel options channel)
+    (.withDeadLetterHandler
+     options
+     (wrap-handler #(when-not (a/>!! channel %)
+                      (throw (IllegalStateException. "the dead-letter channel is closed")))))))
+
+(defn- set-option [^ConsumerOptions options option value]
+  (case option
+    :concurrency (.withConcurrency options (int value))
+    :prefetch (.withPrefetch options (int value))
+    :max-attempts (.withMaxAttempts options (int value))
+    :dead-letter (set-dead-letter options value)
+    :retry-delay-ms (.withRetryDelay options (Duration/ofMillis value))
+    :on-error (.withErrorListener options (reify Consumer (accept [_ error] (value error))))
+    (throw (IllegalArgumentException.
+            (str "unknown option " option " of consume; expected :concurrency, :prefetch,"
+                 " :max-attempts, :dead-letter, :retry-delay-ms or :on-error")))))
+
+(defn consume
+  "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
+  handler returns, unless handler did so. If handler throws, the value is given back after a delay
+  that doubles with each attempt. A handler that returns a CompletionStage ends when that does.
+
+  Returns a Closeable. Closing stops taking and waits for the running handlers. The consumer also
+  ends when the channel is closed and drained.
+
+  Options:
+    :concurrency     values handled at once (default 1)
+    :prefetch        further values held, ready for a free handler (default 0)
+    :max-attempts    attempts after which a failing value goes to :dead-letter, or is discarded
+                     if there is none (default unlimited, or 5 with :dead-letter)
+    :dead-letter     a channel; the move to a Lockstep channel is atomic
+    :retry-delay-ms  the first delay (default 100); it grows to 30 s
+    :on-error        called with each exception (default: the uncaught exception handler)"
+  (^ChannelConsumer [channel handler] (consume channel handler nil))
+  (^ChannelConsumer [^RemoteChannel channel handler options]
+   (let [given (into {} (remove (comp nil? val)) options)
+         defaults (if (:dead-letter given) {:max-attempts 5} {})]
+     (.consume channel
+               (wrap-handler handler)
+               (reduce-kv set-option ConsumerOptions/DEFAULTS (merge defaults given))))))
+
+(defmethod print-method RemoteChannel [^RemoteChannel channel ^java.io.Writer writer]
+  (.write writer (str "#lockstep/channel " (pr-str (str (.getName channel))))))

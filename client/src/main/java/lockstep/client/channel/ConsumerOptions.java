@@ -1,0 +1,92 @@
+package lockstep.client.channel;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import lockstep.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of {@link RemoteChannel#consume}.
+ *
+ * @param concurrency the most values that are handled at once
+ * @param prefetch further values to hold, so that a free handler needs no round trip
+ * @param maxAttempts deliveries of one value after which a failure goes to {@code deadLetter}
+ * @param deadLetter handles a value that has used up its attempts; if null, it is discarded
+ * @param retryDelay the delay before a value is given back; it doubles with each delivery
+ * @param errorListener gets each exception of a handler
+ */
+public record ConsumerOptions(
+    int concurrency,
+    int prefetch,
+    int maxAttempts,
+    @Nullable DeliveryHandler<Object> deadLetter,
+    Duration retryDelay,
+    Consumer<Throwable> errorListener) {
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
+
+  /** One value at a time, unlimited attempts, and errors to the uncaught exception handler. */
+  public static final ConsumerOptions DEFAULTS =
+      new ConsumerOptions(
+          1, 0, Integer.MAX_VALUE, null, Duration.ofMillis(100), Channels::reportError);
+
+  public ConsumerOptions {
+    requireAtLeast("concurrency", concurrency, 1);
+    requireAtLeast("prefetch", prefetch, 0);
+    requireAtLeast("max-attempts", maxAttempts, 1);
+    requireAtLeast("the retry delay in milliseconds", retryDelay.toMillis(), 0);
+    if ((long) concurrency + prefetch > Limits.MAX_HELD_DELIVERIES / 2) {
+      throw new IllegalArgumentException(
+          "concurrency plus prefetch must be at most " + Limits.MAX_HELD_DELIVERIES / 2);
+    }
+  }
+
+  private static void requireAtLeast(String option, long value, int minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          option + " must be at least " + minimum + ", not " + value);
+    }
+  }
+
+  public ConsumerOptions withConcurrency(int count) {
+    return new ConsumerOptions(count, prefetch, maxAttempts, deadLetter, retryDelay, errorListener);
+  }
+
+  public ConsumerOptions withPrefetch(int count) {
+    return new ConsumerOptions(
+        concurrency, count, maxAttempts, deadLetter, retryDelay, errorListener);
+  }
+
+  public ConsumerOptions withMaxAttempts(int count) {
+    return new ConsumerOptions(concurrency, prefetch, count, deadLetter, retryDelay, errorListener);
+  }
+
+  public ConsumerOptions withDeadLetterHandler(DeliveryHandler<Object> handler) {
+    return new ConsumerOptions(
+        concurrency, prefetch, maxAttempts, handler, retryDelay, errorListener);
+  }
+
+  /** Moves a value that has used up its attempts to {@code channel}, in one transaction. */
+  public ConsumerOptions withDeadLetterChannel(RemoteChannel<?> channel) {
+    return withDeadLetterHandler(
+        delivery -> {
+          DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel);
+          return null;
+        });
+  }
+
+  public ConsumerOptions withRetryDelay(Duration delay) {
+    return new ConsumerOptions(
+        concurrency, prefetch, maxAttempts, deadLetter, delay, errorListener);
+  }
+
+  public ConsumerOptions withErrorListener(Consumer<Throwable> listener) {
+    return new ConsumerOptions(
+        concurrency, prefetch, maxAttempts, deadLetter, retryDelay, listener);
+  }
+
+  /** Returns the delay after delivery number {@code deliveryCount} has failed. */
+  long computeRetryDelayNanos(int deliveryCount) {
+    double maxNanos = (double) Math.max(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos());
+    return (long) Math.min(Math.scalb((double) retryDelay.toNanos(), deliveryCount - 1), maxNanos);
+  }
+}

@@ -1,0 +1,124 @@
+package lockstep.client.channel;
+
+import java.util.concurrent.CompletableFuture;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
+import lockstep.client.core.TakerEpoch;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.PendingResult;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A channel value that this client holds. No other taker gets it until it is given back or this
+ * client fails. Thread-safe.
+ */
+public final class Delivery<T> {
+  private final RemoteChannel<T> channel;
+  private final DeliveryId id;
+  private final int deliveryCount;
+  private final TakerEpoch epoch;
+  private final T value;
+
+  /** Acknowledgements and transactions in progress; guarded by {@link HeldDeliveries}. */
+  int claimCount;
+
+  /** Whether the client has acknowledged it, given it back, or been told that it was revoked. */
+  volatile boolean isSettled;
+
+  Delivery(RemoteChannel<T> channel, DeliveredValue delivered, TakerEpoch epoch, T value) {
+    this.channel = channel;
+    this.id = delivered.id();
+    this.deliveryCount = delivered.deliveryCount();
+    this.epoch = epoch;
+    this.value = value;
+  }
+
+  public RemoteChannel<T> getChannel() {
+    return channel;
+  }
+
+  public DeliveryId getId() {
+    return id;
+  }
+
+  public T getValue() {
+    return value;
+  }
+
+  /** Returns 1, plus the earlier deliveries of this value that failed or were given back. */
+  public int getDeliveryCount() {
+    return deliveryCount;
+  }
+
+  /** Returns whether the client has learned that it was considered failed while holding this. */
+  public boolean isRevoked() {
+    return epoch.hasEnded();
+  }
+
+  /**
+   * Removes the value from the channel for good.
+   *
+   * @throws LockstepException of type {@code DELIVERY_REVOKED} if the client no longer holds it
+   */
+  public void ack() {
+    claimAndSettle(new Operation.Ack(id)).await();
+  }
+
+  public CompletableFuture<@Nullable Void> ackAsync() {
+    return claimAndSettle(new Operation.Ack(id)).toFuture();
+  }
+
+  /** Returns the value to its position in the channel. Throws as {@link #ack} does. */
+  public void nack() {
+    claimAndSettle(new Operation.Nack(id, true)).await();
+  }
+
+  public CompletableFuture<@Nullable Void> nackAsync() {
+    return claimAndSettle(new Operation.Nack(id, true)).toFuture();
+  }
+
+  private PendingResult<@Nullable Void> claimAndSettle(Operation operation) {
+    channel.channels.getHeldDeliveries().addClaim(this);
+    return settle(operation);
+  }
+
+  /** Submits an ack or a nack of this delivery, and ends the caller's claim with its outcome. */
+  PendingResult<@Nullable Void> settle(Operation operation) {
+    ClientRuntime runtime = channel.channels.runtime;
+    HeldDeliveries held = channel.channels.getHeldDeliveries();
+    PendingResult<@Nullable Void> pending = runtime.createPendingResult();
+    ResultHandler handler =
+        new ResultHandler() {
+          @Override
+          public void handleResult(Result result) {
+            held.markAcknowledged(Delivery.this);
+            pending.complete(() -> ignoreResult(runtime.requireSuccess(result)));
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            held.unclaim(Delivery.this);
+            String subject = "settling a delivery of " + channel;
+            pending.complete(
+                () -> {
+                  throw runtime.createException(failure, subject, Delivery::ignoreResult);
+                });
+          }
+        };
+    runtime.getCore().submit(operation, null, runtime.getTimeoutNanos(), handler);
+    return pending;
+  }
+
+  static @Nullable Void ignoreResult(Result result) {
+    return null;
+  }
+
+  @Override
+  public String toString() {
+    return "delivery " + deliveryCount + " of value " + id.valueId() + " of " + channel;
+  }
+}

@@ -1,0 +1,17 @@
+package lockstep.client.channel;
+
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One pending operation of core.async: a put, a take, or one clause of an {@code alts!}. */
+public interface PortHandler {
+  /** Returns the lock that all clauses of one {@code alts!} share. */
+  Lock getLock();
+
+  /** Returns false once this or another clause has been committed. Needs no lock. */
+  boolean isActive();
+
+  /** Selects this clause, under the lock, and returns the callback for its result. */
+  Consumer<@Nullable Object> commit();
+}

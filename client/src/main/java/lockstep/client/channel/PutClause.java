@@ -1,0 +1,112 @@
+package lockstep.client.channel;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lockstep.client.core.Reservation;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A put in an {@code alts!}. It reserves room, then commits the clause, and only then sends the
+ * value, so a clause that loses puts nothing.
+ */
+final class PutClause {
+  private final Channels channels;
+  private final RemoteChannel<?> channel;
+  private final BiConsumer<Reservation, ChannelWriter.PutListener> reservedPut;
+  final PortHandler handler;
+
+  PutClause(RemoteChannel<?> channel, Object value, PortHandler handler) {
+    this.channels = channel.channels;
+    this.channel = channel;
+    this.reservedPut = channel.writer.prepareReservedPut(value);
+    this.handler = handler;
+  }
+
+  ChannelPort.@Nullable Completed start() {
+    ObjectName name = channel.getName();
+    if (handler.isActive() && !channels.probes.isUnresponsive(name)) {
+      channels.parkedClauses.removeInactive(name);
+      CompletableFuture<ReserveOutcome> future =
+          channel.writer.startReserving(ShardProbes.TIMEOUT_NANOS);
+      ReserveOutcome outcome = ShardProbes.awaitWhileActive(future, handler);
+      if (outcome instanceof ReserveOutcome.Granted || outcome instanceof ReserveOutcome.Closed) {
+        return completeNow(outcome);
+      }
+      var unused = future.thenAccept(this::discard);
+    }
+    if (handler.isActive()) {
+      channels.parkedClauses.addPut(name, this);
+    }
+    return null;
+  }
+
+  private ChannelPort.@Nullable Completed completeNow(ReserveOutcome outcome) {
+    Consumer<@Nullable Object> callback = commit(outcome);
+    if (callback == null) {
+      return null;
+    }
+    CompletableFuture<Supplier<Boolean>> result = send(outcome);
+    Supplier<Boolean> isAccepted = ShardProbes.await(result, ShardProbes.TIMEOUT_NANOS);
+    if (isAccepted != null) {
+      return new ChannelPort.Completed(isAccepted.get());
+    }
+    callBack(result, callback);
+    return null;
+  }
+
+  /** Ends a parked clause with the outcome of its reservation. */
+  void resume(ReserveOutcome outcome) {
+    Consumer<@Nullable Object> callback = commit(outcome);
+    if (callback != null) {
+      callBack(send(outcome), callback);
+    }
+  }
+
+  private @Nullable Consumer<@Nullable Object> commit(ReserveOutcome outcome) {
+    Consumer<@Nullable Object> callback = ShardProbes.commitIfActive(handler);
+    if (callback == null && outcome instanceof ReserveOutcome.Granted granted) {
+      granted.reservation().cancel();
+    }
+    return callback;
+  }
+
+  private void discard(ReserveOutcome outcome) {
+    if (outcome instanceof ReserveOutcome.Granted granted) {
+      granted.reservation().cancel();
+    } else if (outcome instanceof ReserveOutcome.Failed) {
+      channels.probes.markUnresponsive(channel.getName());
+    }
+  }
+
+  private CompletableFuture<Supplier<Boolean>> send(ReserveOutcome outcome) {
+    CompletableFuture<Supplier<Boolean>> result = new CompletableFuture<>();
+    try {
+      if (outcome instanceof ReserveOutcome.Granted granted) {
+        reservedPut.accept(granted.reservation(), result::complete);
+      } else if (outcome instanceof ReserveOutcome.Failed failed) {
+        throw ClientRuntime.createException(failed.failure(), channel.writer.describePut());
+      } else {
+        result.complete(() -> false);
+      }
+    } catch (RuntimeException e) {
+      result.complete(
+          () -> {
+            throw e;
+          });
+    }
+    return result;
+  }
+
+  private void callBack(
+      CompletableFuture<Supplier<Boolean>> result, Consumer<@Nullable Object> callback) {
+    Executor executor = channels.getOrderedExecutor(channel.getName());
+    var unused =
+        result.thenAccept(
+            outcome -> executor.execute(() -> callback.accept(ChannelPort.getPutResult(outcome))));
+  }
+}

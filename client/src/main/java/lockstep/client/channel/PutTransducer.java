@@ -1,0 +1,85 @@
+package lockstep.client.channel;
+
+import clojure.lang.AFn;
+import clojure.lang.IFn;
+import clojure.lang.RT;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a transducer that a channel handle applies to its puts. Callers hold its monitor.
+ */
+final class PutTransducer {
+  private final IFn reducer;
+  private final @Nullable IFn exceptionHandler;
+  private final List<Object> outputs = new ArrayList<>();
+  private boolean isComplete;
+
+  PutTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
+    this.exceptionHandler = exceptionHandler;
+    this.reducer =
+        (IFn)
+            transducer.invoke(
+                new AFn() {
+                  @Override
+                  public Object invoke(Object result) {
+                    return result;
+                  }
+
+                  @Override
+                  public Object invoke(Object result, @Nullable Object output) {
+                    if (output == null) {
+                      throw new AssertionError("a transducer cannot put nil on a channel");
+                    }
+                    outputs.add(output);
+                    return result;
+                  }
+                });
+  }
+
+  /** Returns whether the transducer has terminated early or been completed. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns the outputs for {@code input}, including the final ones if it terminates. */
+  List<Object> transform(Object input) {
+    if (RT.isReduced(runStep(() -> reducer.invoke(outputs, input)))) {
+      return complete();
+    }
+    return removeOutputs();
+  }
+
+  /** Returns the final outputs. Idempotent. */
+  List<Object> complete() {
+    if (!isComplete) {
+      isComplete = true;
+      runStep(() -> reducer.invoke(outputs));
+    }
+    return removeOutputs();
+  }
+
+  private @Nullable Object runStep(Supplier<Object> step) {
+    try {
+      return step.get();
+    } catch (Throwable e) {
+      if (exceptionHandler == null) {
+        Channels.reportError(e);
+      } else {
+        Object replacement = exceptionHandler.invoke(e);
+        if (replacement != null) {
+          outputs.add(replacement);
+        }
+      }
+      return null;
+    }
+  }
+
+  private List<Object> removeOutputs() {
+    List<Object> removed = List.copyOf(outputs);
+    outputs.clear();
+    return removed;
+  }
+}

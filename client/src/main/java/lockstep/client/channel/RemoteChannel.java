@@ -1,0 +1,323 @@
+package lockstep.client.channel;
+
+import clojure.lang.IFn;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import lockstep.client.core.Cancellable;
+import lockstep.client.core.ClientCore;
+import lockstep.client.core.ResultHandler;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.PendingResult;
+import lockstep.handle.ChannelHandle;
+import lockstep.handle.ErrorType;
+import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
+import lockstep.handle.Store;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handle to a channel in the cluster. Handles are equal by name, and can be stored in atoms or
+ * sent on channels. Thread-safe.
+ *
+ * <p>{@link #put} and {@link #take} wait without a timeout, also while the shard is unavailable.
+ * The other operations have the client's timeout, and throw {@link LockstepException}.
+ */
+public final class RemoteChannel<T> implements ChannelHandle {
+  final Channels channels;
+  final ChannelWriter writer;
+  private final ObjectName name;
+  private final boolean isAutoAck;
+  private volatile boolean isPromise;
+
+  RemoteChannel(
+      Channels channels, ObjectName name, @Nullable PutTransducer transducer, boolean isAutoAck) {
+    this.channels = channels;
+    this.name = name;
+    this.isAutoAck = isAutoAck;
+    this.writer = new ChannelWriter(channels, name, transducer);
+  }
+
+  /** Returns a handle that acknowledges each value as it is taken. A crash can lose the value. */
+  public RemoteChannel<T> withAutoAck() {
+    return new RemoteChannel<>(channels, name, writer.transducer, true);
+  }
+
+  /**
+   * Returns a handle whose puts pass through the Clojure {@code transducer}, in this process.
+   *
+   * @param exceptionHandler gets what the transducer throws; a result other than null is put
+   */
+  public RemoteChannel<T> withTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
+    return new RemoteChannel<>(
+        channels, name, new PutTransducer(transducer, exceptionHandler), isAutoAck);
+  }
+
+  @Override
+  public ObjectName getName() {
+    return name;
+  }
+
+  /** Called to encode the handle, which would silently drop a transducer or auto-ack. */
+  @Override
+  public ObjectKind getKind() {
+    if (isAutoAck || writer.transducer != null) {
+      throw new LockstepException(
+          ErrorType.FUNCTION_REJECTED,
+          "a handle to "
+              + this
+              + " that has a transducer or auto-ack works only in this process; in transactions"
+              + " and stored values use a plain handle, as from (lsa/chan client name)");
+    }
+    return ObjectKind.CHANNEL;
+  }
+
+  public Store getStore() {
+    return channels.store;
+  }
+
+  void create(ChannelBuffer buffer) {
+    Result result = execute(new Operation.CreateChannel(name, buffer), "creating ");
+    isPromise = ((Result.ChannelOpened) result).buffer().kind() == ChannelBuffer.Kind.PROMISE;
+  }
+
+  private Result execute(Operation operation, String action) {
+    return channels.runtime.submit(operation, null, () -> action + this, result -> result).await();
+  }
+
+  /** Removes the channel with all its values. */
+  public void delete() {
+    execute(new Operation.DeleteChannel(name), "deleting ");
+  }
+
+  /** Refuses later puts, from any client. Values already put can still be taken. */
+  public void close() {
+    writer.close().await();
+  }
+
+  /** Asks the shard whether the channel is closed. */
+  public boolean isClosed() {
+    return writer.probeClosed();
+  }
+
+  /** Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. */
+  public boolean put(T value) {
+    return startPut(value).await();
+  }
+
+  /** Like {@link #put}. Puts from one thread reach the channel in order. */
+  public CompletableFuture<Boolean> putAsync(T value) {
+    return startPut(value).toFuture();
+  }
+
+  private PendingResult<Boolean> startPut(Object value) {
+    PendingResult<Boolean> pending = channels.runtime.createPendingResult();
+    writer.put(value, pending::complete);
+    return pending;
+  }
+
+  /** Puts {@code value} if that needs no waiting, and returns whether it did. */
+  public boolean offer(T value) {
+    return Boolean.TRUE.equals(writer.offer(value));
+  }
+
+  @Override
+  public boolean putInTransaction(Object value) {
+    return startPut(value).await();
+  }
+
+  /** Waits for a value. Returns null once the channel is closed and has none left. */
+  public @Nullable Delivery<T> take() throws InterruptedException {
+    return take(Duration.ofNanos(Long.MAX_VALUE));
+  }
+
+  /** Like {@link #take()}, but also returns null after {@code timeout}. */
+  public @Nullable Delivery<T> take(Duration timeout) throws InterruptedException {
+    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
+    Cancellable take = startTake(outcome::complete);
+    try {
+      return accept(outcome.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
+    } catch (TimeoutException e) {
+      take.cancel();
+      return accept(outcome.join());
+    } catch (InterruptedException e) {
+      take.cancel();
+      var unused = outcome.thenAccept(this::giveBack);
+      throw e;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("a take outcome is never exceptional", e);
+    }
+  }
+
+  /** Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take. */
+  public CompletableFuture<@Nullable Delivery<T>> takeAsync() {
+    CompletableFuture<@Nullable Delivery<T>> future = new CompletableFuture<>();
+    Executor executor = channels.runtime.getCallbackExecutor();
+    Cancellable take = startTake(outcome -> executor.execute(() -> complete(future, outcome)));
+    var unused =
+        future.whenComplete(
+            (delivery, error) -> {
+              if (error != null) {
+                take.cancel();
+              }
+            });
+    return future;
+  }
+
+  private void complete(CompletableFuture<@Nullable Delivery<T>> future, TakeOutcome outcome) {
+    try {
+      Delivery<T> delivery = future.isDone() ? null : accept(outcome);
+      if (!future.complete(delivery)) {
+        if (delivery != null) {
+          channels.getHeldDeliveries().markAcknowledged(delivery);
+        }
+        giveBack(outcome);
+      }
+    } catch (RuntimeException e) {
+      future.completeExceptionally(e);
+    }
+  }
+
+  Cancellable startTake(Consumer<TakeOutcome> receiver) {
+    channels.parkedClauses.removeInactive(name);
+    return channels.core.take(name, TakeOutcome.createHandler(receiver));
+  }
+
+  /** Takes a value if that needs no waiting, and otherwise returns null. */
+  public @Nullable Delivery<T> poll() {
+    return accept(startPoll(channels.runtime.getTimeoutNanos()).join());
+  }
+
+  CompletableFuture<TakeOutcome> startPoll(long timeoutNanos) {
+    channels.parkedClauses.removeInactive(name);
+    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
+    channels.core.poll(name, timeoutNanos, TakeOutcome.createHandler(outcome::complete));
+    return outcome;
+  }
+
+  /** Hands what a take got to the application. A value that cannot be decoded is given back. */
+  @Nullable Delivery<T> accept(TakeOutcome outcome) {
+    if (outcome instanceof TakeOutcome.Failed failed) {
+      throw ClientRuntime.createException(failed.failure(), "a take from " + this);
+    }
+    if (!(outcome instanceof TakeOutcome.Taken taken)) {
+      return null;
+    }
+    try {
+      return decode(taken);
+    } catch (RuntimeException e) {
+      submitUnanswered(new Operation.Nack(taken.delivered().id(), true));
+      throw e;
+    }
+  }
+
+  Delivery<T> decode(TakeOutcome.Taken taken) {
+    DeliveredValue delivered = taken.delivered();
+    T value = Handles.castValue(channels.runtime.decodeValue(delivered.value()));
+    Delivery<T> delivery = new Delivery<>(this, delivered, taken.epoch(), value);
+    if (delivered.id().attempt() == 0) {
+      isPromise = true;
+      delivery.isSettled = true;
+    } else if (isAutoAck) {
+      delivery.isSettled = true;
+      submitUnanswered(new Operation.Ack(delivered.id()));
+    } else {
+      channels.getHeldDeliveries().add(delivery);
+    }
+    return delivery;
+  }
+
+  /** Returns a value that the application has not seen to its position. */
+  void giveBack(TakeOutcome outcome) {
+    if (outcome instanceof TakeOutcome.Taken taken) {
+      submitUnanswered(new Operation.Nack(taken.delivered().id(), false));
+    }
+  }
+
+  /** Submits an ack or a nack that can fail only if the delivery was revoked, which settles it. */
+  void submitUnanswered(Operation operation) {
+    channels.core.submit(
+        operation, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(() -> {}));
+  }
+
+  /** Acknowledges the held delivery of {@code value} itself, or else of the oldest equal value. */
+  @Override
+  public void acknowledge(@Nullable Object value) {
+    settle(value, Operation.Ack::new);
+  }
+
+  /** Gives back the delivery that {@link #acknowledge} would select. */
+  public void reject(@Nullable Object value) {
+    settle(value, id -> new Operation.Nack(id, true));
+  }
+
+  private void settle(@Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
+    if (!isPromise) {
+      Delivery<?> delivery = requireHeld(channels.getHeldDeliveries().claim(name, value));
+      delivery.settle(operationFactory.apply(delivery.getId())).await();
+    }
+  }
+
+  /** Returns the delivery that {@link #acknowledge} would select. */
+  public Delivery<?> getDelivery(@Nullable Object value) {
+    return requireHeld(channels.getHeldDeliveries().find(name, value));
+  }
+
+  private Delivery<?> requireHeld(@Nullable Delivery<?> delivery) {
+    if (delivery == null) {
+      throw new LockstepException(
+          ErrorType.DELIVERY_REVOKED,
+          "this client holds no delivery of that value from "
+              + this
+              + ": it was already acknowledged, given back or redelivered; pass the value as it"
+              + " was taken, once, on the client that took it");
+    }
+    return delivery;
+  }
+
+  /** Runs {@code handler} on the channel's values until the result is closed. */
+  public ChannelConsumer consume(DeliveryHandler<T> handler, ConsumerOptions options) {
+    if (isAutoAck) {
+      throw new IllegalArgumentException(
+          "consume acknowledges by itself; pass a handle to " + this + " without auto-ack");
+    }
+    ChannelConsumer consumer =
+        new ChannelConsumer(this, new DeliveryProcessor<>(this, handler, options), options);
+    consumer.start();
+    return consumer;
+  }
+
+  /** An absent channel behaves as a closed one. */
+  static boolean isClosedResult(Result result) {
+    return result instanceof Result.Closed
+        || (result instanceof Result.Failed failed && failed.kind() == FailureKind.NOT_FOUND);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RemoteChannel<?> channel && name.equals(channel.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return Handles.describe(ObjectKind.CHANNEL, name);
+  }
+}

@@ -1,0 +1,45 @@
+package lockstep.client.channel;
+
+import java.util.function.Consumer;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.Reservation;
+import lockstep.protocol.Result;
+
+/** How an attempt to reserve room in a channel ended. */
+sealed interface ReserveOutcome {
+  record Granted(Reservation reservation) implements ReserveOutcome {}
+
+  /** The channel is closed or absent. */
+  record Closed() implements ReserveOutcome {}
+
+  record Full() implements ReserveOutcome {}
+
+  record Failed(RequestFailure failure) implements ReserveOutcome {}
+
+  /** Returns a handler that passes the outcome to {@code receiver}, on the event loop. */
+  static Reservation.Handler createHandler(Consumer<ReserveOutcome> receiver) {
+    return new Reservation.Handler() {
+      @Override
+      public void handleGranted(Reservation reservation) {
+        receiver.accept(new Granted(reservation));
+      }
+
+      @Override
+      public void handleRefused(Result result) {
+        if (RemoteChannel.isClosedResult(result)) {
+          receiver.accept(new Closed());
+        } else if (result instanceof Result.Failed failed) {
+          handleFailure(
+              new RequestFailure(RequestFailure.Kind.LIMIT_EXCEEDED, failed.message(), null));
+        } else {
+          receiver.accept(new Full());
+        }
+      }
+
+      @Override
+      public void handleFailure(RequestFailure failure) {
+        receiver.accept(new Failed(failure));
+      }
+    };
+  }
+}
