@@ -1,0 +1,206 @@
+package lockstep.admin.client;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import lockstep.admin.AdminReply;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminRequest;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.transport.Address;
+import lockstep.transport.NettyEventLoop;
+import lockstep.transport.NettyNetwork;
+import lockstep.transport.Network;
+
+/** A blocking client for administration. Thread-safe. */
+public final class ClusterAdmin implements Closeable {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The answers to one round of status requests, and why the other servers gave none. */
+  record Survey(Map<Address, NodeStatus> statuses, Map<Address, String> failures) {
+    String describeFailures() {
+      List<String> parts = new ArrayList<>();
+      failures.forEach((address, reason) -> parts.add(address + " (" + reason + ")"));
+      return String.join(", ", parts);
+    }
+
+    /** Throws if the descriptors belong to more than one cluster. */
+    List<ClusterDescriptor> listDescriptorsNewestFirst() throws IOException {
+      List<ClusterDescriptor> descriptors =
+          statuses.values().stream()
+              .map(NodeStatus::descriptor)
+              .filter(Objects::nonNull)
+              .sorted(Comparator.comparingLong(ClusterDescriptor::version).reversed())
+              .toList();
+      if (descriptors.stream().map(ClusterDescriptor::clusterId).distinct().count() > 1) {
+        throw new IOException(
+            "the servers "
+                + statuses.keySet()
+                + " belong to different clusters: list the servers of one cluster");
+      }
+      return descriptors;
+    }
+  }
+
+  private final List<Address> seedAddresses;
+  private final Network network;
+  private final NettyEventLoop loop =
+      new NettyEventLoop(
+          "lockstep-admin",
+          NettyEventLoop.DEFAULT_STACK_BYTES,
+          /* isDaemon= */ true,
+          Throwable::printStackTrace);
+
+  /** One reachable server among {@code seedAddresses} is enough, except to create a cluster. */
+  public ClusterAdmin(List<Address> seedAddresses) {
+    this(seedAddresses, new NettyNetwork());
+  }
+
+  public ClusterAdmin(List<Address> seedAddresses, NettyNetwork network) {
+    this.seedAddresses = List.copyOf(seedAddresses);
+    this.network = network;
+  }
+
+  /** Asks every node of the cluster for its state. Throws if no seed knows the cluster. */
+  public ClusterStatus getStatus() throws IOException {
+    Survey seeds = surveyServers(seedAddresses);
+    if (seeds.statuses().isEmpty()) {
+      throw new IOException(
+          "no server answered: "
+              + seeds.describeFailures()
+              + ". Check the addresses, and that the servers are running");
+    }
+    List<ClusterDescriptor> descriptors = seeds.listDescriptorsNewestFirst();
+    if (descriptors.isEmpty()) {
+      throw new IOException("the servers belong to no cluster yet: create it with `lockstep init`");
+    }
+    ClusterDescriptor descriptor = descriptors.get(0);
+    List<Address> remainingAddresses =
+        descriptor.nodes().stream()
+            .map(ClusterDescriptor.NodeDescriptor::address)
+            .filter(address -> !seedAddresses.contains(address))
+            .toList();
+    List<NodeStatus> statuses = new ArrayList<>(seeds.statuses().values());
+    statuses.addAll(surveyServers(remainingAddresses).statuses().values());
+    return ClusterStatus.merge(descriptor, statuses);
+  }
+
+  /** Returns the first status that satisfies {@code condition}, which {@code subject} describes. */
+  public ClusterStatus awaitStatus(
+      String subject, Duration timeout, Predicate<ClusterStatus> condition) throws IOException {
+    AtomicReference<ClusterStatus> latest = new AtomicReference<>();
+    Polling.waitUntil(
+        subject,
+        timeout,
+        () -> {
+          try {
+            ClusterStatus status = getStatus();
+            latest.set(status);
+            return condition.test(status) ? null : status.formatSummary();
+          } catch (IOException failure) {
+            return String.valueOf(failure.getMessage());
+          }
+        });
+    return Objects.requireNonNull(latest.get());
+  }
+
+  /**
+   * Creates a cluster of all the seed servers, or completes an interrupted creation. A cluster that
+   * exists is left as it is.
+   */
+  public ClusterDescriptor createCluster(ClusterLayout layout) throws IOException {
+    Survey survey = surveyServers(seedAddresses);
+    ClusterDescriptor descriptor = layout.planDescriptor(survey);
+    // In the order of node ids, so that the first server decides between concurrent attempts.
+    for (Map.Entry<Address, NodeStatus> entry : ClusterLayout.sortByNodeId(survey)) {
+      if (entry.getValue().descriptor() == null) {
+        sendRequest(entry.getKey(), new AdminRequest.CreateCluster(descriptor));
+      }
+    }
+    return descriptor;
+  }
+
+  /** Returns the reply of the server at {@code address}; throws if that is a refusal. */
+  public AdminReply sendRequest(Address address, AdminRequest request) throws IOException {
+    try {
+      return awaitReply(startRequest(address, request, REQUEST_TIMEOUT));
+    } catch (InterruptedIOException interrupted) {
+      throw interrupted;
+    } catch (IOException failure) {
+      throw new IOException(address + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  /** Returns whether the server at {@code address} answers a status request. */
+  public boolean isReachable(Address address) throws IOException {
+    return surveyServers(List.of(address)).failures().isEmpty();
+  }
+
+  private Survey surveyServers(Collection<Address> addresses) throws IOException {
+    Map<Address, CompletableFuture<AdminReply>> replies = new LinkedHashMap<>();
+    for (Address address : addresses) {
+      replies.put(address, startRequest(address, new AdminRequest.GetStatus(), STATUS_TIMEOUT));
+    }
+    Survey survey = new Survey(new LinkedHashMap<>(), new LinkedHashMap<>());
+    for (Map.Entry<Address, CompletableFuture<AdminReply>> entry : replies.entrySet()) {
+      try {
+        if (!(awaitReply(entry.getValue()) instanceof NodeStatus status)) {
+          throw new IOException("the reply is not a status");
+        }
+        survey.statuses().put(entry.getKey(), status);
+      } catch (InterruptedIOException interrupted) {
+        throw interrupted;
+      } catch (IOException failure) {
+        survey.failures().put(entry.getKey(), String.valueOf(failure.getMessage()));
+      }
+    }
+    return survey;
+  }
+
+  private CompletableFuture<AdminReply> startRequest(
+      Address address, AdminRequest request, Duration timeout) {
+    AdminExchange exchange = new AdminExchange(request);
+    network.connect(address, 0, loop, exchange);
+    loop.schedule(
+        timeout.toNanos(), () -> exchange.fail("no reply within " + timeout.toSeconds() + " s"));
+    return exchange.getReply();
+  }
+
+  private static AdminReply awaitReply(CompletableFuture<AdminReply> future) throws IOException {
+    try {
+      // The loop's own timeout comes first, unless this client has been closed.
+      AdminReply reply = future.get(REQUEST_TIMEOUT.toSeconds() + 1, TimeUnit.SECONDS);
+      if (reply instanceof AdminReply.Refused refused) {
+        throw new IOException(refused.reason());
+      }
+      return reply;
+    } catch (ExecutionException failure) {
+      throw new IOException(Objects.requireNonNull(failure.getCause()).getMessage(), failure);
+    } catch (TimeoutException timeout) {
+      throw new IOException("the administration client is closed", timeout);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for a server");
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,133 @@
+package lockstep.admin.client;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import lockstep.admin.AdminReply.MemberStatus;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ShardRoute;
+import lockstep.shard.ShardStatistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a cluster, merged from the answers of its nodes.
+ *
+ * @param nodeStatuses the answers by node id; a node that is down has none
+ * @param shards indexed by shard id
+ */
+public record ClusterStatus(
+    ClusterDescriptor descriptor, Map<Integer, NodeStatus> nodeStatuses, List<Shard> shards) {
+
+  /**
+   * The state of one shard.
+   *
+   * @param leader the node that answered that it leads, or null
+   * @param isHealthy the shard has a leader and all its replicas, each a caught-up voter
+   * @param statistics the leader's, or null
+   */
+  public record Shard(
+      int id,
+      @Nullable Integer leader,
+      long term,
+      List<Integer> replicas,
+      boolean isHealthy,
+      @Nullable ShardStatistics statistics) {}
+
+  /** Ignores the answers of servers that belong to another cluster. */
+  static ClusterStatus merge(ClusterDescriptor descriptor, List<NodeStatus> answers) {
+    Map<Integer, NodeStatus> nodeStatuses = new TreeMap<>();
+    List<Map<Integer, ReplicaStatus>> replicasByShard = new ArrayList<>();
+    for (int shard = 0; shard < descriptor.shardCount(); shard++) {
+      replicasByShard.add(new TreeMap<>());
+    }
+    for (NodeStatus answer : answers) {
+      ClusterDescriptor answered = answer.descriptor();
+      if (answered == null || answered.clusterId() == descriptor.clusterId()) {
+        nodeStatuses.put(answer.nodeId(), answer);
+        for (ReplicaStatus replica : answer.replicas()) {
+          replicasByShard.get(replica.shard()).put(answer.nodeId(), replica);
+        }
+      }
+    }
+    List<Shard> shards = new ArrayList<>();
+    for (int shard = 0; shard < descriptor.shardCount(); shard++) {
+      shards.add(mergeShard(shard, descriptor, replicasByShard.get(shard), nodeStatuses));
+    }
+    return new ClusterStatus(descriptor, nodeStatuses, shards);
+  }
+
+  private static Shard mergeShard(
+      int shard,
+      ClusterDescriptor descriptor,
+      Map<Integer, ReplicaStatus> replicas,
+      Map<Integer, NodeStatus> nodeStatuses) {
+    long term = replicas.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
+    for (Map.Entry<Integer, ReplicaStatus> entry : replicas.entrySet()) {
+      ReplicaStatus replica = entry.getValue();
+      if (replica.role() == ReplicaRole.LEADER && replica.term() == term) {
+        List<MemberStatus> members = replica.members();
+        boolean isHealthy =
+            members.size() >= descriptor.replicaCount()
+                && members.stream()
+                    .allMatch(member -> isCaughtUpVoter(member, replicas.get(member.nodeId())));
+        List<Integer> nodeIds = members.stream().map(MemberStatus::nodeId).sorted().toList();
+        return new Shard(shard, entry.getKey(), term, nodeIds, isHealthy, replica.statistics());
+      }
+    }
+    List<Integer> nodeIds =
+        nodeStatuses.values().stream()
+            .flatMap(status -> status.routes().stream())
+            .filter(route -> route.shard() == shard)
+            .max(Comparator.comparingLong(ShardRoute::term))
+            .map(route -> route.replicas().stream().sorted().toList())
+            .orElse(List.of());
+    return new Shard(shard, null, term, nodeIds, false, null);
+  }
+
+  /** Requires both views, because a leader takes a moment to notice that a member has failed. */
+  private static boolean isCaughtUpVoter(MemberStatus member, @Nullable ReplicaStatus ownView) {
+    return member.isVoter()
+        && member.isCaughtUp()
+        && ownView != null
+        && (ownView.role() == ReplicaRole.LEADER || ownView.role() == ReplicaRole.FOLLOWER);
+  }
+
+  /** Returns whether every replica of every shard is a caught-up voter. */
+  public boolean isHealthy() {
+    return shards.stream().allMatch(Shard::isHealthy);
+  }
+
+  public long countShardsWithLeader() {
+    return shards.stream().filter(shard -> shard.leader() != null).count();
+  }
+
+  public boolean hasAllLeaders() {
+    return countShardsWithLeader() == shards.size();
+  }
+
+  public boolean isNodeUp(int nodeId) {
+    return nodeStatuses.containsKey(nodeId);
+  }
+
+  /** Returns the shard that owns the atom, ref or channel {@code objectName}. */
+  public Shard locateObject(String objectName) {
+    return shards.get(ObjectName.of(objectName).getShard(shards.size()));
+  }
+
+  /** Returns one line for logs and progress reports. */
+  public String formatSummary() {
+    return "%d of %d nodes up, %d of %d shards with a leader, %d with all replicas caught up"
+        .formatted(
+            descriptor.nodes().stream().filter(node -> isNodeUp(node.nodeId())).count(),
+            descriptor.nodes().size(),
+            countShardsWithLeader(),
+            shards.size(),
+            shards.stream().filter(Shard::isHealthy).count());
+  }
+}

@@ -1,0 +1,27 @@
+package lockstep.cli;
+
+import lockstep.admin.client.ClusterLayout;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that create a cluster. */
+final class LayoutOptions {
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "Number of shards, fixed at creation (default: "
+              + ClusterLayout.DEFAULT_SHARD_COUNT
+              + ").")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas per shard (default: 3, or the number of servers if that is lower).")
+  @Nullable Integer replicaCount;
+
+  ClusterLayout createLayout() {
+    return new ClusterLayout(shardCount, replicaCount);
+  }
+}

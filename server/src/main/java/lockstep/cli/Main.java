@@ -1,0 +1,89 @@
+package lockstep.cli;
+
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Entry point of the {@code bin/lockstep} commands that run and administer servers. */
+@Command(
+    name = "lockstep",
+    description = "Clojure atoms, refs and channels that keep their meaning across machines.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DevCommand.class,
+      ServerCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      LocateCommand.class,
+    },
+    footer = {
+      "  classpath  Print the client's class path; with --testing, also the servers'.",
+      "  repl       Start a Clojure REPL with the client loaded.",
+      "  demo       Run the dispatch job on a local cluster while processes are killed.",
+      "  bench      Measure a workload.",
+      "  verify     Run fault scenarios on real processes and check the history.",
+      "  simulate   Run the seeded simulator.",
+      "",
+      "Run 'lockstep COMMAND --help' for a command's options."
+    })
+public final class Main {
+  private static final Map<String, String> LOG_DEFAULTS =
+      Map.of(
+          "showDateTime", "true",
+          "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+          "showThreadName", "false",
+          "showShortLogName", "true");
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print this help.")
+  boolean isHelpRequested;
+
+  private Main() {}
+
+  /** Returns the parser and executor of the commands. */
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::reportUsageError)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    command.getErr().println("error: " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    command
+        .getErr()
+        .printf("Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+    return ExitCode.USAGE;
+  }
+
+  /**
+   * Prints an expected failure as one message. Any other is a defect, and keeps its stack trace.
+   */
+  private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    boolean isUsageError = failure instanceof IllegalArgumentException;
+    if (!isUsageError && !(failure instanceof IOException)) {
+      throw failure;
+    }
+    command.getErr().println("error: " + failure.getMessage());
+    return isUsageError ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  public static void main(String[] arguments) {
+    LOG_DEFAULTS.forEach(
+        (key, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value));
+    System.exit(createCommandLine().execute(arguments));
+  }
+}

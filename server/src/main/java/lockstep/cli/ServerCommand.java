@@ -1,0 +1,73 @@
+package lockstep.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import lockstep.sandbox.SandboxEvaluator;
+import lockstep.server.ConfigurationFile;
+import lockstep.server.Server;
+import lockstep.server.ServerConfiguration;
+import lockstep.server.Setting;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "server", description = "Run one server in the foreground.")
+final class ServerCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The server's properties file.")
+  Path configurationPath = Path.of("");
+
+  @Option(
+      names = "--allow-insecure-network",
+      description = "Listen on an address other than loopback without TLS.")
+  boolean allowsInsecureNetwork;
+
+  @Option(names = "--check", description = "Validate the configuration and exit.")
+  boolean isCheckOnly;
+
+  /** Ties the server's lifetime to the process that started it. */
+  @Option(names = "--exit-on-stdin-close", hidden = true)
+  boolean exitsOnStdinClose;
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Server.start waits for the sandbox.
+  public Integer call() throws IOException, InterruptedException {
+    if (!isCheckOnly) {
+      SandboxEvaluator.startInitialization();
+    }
+    ConfigurationFile file = ConfigurationFile.read(configurationPath);
+    if (allowsInsecureNetwork) {
+      file.setValue(Setting.ALLOW_INSECURE_NETWORK.getKey(), "true");
+    }
+    ServerConfiguration configuration = ServerConfiguration.parse(file);
+    if (isCheckOnly) {
+      return ExitCode.OK;
+    }
+    // The server needs no shutdown step: it is built to be killed at any moment.
+    Server server = Server.start(configuration, ServerCommand::haltProcess);
+    try (server) {
+      if (exitsOnStdinClose) {
+        System.in.transferTo(OutputStream.nullOutputStream());
+      } else {
+        new CountDownLatch(1).await();
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  @SuppressWarnings("Finally") // Logging can fail too, when the heap is exhausted.
+  private static void haltProcess(Throwable cause) {
+    try {
+      LoggerFactory.getLogger(Server.class).error("The server stops after a failure", cause);
+    } finally {
+      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package lockstep.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Objects;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ClusterStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Print the state of a cluster's nodes and shards.")
+final class StatusCommand extends AdminCommand {
+  private static final String NODE_FORMAT = "%-5s %-22s %-12s %-5s %8s %7s %8s%n";
+  private static final String SHARD_FORMAT = "%-6s %-7s %-16s %-8s %10s %9s%n";
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean isJson;
+
+  @Option(names = "--all", description = "List every shard, not only the unhealthy ones.")
+  boolean listsAllShards;
+
+  @Override
+  void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+    ClusterStatus status = admin.getStatus();
+    StatusReport report = StatusReport.create(status);
+    if (isJson) {
+      output.println(formatJson(report));
+      return;
+    }
+    output.printf("%s: %s%n%n", report.healthy() ? "healthy" : "UNHEALTHY", status.formatSummary());
+    output.printf(
+        NODE_FORMAT, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "WAL MiB");
+    for (StatusReport.Node node : report.nodes()) {
+      Long walBytes = node.walBytes();
+      output.printf(
+          NODE_FORMAT,
+          node.id(),
+          node.address(),
+          node.zone(),
+          node.up() ? "up" : "DOWN",
+          node.replicaCount(),
+          node.leaderCount(),
+          walBytes == null ? "-" : Long.toString(walBytes >> 20));
+    }
+    List<StatusReport.Shard> shards =
+        report.shards().stream().filter(shard -> listsAllShards || !shard.healthy()).toList();
+    if (!shards.isEmpty()) {
+      output.println();
+      output.printf(SHARD_FORMAT, "SHARD", "LEADER", "REPLICAS", "HEALTHY", "OBJECTS", "SESSIONS");
+    }
+    for (StatusReport.Shard shard : shards) {
+      output.printf(
+          SHARD_FORMAT,
+          shard.id(),
+          Objects.toString(shard.leader(), "none"),
+          shard.replicas(),
+          shard.healthy() ? "yes" : "NO",
+          Objects.toString(shard.objectCount(), "-"),
+          Objects.toString(shard.sessionCount(), "-"));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package lockstep.cli;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.client.ClusterStatus;
+import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
+import lockstep.shard.ShardStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** The output of {@code status}. Component names are the JSON keys; unknown counts are null. */
+record StatusReport(boolean healthy, String clusterId, List<Node> nodes, List<Shard> shards) {
+  record Node(
+      int id,
+      String address,
+      String zone,
+      boolean up,
+      long replicaCount,
+      long leaderCount,
+      @Nullable Long walBytes) {}
+
+  record Shard(
+      int id,
+      @Nullable Integer leader,
+      List<Integer> replicas,
+      boolean healthy,
+      long term,
+      @Nullable Long sessionCount,
+      @Nullable Long retainedResultCount,
+      @Nullable Long objectCount,
+      @Nullable Long stateBytes,
+      @Nullable Long bufferedValueCount,
+      @Nullable Long heldDeliveryCount,
+      @Nullable Long pendingTransactionCount) {}
+
+  static StatusReport create(ClusterStatus status) {
+    return new StatusReport(
+        status.isHealthy(),
+        HexFormat.of().toHexDigits(status.descriptor().clusterId()),
+        status.descriptor().nodes().stream().map(node -> createNode(node, status)).toList(),
+        status.shards().stream().map(StatusReport::createShard).toList());
+  }
+
+  private static Node createNode(NodeDescriptor node, ClusterStatus status) {
+    NodeStatus answer = status.nodeStatuses().get(node.nodeId());
+    Integer nodeId = node.nodeId();
+    return new Node(
+        nodeId,
+        node.address().toString(),
+        node.zone(),
+        answer != null,
+        status.shards().stream().filter(shard -> shard.replicas().contains(nodeId)).count(),
+        status.shards().stream().filter(shard -> Objects.equals(shard.leader(), nodeId)).count(),
+        answer == null ? null : answer.walBytes());
+  }
+
+  private static Shard createShard(ClusterStatus.Shard shard) {
+    return new Shard(
+        shard.id(),
+        shard.leader(),
+        shard.replicas(),
+        shard.isHealthy(),
+        shard.term(),
+        getCount(shard, ShardStatistics::sessionCount),
+        getCount(shard, ShardStatistics::retainedResultCount),
+        getCount(shard, ShardStatistics::objectCount),
+        getCount(shard, ShardStatistics::stateBytes),
+        getCount(shard, ShardStatistics::bufferedValueCount),
+        getCount(shard, ShardStatistics::heldDeliveryCount),
+        getCount(shard, ShardStatistics::pendingTransactionCount));
+  }
+
+  private static @Nullable Long getCount(
+      ClusterStatus.Shard shard, ToLongFunction<ShardStatistics> accessor) {
+    ShardStatistics statistics = shard.statistics();
+    return statistics == null ? null : accessor.applyAsLong(statistics);
+  }
+}

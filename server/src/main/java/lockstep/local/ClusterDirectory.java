@@ -1,0 +1,143 @@
+package lockstep.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import lockstep.server.ConfigurationFile;
+import lockstep.server.Server;
+import lockstep.server.ServerConfiguration;
+import lockstep.server.Setting;
+import lockstep.transport.Address;
+
+/** The files of a local cluster: {@code node-i}, and its properties, log and pid files. */
+record ClusterDirectory(Path path) {
+  private static final String HOST = "127.0.0.1";
+
+  /** Below the ephemeral ports, one of which a connection could take while a server is down. */
+  private static final int MIN_RANDOM_PORT = 12_000;
+
+  private static final int MAX_RANDOM_PORT = 32_000;
+  private static final int MAX_PORT_ATTEMPTS = 100;
+
+  Path getDataDirectory(int nodeId) {
+    return path.resolve("node-" + nodeId);
+  }
+
+  Path getConfigurationFile(int nodeId) {
+    return path.resolve("node-" + nodeId + ".properties");
+  }
+
+  Path getLogFile(int nodeId) {
+    return path.resolve("node-" + nodeId + ".log");
+  }
+
+  Path getPidFile(int nodeId) {
+    return path.resolve("node-" + nodeId + ".pid");
+  }
+
+  /**
+   * Writes or updates the configuration files, after checking all of them and their ports. Returns
+   * the servers' addresses.
+   */
+  List<Address> prepareServers(LocalClusterOptions options) throws IOException {
+    List<ConfigurationFile> existingFiles = readExistingFiles(options);
+    List<ConfigurationFile> files = existingFiles.isEmpty() ? planFiles(options) : existingFiles;
+    options.layout.requireEnoughNodes(files.size());
+    boolean needsWrite = existingFiles.isEmpty();
+    List<Address> addresses = new ArrayList<>();
+    for (ConfigurationFile file : files) {
+      for (Map.Entry<String, String> property : options.properties.entrySet()) {
+        needsWrite |= file.setValue(property.getKey(), property.getValue());
+      }
+      addresses.add(ServerConfiguration.parse(file).nodeOptions().listenAddress());
+    }
+    int basePort = addresses.get(0).port();
+    if (options.basePort != null && options.basePort != basePort) {
+      throw createMismatchException("base port", basePort, options.basePort);
+    }
+    for (Address address : addresses) {
+      Server.requireFreePort(address);
+    }
+    if (needsWrite) {
+      writeFiles(files);
+    }
+    return List.copyOf(addresses);
+  }
+
+  private void writeFiles(List<ConfigurationFile> files) throws IOException {
+    try {
+      Files.createDirectories(path);
+      // The file of node 0 marks the cluster as existing, so it comes last.
+      for (int nodeId = files.size() - 1; nodeId >= 0; nodeId--) {
+        files.get(nodeId).write();
+      }
+    } catch (IOException failure) {
+      throw new IOException(
+          "cannot write to " + path + " (" + failure + "): choose a writable directory", failure);
+    }
+  }
+
+  private List<ConfigurationFile> readExistingFiles(LocalClusterOptions options)
+      throws IOException {
+    List<ConfigurationFile> files = new ArrayList<>();
+    while (Files.exists(getConfigurationFile(files.size()))) {
+      files.add(ConfigurationFile.read(getConfigurationFile(files.size())));
+    }
+    if (!files.isEmpty() && options.nodeCount != null && options.nodeCount != files.size()) {
+      throw createMismatchException("node count", files.size(), options.nodeCount);
+    }
+    return files;
+  }
+
+  private IOException createMismatchException(String name, int existing, int requested) {
+    return new IOException(
+        "the cluster in %s has %s %d, not %d: use that value, or another directory"
+            .formatted(path, name, existing, requested));
+  }
+
+  private List<ConfigurationFile> planFiles(LocalClusterOptions options) throws IOException {
+    int nodeCount =
+        Objects.requireNonNullElse(options.nodeCount, LocalClusterOptions.DEFAULT_NODE_COUNT);
+    Integer requestedPort = options.basePort != null ? options.basePort : options.defaultBasePort;
+    int basePort = requestedPort != null ? requestedPort : findFreePorts(nodeCount);
+    List<ConfigurationFile> files = new ArrayList<>();
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      ConfigurationFile file = new ConfigurationFile(getConfigurationFile(nodeId));
+      file.setValue(Setting.NODE_ID.getKey(), Integer.toString(nodeId));
+      file.setValue(
+          Setting.LISTEN_ADDRESS.getKey(), new Address(HOST, basePort + nodeId).toString());
+      file.setValue(Setting.DATA_DIRECTORY.getKey(), formatRelative(getDataDirectory(nodeId)));
+      if (!options.isInProcess) {
+        file.setValue(Setting.PID_FILE.getKey(), formatRelative(getPidFile(nodeId)));
+      }
+      files.add(file);
+    }
+    return files;
+  }
+
+  private String formatRelative(Path file) {
+    return path.relativize(file).toString();
+  }
+
+  /** Returns the first of {@code portCount} consecutive free ports. */
+  private static int findFreePorts(int portCount) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT);
+      try {
+        for (int port = basePort; port < basePort + portCount; port++) {
+          Server.requireFreePort(new Address(HOST, port));
+        }
+        return basePort;
+      } catch (IOException inUse) {
+        if (attempt == MAX_PORT_ATTEMPTS) {
+          throw inUse;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package lockstep.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server in a child process. The child exits when its standard input closes, so it ends even if
+ * this JVM is killed.
+ */
+final class ServerProcess implements ServerInstance {
+  /** Set by bin/lockstep, so that servers have no benchmark or application classes. */
+  private static final String CLASS_PATH_PROPERTY = "lockstep.server.classpath";
+
+  private static final String MAIN_CLASS = "lockstep.cli.Main";
+  private static final int TOTAL_HEAP_PERCENT = 50;
+  private static final int MAX_LOG_EXCERPT_BYTES = 2000;
+
+  private final Path logFile;
+  private final Path pidFile;
+  private final long logStartOffset;
+  private final Process process;
+  private volatile boolean isKilled;
+
+  ServerProcess(ClusterDirectory directory, LocalClusterOptions options, int nodeId, int nodeCount)
+      throws IOException {
+    List<String> command = new ArrayList<>(options.commandPrefix.apply(nodeId));
+    boolean sharesCores = command.isEmpty();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(readDefaultJvmOptions());
+    command.add("-XX:MaxRAMPercentage=" + (double) TOTAL_HEAP_PERCENT / nodeCount);
+    if (sharesCores) {
+      int coreCount = Math.max(2, Runtime.getRuntime().availableProcessors() / (nodeCount + 1));
+      command.add("-XX:ActiveProcessorCount=" + coreCount);
+    }
+    command.addAll(options.jvmOptions);
+    command.addAll(List.of(MAIN_CLASS, "server", "--exit-on-stdin-close", "--config"));
+    command.add(directory.getConfigurationFile(nodeId).toString());
+    logFile = directory.getLogFile(nodeId);
+    pidFile = directory.getPidFile(nodeId);
+    File log = logFile.toFile();
+    logStartOffset = log.length();
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log));
+    String classPath =
+        System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", classPath);
+    process = builder.start();
+  }
+
+  private static List<String> readDefaultJvmOptions() throws IOException {
+    try (InputStream input = ServerProcess.class.getResourceAsStream("server.jvm-options")) {
+      String text = new String(Objects.requireNonNull(input).readAllBytes(), UTF_8);
+      return text.lines().filter(line -> line.startsWith("-")).toList();
+    }
+  }
+
+  @Override
+  public long getProcessId() {
+    return process.pid();
+  }
+
+  @Override
+  public boolean isRunning() {
+    return process.isAlive();
+  }
+
+  @Override
+  public @Nullable String describeFailure() {
+    if (isKilled || process.isAlive()) {
+      return null;
+    }
+    return "exited with status " + process.exitValue() + ". " + logFile + " ends:\n" + readLogEnd();
+  }
+
+  private String readLogEnd() {
+    try (RandomAccessFile log = new RandomAccessFile(logFile.toFile(), "r")) {
+      long size = log.length();
+      long offset = Math.max(Math.min(logStartOffset, size), size - MAX_LOG_EXCERPT_BYTES);
+      byte[] excerpt = new byte[(int) (size - offset)];
+      log.seek(offset);
+      log.readFully(excerpt);
+      return new String(excerpt, UTF_8).strip();
+    } catch (IOException failure) {
+      return "(unreadable: " + failure + ")";
+    }
+  }
+
+  @Override
+  public void freeze() throws IOException {
+    sendSignal("STOP");
+  }
+
+  @Override
+  public void resume() throws IOException {
+    sendSignal("CONT");
+  }
+
+  private void sendSignal(String signal) throws IOException {
+    // The shell's built-in command, because minimal systems have no kill executable.
+    ProcessBuilder sender = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid());
+    if (!process.isAlive() || sender.start().onExit().join().exitValue() != 0) {
+      throw new IOException("cannot send SIG" + signal + " to server process " + process.pid());
+    }
+  }
+
+  @Override
+  public void kill() throws IOException {
+    if (process.isAlive()) {
+      isKilled = true;
+      process.destroyForcibly().onExit().join();
+    }
+    // The file may already belong to a server that was started by hand.
+    if (Files.exists(pidFile) && Files.readString(pidFile).strip().equals("" + process.pid())) {
+      Files.deleteIfExists(pidFile);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package lockstep.server;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import lockstep.node.Node;
+import lockstep.node.NodeEnvironment;
+import lockstep.sandbox.SandboxEvaluator;
+import lockstep.shard.ShardStateMachineFactory;
+import lockstep.storage.FileDisk;
+import lockstep.transport.Address;
+import lockstep.transport.NettyNetwork;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} on threads, sockets and files, and restarts it when it asks. Thread-safe. */
+public final class Server implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+
+  private final ServerConfiguration configuration;
+  private final FileDisk disk;
+  private final Consumer<Throwable> failureHandler;
+
+  /** Null once the server is closed. */
+  private @Nullable NodeRun currentRun;
+
+  private Server(
+      ServerConfiguration configuration, FileDisk disk, Consumer<Throwable> failureHandler) {
+    this.configuration = configuration;
+    this.disk = disk;
+    this.failureHandler = failureHandler;
+  }
+
+  /**
+   * Returns once the server listens.
+   *
+   * @param failureHandler called on the failing thread when a sync fails or an invariant is
+   *     violated. It must halt the process, or have another thread close the server.
+   */
+  public static Server start(ServerConfiguration configuration, Consumer<Throwable> failureHandler)
+      throws IOException {
+    CompletableFuture<?> sandboxInitialization = SandboxEvaluator.startInitialization();
+    FileDisk disk = FileDisk.open(configuration.dataDirectory());
+    Server server = new Server(configuration, disk, failureHandler);
+    try {
+      requireFreePort(configuration.nodeOptions().listenAddress());
+      writePidFile(configuration);
+      sandboxInitialization.join();
+      server.startNode();
+      return server;
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  private static void writePidFile(ServerConfiguration configuration) throws IOException {
+    Path pidFile = configuration.pidFile();
+    if (pidFile != null) {
+      try {
+        Files.writeString(pidFile, ProcessHandle.current().pid() + "\n");
+      } catch (IOException failure) {
+        throw new IOException("cannot write the pid-file " + pidFile + ": " + failure, failure);
+      }
+      pidFile.toFile().deleteOnExit();
+    }
+  }
+
+  /** Throws unless a server could listen on {@code address} now. */
+  public static void requireFreePort(Address address) throws IOException {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(address.host(), address.port()));
+    } catch (IOException failure) {
+      throw new IOException(
+          "cannot listen on "
+              + address
+              + " ("
+              + failure.getMessage()
+              + "): choose a free port and an address of this machine",
+          failure);
+    }
+  }
+
+  private synchronized void startNode() throws IOException {
+    NodeRun run = new NodeRun();
+    currentRun = run;
+    run.start();
+  }
+
+  private synchronized void restartNode(NodeRun run) {
+    if (currentRun == run) {
+      try {
+        run.stop();
+        startNode();
+      } catch (IOException | RuntimeException failure) {
+        failureHandler.accept(failure);
+      }
+    }
+  }
+
+  /** Blocks every event loop until {@code resumption} completes, to test a frozen server. */
+  public synchronized void suspendUntil(CompletableFuture<?> resumption) {
+    if (currentRun != null) {
+      currentRun.threads.executeOnAllLoops(resumption::join);
+    }
+  }
+
+  /** Stops the server without telling its peers, who see its connections close. Idempotent. */
+  @Override
+  public synchronized void close() throws IOException {
+    NodeRun run = currentRun;
+    currentRun = null;
+    if (run != null) {
+      run.stop();
+    }
+    disk.close();
+  }
+
+  /** One node and its threads, from start to stop. */
+  private final class NodeRun implements NodeEnvironment.Supervisor {
+    private final AtomicBoolean isEnding = new AtomicBoolean();
+    private final NodeThreads threads =
+        new NodeThreads(
+            configuration.nodeOptions().nodeId(), configuration.eventLoopCount(), this::halt);
+    private @Nullable Node node;
+
+    void start() throws IOException {
+      SandboxEvaluator evaluator =
+          new SandboxEvaluator(configuration.sandboxLimits(), threads.getBackgroundExecutor());
+      NodeEnvironment environment =
+          new NodeEnvironment(
+              threads.getControlLoop(),
+              threads.getShardLoops(),
+              threads.getWalExecutor(),
+              threads.getBackgroundExecutor(),
+              new NettyNetwork(),
+              disk,
+              new SecureRandom(),
+              new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
+              this);
+      node = Node.start(configuration.nodeOptions(), environment);
+    }
+
+    void stop() throws IOException {
+      isEnding.set(true);
+      threads.stop();
+      if (node != null) {
+        node.close();
+        node = null;
+      }
+    }
+
+    @Override
+    public void restart(String reason) {
+      if (isEnding.compareAndSet(false, true)) {
+        LOGGER.warn("Node {} restarts: {}", configuration.nodeOptions().nodeId(), reason);
+        new Thread(() -> restartNode(this), "lockstep-supervisor").start();
+      }
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+      if (isEnding.compareAndSet(false, true)) {
+        failureHandler.accept(cause);
+      } else {
+        LOGGER.warn("A task failed while the node was stopping", cause);
+      }
+    }
+  }
+}

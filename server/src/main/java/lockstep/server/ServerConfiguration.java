@@ -1,0 +1,138 @@
+package lockstep.server;
+
+import static lockstep.server.ValueParsers.createIntParser;
+import static lockstep.server.ValueParsers.createLongParser;
+import static lockstep.server.ValueParsers.createMillisParser;
+import static lockstep.server.ValueParsers.createSizeParser;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import lockstep.node.NodeOptions;
+import lockstep.sandbox.SandboxLimits;
+import lockstep.shard.ShardOptions;
+import lockstep.transport.Address;
+import org.jspecify.annotations.Nullable;
+
+/** The validated settings of one server. docs/configuration.md describes each key. */
+public record ServerConfiguration(
+    Path dataDirectory,
+    @Nullable Path pidFile,
+    int eventLoopCount,
+    NodeOptions nodeOptions,
+    ShardOptions shardOptions,
+    SandboxLimits sandboxLimits) {
+  public static final int DEFAULT_PORT = 7400;
+
+  private static final int MAX_NODE_ID = 65_535;
+  private static final int MAX_DEFAULT_EVENT_LOOP_COUNT = 16;
+
+  /** Applies the defaults to {@code file}, and checks every value. */
+  public static ServerConfiguration parse(ConfigurationFile file) throws ConfigurationException {
+    // The remaining cores run the WAL, snapshots and the garbage collector.
+    int threeQuartersOfCores = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
+    return new ServerConfiguration(
+        file.getRequiredValue(Setting.DATA_DIRECTORY, file::resolvePath, "/var/lib/lockstep"),
+        file.findValue(Setting.PID_FILE, file::resolvePath),
+        file.getValue(
+            Setting.EVENT_LOOP_COUNT,
+            createIntParser(1, 128),
+            Math.min(threeQuartersOfCores, MAX_DEFAULT_EVENT_LOOP_COUNT)),
+        parseNodeOptions(file),
+        parseShardOptions(file),
+        parseSandboxLimits(file));
+  }
+
+  private static NodeOptions parseNodeOptions(ConfigurationFile file)
+      throws ConfigurationException {
+    int nodeId = file.getRequiredValue(Setting.NODE_ID, createIntParser(0, MAX_NODE_ID), "0");
+    return new NodeOptions(
+        file.getValue(Setting.CLUSTER_NAME, ValueParsers::parseName, "lockstep"),
+        nodeId,
+        file.getValue(Setting.ZONE, ValueParsers::parseName, "node-" + nodeId),
+        parseListenAddress(file),
+        file.getValue(
+            Setting.FAILURE_TIMEOUT_MS,
+            createMillisParser(50),
+            NodeOptions.DEFAULT_FAILURE_TIMEOUT),
+        file.getValue(
+            Setting.WAL_SEGMENT_SIZE,
+            createSizeParser("64KiB", "1GiB").andThen(Long::intValue),
+            NodeOptions.DEFAULT_WAL_SEGMENT_BYTES),
+        file.getValue(
+            Setting.MIN_WAL_SIZE,
+            createSizeParser("64KiB", "1024GiB"),
+            NodeOptions.DEFAULT_MIN_WAL_BYTES),
+        file.getValue(
+            Setting.LOG_CACHE_SIZE,
+            createSizeParser("1KiB", "1GiB").andThen(Long::intValue),
+            NodeOptions.DEFAULT_LOG_CACHE_BYTES));
+  }
+
+  private static Address parseListenAddress(ConfigurationFile file) throws ConfigurationException {
+    Address address =
+        file.getValue(
+            Setting.LISTEN_ADDRESS, Address::parse, new Address("127.0.0.1", DEFAULT_PORT));
+    if (file.getValue(Setting.ALLOW_INSECURE_NETWORK, ValueParsers::parseBoolean, false)) {
+      return address;
+    }
+    try {
+      InetAddress resolved = InetAddress.getAllByName(address.host())[0];
+      if (resolved.isLoopbackAddress()) {
+        // The server binds the address that was checked, not the result of a second lookup.
+        return new Address(resolved.getHostAddress(), address.port());
+      }
+    } catch (UnknownHostException unknown) {
+      throw file.createError(
+          "listen-address " + address + " cannot be resolved: use an address of this machine");
+    }
+    throw file.createError(
+        "listen-address "
+            + address
+            + " is not a loopback address, and anyone who can connect to it could change all data:"
+            + " set allow-insecure-network=true on a trusted network");
+  }
+
+  private static ShardOptions parseShardOptions(ConfigurationFile file)
+      throws ConfigurationException {
+    ShardOptions defaults = ShardOptions.DEFAULTS;
+    ShardOptions options =
+        new ShardOptions(
+            file.getValue(
+                Setting.SESSION_TIMEOUT_MS, createMillisParser(1000), defaults.sessionTimeout()),
+            file.getValue(
+                Setting.TAKER_TIMEOUT_MS, createMillisParser(500), defaults.takerTimeout()),
+            file.getValue(
+                Setting.RECONNECT_TIMEOUT_MS, createMillisParser(0), defaults.reconnectTimeout()));
+    if (options.takerTimeout().compareTo(options.sessionTimeout()) > 0
+        || options.reconnectTimeout().compareTo(options.takerTimeout()) > 0) {
+      throw file.createError(
+          "expected reconnect-timeout-ms (%d) <= taker-timeout-ms (%d) <= session-timeout-ms (%d)"
+              .formatted(
+                  options.reconnectTimeout().toMillis(),
+                  options.takerTimeout().toMillis(),
+                  options.sessionTimeout().toMillis()));
+    }
+    return options;
+  }
+
+  private static SandboxLimits parseSandboxLimits(ConfigurationFile file)
+      throws ConfigurationException {
+    SandboxLimits defaults = SandboxLimits.DEFAULTS;
+    return new SandboxLimits(
+        file.getValue(
+            Setting.FUNCTION_MAX_STEPS,
+            createLongParser(1000, 1_000_000_000_000L),
+            defaults.maxSteps()),
+        file.getValue(
+            Setting.FUNCTION_MAX_CPU_MS, createLongParser(1, 60_000), defaults.maxCpuMillis()),
+        file.getValue(
+            Setting.FUNCTION_MAX_ALLOCATION,
+            createSizeParser("1MiB", "1024GiB"),
+            defaults.maxAllocatedBytes()),
+        file.getValue(
+            Setting.MAX_LOADED_BUNDLES,
+            createIntParser(16, 1_000_000),
+            defaults.maxLoadedBundles()));
+  }
+}

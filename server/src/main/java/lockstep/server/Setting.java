@@ -1,0 +1,31 @@
+package lockstep.server;
+
+import java.util.Locale;
+
+/** The keys of a server's configuration file. {@link ServerConfiguration} has the defaults. */
+public enum Setting {
+  NODE_ID,
+  DATA_DIRECTORY,
+  CLUSTER_NAME,
+  ZONE,
+  LISTEN_ADDRESS,
+  ALLOW_INSECURE_NETWORK,
+  PID_FILE,
+  EVENT_LOOP_COUNT,
+  FAILURE_TIMEOUT_MS,
+  SESSION_TIMEOUT_MS,
+  TAKER_TIMEOUT_MS,
+  RECONNECT_TIMEOUT_MS,
+  WAL_SEGMENT_SIZE,
+  MIN_WAL_SIZE,
+  LOG_CACHE_SIZE,
+  FUNCTION_MAX_STEPS,
+  FUNCTION_MAX_CPU_MS,
+  FUNCTION_MAX_ALLOCATION,
+  MAX_LOADED_BUNDLES;
+
+  /** Returns the spelling in a file, such as {@code node-id}. */
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
