@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.handle.ErrorType;
@@ -13,6 +14,8 @@ import lockstep.handle.LockstepException;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import lockstep.value.Handle;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
 import lockstep.value.ValueLimitException;
@@ -90,6 +93,30 @@ public final class ClientRuntime {
             pending.complete(
                 () -> {
                   throw createException(failure, subject.get(), decoder);
+                });
+          }
+        });
+    return pending;
+  }
+
+  /** Reads an atom or a ref. {@code decoder} runs off the event loop, with null if it is absent. */
+  public <T extends @Nullable Object> PendingResult<T> read(
+      Handle target, Function<@Nullable StoredObject, T> decoder) {
+    PendingResult<T> pending = createPendingResult();
+    core.read(
+        target.getName(),
+        timeoutNanos,
+        new ReadHandler() {
+          @Override
+          public void handleObject(@Nullable StoredObject object) {
+            pending.complete(() -> decoder.apply(object));
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            pending.complete(
+                () -> {
+                  throw createException(failure, "a read of " + target);
                 });
           }
         });

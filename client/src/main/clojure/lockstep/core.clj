@@ -1,0 +1,208 @@
+(ns lockstep.core
+  "Atoms and refs that live on a Lockstep cluster.
+
+  `atom` and `ref` return handles, which work with `deref`, `swap!`, `alter`, `add-watch` and the
+  other functions of `clojure.core`. Update functions, validators and the body of `dosync` run on a
+  server, so they must be pure.
+
+  An operation resends itself across failovers and takes effect at most once. Lockstep's own errors
+  are `ex-info` with a `:type`. After any of them but `:lockstep/outcome-unknown`, nothing changed."
+  (:refer-clojure :exclude [atom dosync ref])
+  (:require [clojure.pprint :as pprint]
+            [clojure.string :as string]
+            [lockstep.core.prediction :as prediction])
+  (:import (java.io Writer)
+           (java.time Duration)
+           (java.util.concurrent CompletableFuture)
+           (lockstep.client ClientOptions ClientTransactions LockstepClient)
+           (lockstep.client.runtime OutcomeUnknownException)
+           (lockstep.handle AtomHandle Procedure RefHandle ReferenceHandle Store Transactions)))
+
+(set! *warn-on-reflection* true)
+
+(ClientTransactions/install)
+
+;; Shipped functions may call everything below except `connect`, `resolve-outcome` and the
+;; asynchronous forms, so those functions refer only to classes of lockstep.handle.
+
+(defn- check-option-keys [options allowed-keys]
+  (when-let [unknown-keys (seq (remove (set allowed-keys) (keys options)))]
+    (throw (IllegalArgumentException.
+            (str "unknown options " (vec unknown-keys) "; the options are " allowed-keys)))))
+
+(defn- check-argument [valid? expected actual]
+  (when-not valid?
+    (throw (IllegalArgumentException.
+            (str "expected " expected ", but got "
+                 (cond (nil? actual) "nil"
+                       (or (keyword? actual) (number? actual)) actual
+                       :else (class actual)))))))
+
+(defn connect
+  "Returns a thread-safe, `Closeable` client. `servers` is a string of HOST:PORT addresses separated
+  by commas, or a collection of addresses; one live server is enough. Throws `:lockstep/unavailable`
+  if none answers within the timeout.
+
+  Options:
+    :timeout-ms  how long connecting, and each operation, waits for the cluster (default 30000)"
+  (^LockstepClient [servers] (connect servers nil))
+  (^LockstepClient [servers {:keys [timeout-ms] :as options}]
+   (check-option-keys options [:timeout-ms])
+   (check-argument (or (string? servers) (coll? servers) (instance? java.util.Collection servers))
+                   "a string or a collection of HOST:PORT addresses" servers)
+   (check-argument (or (nil? timeout-ms) (pos-int? timeout-ms))
+                   "a positive integer for :timeout-ms" timeout-ms)
+   (LockstepClient/connect
+    (if (string? servers) servers (string/join "," servers))
+    (cond-> ClientOptions/DEFAULTS
+      timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))))))
+
+(defn- check-client-and-name [client name]
+  (check-argument (instance? Store client) "a client from ls/connect" client)
+  (check-argument (string? name) "a string as the object's name" name))
+
+(defn- check-handle [handle]
+  (check-argument (instance? ReferenceHandle handle) "a Lockstep atom or ref" handle))
+
+(defn- execute [^ReferenceHandle handle procedure arguments]
+  (check-handle handle)
+  (.execute (.getStore handle) procedure handle (object-array arguments)))
+
+(defn- execute-async ^CompletableFuture [^ReferenceHandle handle procedure arguments]
+  (check-handle handle)
+  (.executeAsync (.getStore handle) procedure handle (object-array arguments)))
+
+(defn- get-create-arguments [initial-value options]
+  (check-option-keys options [:validator :meta :min-history :max-history])
+  [initial-value (:validator options) (:meta options)])
+
+(defn create!
+  "Creates the atom or ref of `handle` unless it exists, and returns whether it was absent. Takes
+  the options of `atom`."
+  [handle initial-value & {:as options}]
+  (execute handle Procedure/CREATE (get-create-arguments initial-value options)))
+
+(defn atom
+  "Returns a handle to the atom `name`. Handles are equal by name, and can be stored in other
+  objects or put on channels.
+
+  With `initial-value`, creates the atom unless it exists; one that exists keeps its value,
+  validator and metadata. Without, performs no I/O.
+
+  Options:
+    :validator  a pure predicate that every value must satisfy, for all clients
+    :meta       a metadata map"
+  ([client name]
+   (check-client-and-name client name)
+   (.atom ^Store client name))
+  ([client name initial-value & {:as options}]
+   (doto (atom client name)
+     (execute Procedure/CREATE (get-create-arguments initial-value options)))))
+
+(defn ref
+  "Returns a handle to the ref `name`, which only `lockstep.core/dosync` can write. The arguments
+  are those of `atom`."
+  ([client name]
+   (check-client-and-name client name)
+   (.ref ^Store client name))
+  ([client name initial-value & {:as options}]
+   (doto (ref client name)
+     (execute Procedure/CREATE (get-create-arguments initial-value options)))))
+
+(defn delete!
+  "Removes an atom or a ref, ends its watches and returns nil. Later operations on it throw
+  `:lockstep/not-found` until it is created again."
+  [handle]
+  (execute handle Procedure/DELETE nil))
+
+(defmacro dosync
+  "Runs `body` on a server as one strictly serializable transaction, and returns its result.
+
+  `alter`, `commute`, `ref-set` and `ensure` work as in Clojure, also in the functions that `body`
+  calls. Operations on Lockstep atoms, creating and deleting objects, `lockstep.async/ack!` and
+  `lockstep.async/put!` are part of the transaction too. A nested `dosync` joins it. If `body` or a
+  validator throws, nothing changes."
+  [& body]
+  (prediction/expand-transaction `Transactions/run &env body))
+
+(defmacro dosync-async
+  "As `dosync`, but returns a `CompletableFuture` of the result."
+  [& body]
+  (prediction/expand-transaction `ClientTransactions/runAsync &env body))
+
+(defn- check-atom [handle]
+  (check-argument (instance? AtomHandle handle) "a Lockstep atom" handle))
+
+(defn swap-async!
+  "As `swap!`, but returns a `CompletableFuture` of the new value. The calls of one thread on one
+  atom take effect in order."
+  ^CompletableFuture [handle f & arguments]
+  (check-atom handle)
+  (execute-async handle Procedure/SWAP (cons f arguments)))
+
+(defn reset-async!
+  "As `reset!`, but returns a `CompletableFuture` of `new-value`."
+  ^CompletableFuture [handle new-value]
+  (check-atom handle)
+  (execute-async handle Procedure/RESET [new-value]))
+
+(defn deref-async
+  "As `deref`, but returns a `CompletableFuture` of the value."
+  ^CompletableFuture [^ReferenceHandle handle]
+  (check-handle handle)
+  (.getValueAsync handle))
+
+(defn- create-async [handle initial-value options]
+  (.thenApply (execute-async handle Procedure/CREATE (get-create-arguments initial-value options))
+              (reify java.util.function.Function
+                (apply [_ _] handle))))
+
+(defn atom-async
+  "As `atom`, but returns a `CompletableFuture` of the handle."
+  (^CompletableFuture [client name]
+   (CompletableFuture/completedFuture (atom client name)))
+  (^CompletableFuture [client name initial-value & {:as options}]
+   (create-async (atom client name) initial-value options)))
+
+(defn ref-async
+  "As `ref`, but returns a `CompletableFuture` of the handle."
+  (^CompletableFuture [client name]
+   (CompletableFuture/completedFuture (ref client name)))
+  (^CompletableFuture [client name initial-value & {:as options}]
+   (create-async (ref client name) initial-value options)))
+
+(defn delete-async!
+  "As `delete!`, but returns a `CompletableFuture` of nil."
+  ^CompletableFuture [handle]
+  (execute-async handle Procedure/DELETE nil))
+
+(defn resolve-outcome
+  "Finds out what became of an operation that threw `:lockstep/outcome-unknown`. `exception` is
+  that exception, or one that it caused.
+
+  Returns the operation's result, or `:lockstep/not-applied`, after which it never will be applied.
+  Throws what the operation's function threw, or `:lockstep/outcome-unknown` again if the shard
+  stays unreachable for the client's timeout or the session has expired."
+  [exception]
+  (let [unknown (->> (iterate ex-cause exception)
+                     (take-while some?)
+                     (filter #(instance? OutcomeUnknownException %))
+                     first)
+        _ (check-argument unknown "an exception of :type :lockstep/outcome-unknown" exception)
+        outcome (.resolveOutcome ^OutcomeUnknownException unknown)]
+    (if (.isApplied outcome)
+      (.result outcome)
+      :lockstep/not-applied)))
+
+;; The default methods for references dereference them, which would block.
+
+(defn- print-handle [tag ^ReferenceHandle handle ^Writer writer]
+  (.write writer (str tag " " (pr-str (str (.getName handle))))))
+
+(doseq [[handle-class tag] {AtomHandle "#lockstep/atom" RefHandle "#lockstep/ref"}]
+  (defmethod print-method handle-class [handle writer]
+    (print-handle tag handle writer))
+  (defmethod pprint/simple-dispatch handle-class [handle]
+    (print-handle tag handle *out*))
+  (defmethod pprint/code-dispatch handle-class [handle]
+    (print-handle tag handle *out*)))

@@ -1,0 +1,77 @@
+package lockstep.client;
+
+import java.util.List;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.function.CallEncoder;
+import lockstep.function.CapturedCall;
+import lockstep.function.verifier.BundleVerifier;
+import lockstep.function.verifier.VerificationException;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
+import lockstep.handle.Procedure;
+import lockstep.handle.ReferenceHandle;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueLimitException;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes calls, and relates the handles in them to clients. */
+final class Calls {
+  /** Shared by all clients, because a transaction is encoded before its client is known. */
+  static final CallEncoder ENCODER = new CallEncoder(new BundleVerifier());
+
+  private Calls() {}
+
+  /** Encodes a call, or throws {@link LockstepException}. */
+  static CapturedCall encode(
+      Procedure procedure, @Nullable ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    try {
+      return ENCODER.encode(procedure.toCallValues(target, arguments));
+    } catch (UnencodableValueException | ValueLimitException | VerificationException e) {
+      throw ClientRuntime.createEncodingException(e, describe(target));
+    }
+  }
+
+  /** Names a write to {@code target}, or a transaction if it is null, in an error message. */
+  static String describe(@Nullable ReferenceHandle<?> target) {
+    return target == null ? "a transaction" : "an update of " + target;
+  }
+
+  /** Returns the client that {@code value} is or belongs to, if any. */
+  static @Nullable LockstepClient findClient(@Nullable Object value) {
+    Object store = value;
+    if (value instanceof ReferenceHandle<?> handle) {
+      store = handle.getStore();
+    } else if (value instanceof RemoteChannel channel) {
+      store = channel.getStore();
+    }
+    return store instanceof LockstepClient client ? client : null;
+  }
+
+  /** Refuses a call whose handles, which travel as names, would resolve in the wrong cluster. */
+  static void requireOneCluster(LockstepClient client, CapturedCall captured) {
+    requireOneCluster(client, captured.handles());
+    requireOneCluster(client, captured.unlistedHandles());
+    requireSameCluster(client, captured.store());
+  }
+
+  private static void requireOneCluster(LockstepClient client, List<?> handles) {
+    for (int index = 0; index < handles.size(); index++) {
+      requireSameCluster(client, handles.get(index));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static void requireSameCluster(LockstepClient client, @Nullable Object value) {
+    LockstepClient owner = findClient(value);
+    if (owner != null
+        && owner != client
+        && owner.getRuntime().getCore().getClusterId()
+            != client.getRuntime().getCore().getClusterId()) {
+      throw new LockstepException(
+          ErrorType.FUNCTION_REJECTED,
+          "%s belongs to another cluster than the %s; one operation can use only one cluster"
+              .formatted(value, client));
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package lockstep.client;
+
+import clojure.lang.IFn;
+import clojure.lang.IPersistentMap;
+import clojure.lang.LockingTransaction;
+import java.io.Closeable;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import lockstep.client.channel.Channels;
+import lockstep.client.core.ClientCore;
+import lockstep.client.core.ReadHandler;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.PendingResult;
+import lockstep.function.CallEncoder;
+import lockstep.function.CapturedCall;
+import lockstep.handle.AtomHandle;
+import lockstep.handle.ErrorType;
+import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
+import lockstep.handle.Prediction;
+import lockstep.handle.Procedure;
+import lockstep.handle.RefHandle;
+import lockstep.handle.ReferenceHandle;
+import lockstep.handle.Store;
+import lockstep.handle.TransactionBody;
+import lockstep.handle.Transactions;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import lockstep.transport.Address;
+import lockstep.transport.NettyEventLoop;
+import lockstep.transport.NettyNetwork;
+import lockstep.value.Handle;
+import lockstep.value.HandleResolver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster. It is thread-safe, so one serves a whole application. It resends
+ * across failovers, and each operation takes effect at most once.
+ *
+ * <pre>{@code
+ * try (LockstepClient client = LockstepClient.connect("127.0.0.1:7400")) {
+ *   AtomHandle<Long> counter = client.atom("counter");
+ *   counter.create(0L);
+ *   long count = counter.update(value -> value + 1);
+ * }
+ * }</pre>
+ *
+ * Operations throw {@link LockstepException}, or what the application's function threw.
+ */
+public final class LockstepClient implements Store, Closeable {
+  private final List<Address> servers;
+  private final NettyEventLoop loop;
+  private final ClientRuntime runtime;
+  private final Channels channels;
+  private final Watches watches;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  static {
+    ClientTransactions.install();
+  }
+
+  private LockstepClient(List<Address> servers, ClientOptions options) {
+    this.servers = servers;
+    loop =
+        new NettyEventLoop(
+            "lockstep-client",
+            NettyEventLoop.DEFAULT_STACK_BYTES,
+            /* isDaemon= */ true,
+            Watches::reportUncaughtException);
+    runtime =
+        new ClientRuntime(
+            new ClientCore(loop, new NettyNetwork(), servers, new SecureRandom()),
+            Calls.ENCODER.createValueCodec(new Resolver()),
+            options.timeout().toNanos());
+    channels = new Channels(runtime, this);
+    watches = new Watches(runtime);
+  }
+
+  /** As {@link #connect(String, ClientOptions)}, with the default options. */
+  public static LockstepClient connect(String servers) {
+    return connect(servers, ClientOptions.DEFAULTS);
+  }
+
+  /**
+   * Connects to a cluster.
+   *
+   * @param servers {@code HOST:PORT} addresses separated by commas, of which one must be live
+   * @throws LockstepException {@link ErrorType#UNAVAILABLE} if none answers within the timeout
+   */
+  public static LockstepClient connect(String servers, ClientOptions options) {
+    List<Address> addresses = Address.parseList(servers);
+    CallEncoder.startWarmUp();
+    LockstepClient client = new LockstepClient(addresses, options);
+    try {
+      client.runtime.getCore().connect(client.runtime.getTimeoutNanos()).join();
+      return client;
+    } catch (CompletionException e) {
+      client.close();
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      throw new LockstepException(ErrorType.UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
+    }
+  }
+
+  /** Returns the client's channels. */
+  public Channels getChannels() {
+    return channels;
+  }
+
+  /**
+   * Runs {@code body} on a server, atomically and exactly once, and returns its result. The body
+   * uses the handles that it captures. To build handles by name it captures this client as a {@link
+   * Store}.
+   */
+  public <R extends @Nullable Object> R transact(TransactionBody<R> body) {
+    return Handles.castValue(ClientTransactions.submit(this, body, Prediction.EMPTY).await());
+  }
+
+  public <R extends @Nullable Object> CompletableFuture<R> transactAsync(TransactionBody<R> body) {
+    return Handles.castResult(ClientTransactions.submit(this, body, Prediction.EMPTY).toFuture());
+  }
+
+  /**
+   * Waits up to two seconds for submitted operations, gives back unacknowledged deliveries, and
+   * ends the client's threads. Later operations throw {@link ErrorType#UNAVAILABLE}. Idempotent.
+   */
+  @Override
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    try {
+      channels.close();
+      runtime.getCore().close().join();
+    } finally {
+      loop.close();
+      runtime.shutDown();
+    }
+  }
+
+  @Override
+  public @Nullable Object readValue(ReferenceHandle<?> target) {
+    if (target.getKind() == ObjectKind.REF && LockingTransaction.isRunning()) {
+      throw Transactions.createNoTransactionException(target);
+    }
+    return read(target, object -> runtime.decodeValue(object.value())).await();
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Object> readValueAsync(ReferenceHandle<?> target) {
+    return read(target, object -> runtime.decodeValue(object.value())).toFuture();
+  }
+
+  @Override
+  public @Nullable IPersistentMap readMetadata(ReferenceHandle<?> target) {
+    if (TypeDispatch.isCaller()) {
+      return null;
+    }
+    byte[] metadata = read(target, object -> object).await().metadata();
+    return metadata == null ? null : (IPersistentMap) runtime.decodeValue(metadata);
+  }
+
+  @Override
+  public boolean hasValidator(ReferenceHandle<?> target) {
+    return read(target, object -> object.validator() != null).await();
+  }
+
+  @Override
+  public @Nullable Object execute(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
+    return submit(procedure, target, arguments).await();
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Object> executeAsync(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
+    return submit(procedure, target, arguments).toFuture();
+  }
+
+  @Override
+  public void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    watches.addWatch(target, key, callback);
+  }
+
+  @Override
+  public void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
+    watches.removeWatch(target, key);
+  }
+
+  @Override
+  public IPersistentMap getWatches(ReferenceHandle<?> target) {
+    return watches.getCallbacks(target);
+  }
+
+  @Override
+  public String toString() {
+    return "client of " + servers;
+  }
+
+  ClientRuntime getRuntime() {
+    return runtime;
+  }
+
+  private <T extends @Nullable Object> PendingResult<T> read(
+      ReferenceHandle<?> target, Function<StoredObject, T> decoder) {
+    return runtime.read(
+        target, object -> decoder.apply(Handles.requireObject(target, object)));
+  }
+
+  private PendingResult<@Nullable Object> submit(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    if (procedure.requiresDosync()) {
+      throw Transactions.createNoTransactionException(target);
+    }
+    CapturedCall captured = Calls.encode(procedure, target, arguments);
+    Calls.requireOneCluster(this, captured);
+    // Further handles in the call are more likely to be stored than used.
+    Operation operation =
+        new Operation.Transact(captured.call(), List.of(target.getName()), List.of(), List.of());
+    return runtime.submit(
+        operation,
+        captured.bundle(),
+        () -> Calls.describe(target),
+        result ->
+            switch (procedure) {
+              case RESET, RESET_METADATA -> arguments[0];
+              default -> runtime.decodeValue(((Result.Returned) result).value());
+            });
+  }
+
+  private final class Resolver implements HandleResolver {
+    @Override
+    public Handle resolveHandle(ObjectKind kind, ObjectName name) {
+      return switch (kind) {
+        case ATOM -> new AtomHandle<>(LockstepClient.this, name);
+        case REF -> new RefHandle<>(LockstepClient.this, name);
+        case CHANNEL -> channels.getChannel(name);
+      };
+    }
+
+    @Override
+    public Store getStore() {
+      return LockstepClient.this;
+    }
+  }
+}

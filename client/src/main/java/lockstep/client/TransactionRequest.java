@@ -1,0 +1,293 @@
+package lockstep.client;
+
+import clojure.lang.Counted;
+import clojure.lang.IPersistentCollection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import lockstep.client.channel.Delivery;
+import lockstep.client.channel.HeldDeliveries;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.PendingResult;
+import lockstep.function.CapturedCall;
+import lockstep.handle.Prediction;
+import lockstep.handle.Procedure;
+import lockstep.handle.ReferenceHandle;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.value.Handle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction on the client: predicts its keys, and claims the deliveries that it may
+ * acknowledge until it ends. One thread at a time uses it.
+ *
+ * <p>A delivery is found from an {@code ack!} that the macro saw, else from a captured collection
+ * that is a delivered value. If the body acknowledges any other value, the run has no effect and
+ * reports the value, and the transaction is submitted again with that value's delivery.
+ */
+final class TransactionRequest implements ResultHandler {
+  /** Beyond this many, a key is discovered on the server if the body does use it. */
+  private static final int MAX_PREDICTED_KEYS = 64;
+
+  private static final int MAX_SUBMISSIONS = 8;
+
+  private final LockstepClient client;
+  private final ClientRuntime runtime;
+  private final HeldDeliveries heldDeliveries;
+  private final Object body;
+  private final Prediction prediction;
+  private final List<Delivery> deliveries;
+  private final PendingResult<@Nullable Object> pending;
+  private final int submissionNumber;
+
+  /** The encoding of the body with the current deliveries, if known. */
+  private @Nullable CapturedCall captured;
+
+  private TransactionRequest(
+      LockstepClient client,
+      Object body,
+      Prediction prediction,
+      List<Delivery> deliveries,
+      int submissionNumber) {
+    this.client = client;
+    this.runtime = client.getRuntime();
+    this.heldDeliveries = client.getChannels().getHeldDeliveries();
+    this.body = body;
+    this.prediction = prediction;
+    this.deliveries = deliveries;
+    this.pending = runtime.createPendingResult();
+    this.submissionNumber = submissionNumber;
+  }
+
+  /** Returns null if there is no {@code givenClient} and {@code body} reaches no client. */
+  static @Nullable TransactionRequest create(
+      @Nullable LockstepClient givenClient, Object body, Prediction prediction) {
+    List<?> acknowledgements = prediction.acknowledgements();
+    LockstepClient client =
+        givenClient != null ? givenClient : findClient(acknowledgements, RemoteChannel.class);
+    if (client != null && !acknowledgements.isEmpty()) {
+      TransactionRequest request =
+          new TransactionRequest(client, body, prediction, new ArrayList<>(1), 1);
+      request.claimAcknowledgedValues(acknowledgements, /* isPrediction= */ true);
+      return request;
+    }
+    CapturedCall captured = Calls.encode(Procedure.DOSYNC, null, new Object[] {body});
+    client = client != null ? client : selectClient(captured);
+    if (client == null) {
+      return null;
+    }
+    TransactionRequest request =
+        new TransactionRequest(client, body, prediction, new ArrayList<>(), 1);
+    request.claimCapturedValues(captured);
+    request.captured = request.deliveries.isEmpty() ? captured : null;
+    return request;
+  }
+
+  /** Prefers the client of a channel, since only that client holds its deliveries. */
+  private static @Nullable LockstepClient selectClient(CapturedCall captured) {
+    LockstepClient client = findClient(captured.handles(), RemoteChannel.class);
+    if (client == null) {
+      client = findClient(captured.handles(), Handle.class);
+    }
+    if (client == null) {
+      client = findClient(captured.unlistedHandles(), Handle.class);
+    }
+    return client != null ? client : Calls.findClient(captured.store());
+  }
+
+  private static @Nullable LockstepClient findClient(List<?> values, Class<?> handleType) {
+    for (int index = 0; index < values.size(); index++) {
+      if (handleType.isInstance(values.get(index))) {
+        return Calls.findClient(values.get(index));
+      }
+    }
+    return null;
+  }
+
+  /** Claims a delivery for each channel and value in {@code pairs}; returns whether all exist. */
+  private boolean claimAcknowledgedValues(List<?> pairs, boolean isPrediction) {
+    boolean isComplete = true;
+    for (int index = 0; index + 1 < pairs.size(); index += 2) {
+      Object value = pairs.get(index + 1);
+      if (pairs.get(index) instanceof RemoteChannel channel && value != null) {
+        // Branches of a body may each acknowledge the same value.
+        if (!isPrediction || !isClaimed(channel.getName(), value)) {
+          isComplete &= addDelivery(heldDeliveries.claim(channel.getName(), value));
+        }
+      } else {
+        isComplete = false;
+      }
+    }
+    return isComplete;
+  }
+
+  /**
+   * Claims the deliveries whose values the body captures. Scalars and empty collections are shared
+   * instances, so capturing one says nothing about who took it.
+   */
+  private void claimCapturedValues(CapturedCall call) {
+    for (Handle handle : call.handles()) {
+      if (!(handle instanceof RemoteChannel) || !heldDeliveries.holdsAny(handle.getName())) {
+        continue;
+      }
+      for (Object value : call.capturedValues()) {
+        boolean hasIdentity =
+            value instanceof IPersistentCollection
+                && !(value instanceof Counted counted && counted.count() == 0);
+        if (hasIdentity && !isClaimed(handle.getName(), value)) {
+          addDelivery(heldDeliveries.claimIdentical(handle.getName(), value));
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isClaimed(ObjectName channel, Object value) {
+    for (Delivery delivery : deliveries) {
+      if (delivery.getValue() == value && delivery.getId().channel().equals(channel)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean addDelivery(@Nullable Delivery delivery) {
+    return delivery != null && deliveries.add(delivery);
+  }
+
+  PendingResult<@Nullable Object> submit() {
+    try {
+      CapturedCall call = captured != null ? captured : encodeWithDeliveries();
+      Calls.requireOneCluster(client, call);
+      runtime
+          .getCore()
+          .submit(createOperation(call), call.bundle(), runtime.getTimeoutNanos(), this);
+    } catch (Throwable e) {
+      releaseDeliveries(List.of());
+      throw e;
+    }
+    return pending;
+  }
+
+  private CapturedCall encodeWithDeliveries() {
+    @Nullable Object[] arguments = new Object[1 + deliveries.size()];
+    arguments[0] = body;
+    for (int index = 0; index < deliveries.size(); index++) {
+      arguments[1 + index] = deliveries.get(index).getValue();
+    }
+    return Calls.encode(Procedure.DOSYNC, null, arguments);
+  }
+
+  private Operation createOperation(CapturedCall call) {
+    List<ObjectName> keys = new ArrayList<>();
+    addNames(prediction.keys(), ReferenceHandle.class, keys);
+    addNames(call.handles(), ReferenceHandle.class, keys);
+    List<ObjectName> putChannels = new ArrayList<>();
+    addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
+    List<DeliveryId> deliveryIds = new ArrayList<>(deliveries.size());
+    for (Delivery delivery : deliveries) {
+      deliveryIds.add(delivery.getId());
+    }
+    return new Operation.Transact(call.call(), keys, deliveryIds, putChannels);
+  }
+
+  private static void addNames(
+      List<?> values, Class<? extends Handle> handleType, List<ObjectName> names) {
+    for (int index = 0; index < values.size() && names.size() < MAX_PREDICTED_KEYS; index++) {
+      if (handleType.isInstance(values.get(index))) {
+        ObjectName name = ((Handle) values.get(index)).getName();
+        if (!names.contains(name)) {
+          names.add(name);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void handleResult(Result result) {
+    pending.complete(() -> finish(result));
+  }
+
+  @Override
+  public void handleFailure(RequestFailure failure) {
+    pending.complete(
+        () -> {
+          // The application may repeat the transaction: only one run can acknowledge a delivery.
+          releaseDeliveries(List.of());
+          throw runtime.createException(failure, Calls.describe(null), this::decodeResolvedResult);
+        });
+  }
+
+  private @Nullable Object finish(Result result) {
+    List<?> acknowledgedIndexes = List.of();
+    boolean isResubmitted = false;
+    try {
+      if (claimUnmatchedValues(result)) {
+        isResubmitted = true;
+        return new TransactionRequest(client, body, prediction, deliveries, submissionNumber + 1)
+            .submit()
+            .await();
+      }
+      Object returned = decodeReturnedValue(runtime.requireSuccess(result));
+      if (deliveries.isEmpty()) {
+        return returned;
+      }
+      List<?> resultAndIndexes = (List<?>) Objects.requireNonNull(returned);
+      acknowledgedIndexes = (List<?>) resultAndIndexes.get(1);
+      return resultAndIndexes.get(0);
+    } finally {
+      if (!isResubmitted) {
+        releaseDeliveries(acknowledgedIndexes);
+      }
+    }
+  }
+
+  /** Returns whether {@code result} lists unmatched values, and all of them are now claimed. */
+  private boolean claimUnmatchedValues(Result result) {
+    return result instanceof Result.Failed failure
+        && failure.kind() == FailureKind.DELIVERY_REVOKED
+        && failure.exception() != null
+        && submissionNumber < MAX_SUBMISSIONS
+        && runtime.decodeValue(failure.exception()) instanceof List<?> pairs
+        && claimAcknowledgedValues(pairs, /* isPrediction= */ false);
+  }
+
+  private @Nullable Object decodeReturnedValue(Result result) {
+    return runtime.decodeValue(((Result.Returned) result).value());
+  }
+
+  private @Nullable Object decodeResolvedResult(Result result) {
+    Object returned = decodeReturnedValue(result);
+    if (deliveries.isEmpty()) {
+      return returned;
+    }
+    List<?> resultAndIndexes = (List<?>) Objects.requireNonNull(returned);
+    for (Object index : (List<?>) resultAndIndexes.get(1)) {
+      heldDeliveries.markAcknowledged(deliveries.get(((Number) index).intValue()));
+    }
+    return resultAndIndexes.get(0);
+  }
+
+  private void releaseDeliveries(List<?> acknowledgedIndexes) {
+    boolean[] isAcknowledged = new boolean[deliveries.size()];
+    for (Object index : acknowledgedIndexes) {
+      isAcknowledged[((Number) index).intValue()] = true;
+    }
+    for (int index = 0; index < isAcknowledged.length; index++) {
+      if (isAcknowledged[index]) {
+        heldDeliveries.markAcknowledged(deliveries.get(index));
+      } else {
+        heldDeliveries.unclaim(deliveries.get(index));
+      }
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package lockstep.client;
+
+import clojure.lang.IFn;
+import java.util.ArrayDeque;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lockstep.client.core.Cancellable;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.WatchHandler;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.PendingResult;
+import lockstep.handle.Handles;
+import lockstep.handle.ReferenceHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One watch. The event loop queues its events, and one callback thread at a time calls the
+ * application. When the queue is full, its last event absorbs each further one.
+ */
+final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
+  private static final int MAX_QUEUED_EVENTS = 65_536;
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  final ReferenceHandle<?> target;
+  final @Nullable Object key;
+
+  private final ClientRuntime runtime;
+  private final Consumer<Watch> endListener;
+  private final PendingResult<Boolean> started;
+  private volatile @Nullable Thread callbackThread;
+
+  // Guarded by this.
+  private final ArrayDeque<Event> events = new ArrayDeque<>(2);
+  private IFn callback;
+  private @Nullable Cancellable subscription;
+  private long queuedBytes;
+  private boolean isDraining;
+  private boolean isStopped;
+
+  private record Event(IFn callback, byte[] oldValue, byte[] newValue) {}
+
+  Watch(
+      ClientRuntime runtime,
+      ReferenceHandle<?> target,
+      @Nullable Object key,
+      IFn callback,
+      Consumer<Watch> endListener) {
+    this.runtime = runtime;
+    this.target = target;
+    this.key = key;
+    this.callback = callback;
+    this.endListener = endListener;
+    this.started = runtime.createPendingResult();
+  }
+
+  /** Subscribes, and waits until the shard has confirmed it. */
+  void start() {
+    Cancellable newSubscription =
+        runtime.getCore().watch(target.getName(), runtime.getTimeoutNanos(), this);
+    synchronized (this) {
+      subscription = newSubscription;
+      if (isStopped) {
+        newSubscription.cancel();
+        return;
+      }
+    }
+    started.await();
+  }
+
+  /** Queues no further event. A callback that stops its own watch is not called again. */
+  synchronized void stop() {
+    isStopped = true;
+    started.complete(() -> false);
+    if (subscription != null) {
+      subscription.cancel();
+    }
+    if (isCallbackThread()) {
+      events.clear();
+    }
+  }
+
+  /** Sets the callback of later events, and returns false if the watch has ended. */
+  synchronized boolean replaceCallback(IFn newCallback) {
+    callback = newCallback;
+    return !isStopped;
+  }
+
+  synchronized IFn getCallback() {
+    return callback;
+  }
+
+  boolean isCallbackThread() {
+    return Thread.currentThread().equals(callbackThread);
+  }
+
+  @Override
+  public void handleStart(long version, byte[] value) {
+    started.complete(() -> true);
+  }
+
+  @Override
+  public void handleChange(long version, byte[] oldValue, byte[] newValue) {
+    if (enqueueEvent(oldValue, newValue)) {
+      runtime.getCallbackExecutor().execute(this::drainEvents);
+    }
+  }
+
+  @Override
+  public void handleAbsent() {
+    end(() -> Handles.createNotFoundException(target, null));
+  }
+
+  @Override
+  public void handleFailure(RequestFailure failure) {
+    end(() -> ClientRuntime.createException(failure, "adding a watch to " + target));
+  }
+
+  private void end(Supplier<RuntimeException> startFailure) {
+    synchronized (this) {
+      isStopped = true;
+    }
+    // Removal hashes the application's key, so it runs off the event loop.
+    runtime
+        .getCallbackExecutor()
+        .execute(
+            () -> {
+              endListener.accept(this);
+              started.complete(
+                  () -> {
+                    throw startFailure.get();
+                  });
+            });
+  }
+
+  /** Returns whether the caller must start draining. */
+  private synchronized boolean enqueueEvent(byte[] oldValue, byte[] newValue) {
+    if (isStopped) {
+      return false;
+    }
+    byte[] previousValue = oldValue;
+    if (events.size() >= MAX_QUEUED_EVENTS || queuedBytes >= MAX_QUEUED_BYTES) {
+      Event last = events.removeLast();
+      queuedBytes -= last.newValue.length;
+      previousValue = last.oldValue;
+    }
+    events.addLast(new Event(callback, previousValue, newValue));
+    queuedBytes += newValue.length;
+    boolean wasDraining = isDraining;
+    isDraining = true;
+    return !wasDraining;
+  }
+
+  private synchronized @Nullable Event pollEvent() {
+    Event event = events.pollFirst();
+    if (event == null) {
+      callbackThread = null;
+      isDraining = false;
+    } else {
+      queuedBytes -= event.newValue.length;
+    }
+    return event;
+  }
+
+  /** A callback may block, so the pool is told to keep its other work running. */
+  private void drainEvents() {
+    try {
+      ForkJoinPool.managedBlock(this);
+    } catch (InterruptedException | RejectedExecutionException stopping) {
+      block();
+    }
+  }
+
+  @Override
+  public boolean block() {
+    callbackThread = Thread.currentThread();
+    for (Event event = pollEvent(); event != null; event = pollEvent()) {
+      try {
+        event.callback.invoke(
+            key, target, runtime.decodeValue(event.oldValue), runtime.decodeValue(event.newValue));
+      } catch (Throwable e) {
+        Watches.reportUncaughtException(e);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isReleasable() {
+    return false;
+  }
+}

@@ -1,0 +1,98 @@
+package lockstep.client;
+
+import clojure.lang.IFn;
+import clojure.lang.IMapEntry;
+import clojure.lang.IPersistentMap;
+import clojure.lang.PersistentHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.handle.LockstepException;
+import lockstep.handle.ReferenceHandle;
+import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
+
+/** The watches of one client, by object name and key. Thread-safe. */
+final class Watches {
+  private final ClientRuntime runtime;
+
+  /** Each value maps keys, with Clojure's equality, to {@link Watch}es. */
+  private final ConcurrentHashMap<ObjectName, IPersistentMap> watchesByName =
+      new ConcurrentHashMap<>();
+
+  Watches(ClientRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  /** Adds or replaces a watch. It gets every commit that starts after this returns. */
+  void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    Watch existing = findWatch(target, key);
+    if (existing != null) {
+      awaitEarlierEvents(target, existing);
+      if (existing.replaceCallback(callback)) {
+        return;
+      }
+    }
+    Watch watch = new Watch(runtime, target, key, callback, this::unregisterWatch);
+    watchesByName.compute(
+        target.getName(),
+        (name, watches) -> {
+          IPersistentMap current = watches == null ? PersistentHashMap.EMPTY : watches;
+          if (current.valAt(key) instanceof Watch concurrentlyAdded) {
+            concurrentlyAdded.stop();
+          }
+          return current.assoc(key, watch);
+        });
+    watch.start();
+  }
+
+  /** Ends a watch. It still gets the commits that precede this call, unless it removes itself. */
+  void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
+    Watch watch = findWatch(target, key);
+    if (watch != null) {
+      awaitEarlierEvents(target, watch);
+      watch.stop();
+      unregisterWatch(watch);
+    }
+  }
+
+  IPersistentMap getCallbacks(ReferenceHandle<?> target) {
+    IPersistentMap callbacks = PersistentHashMap.EMPTY;
+    for (Object element : watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY)) {
+      IMapEntry entry = (IMapEntry) element;
+      callbacks = callbacks.assoc(entry.key(), ((Watch) entry.val()).getCallback());
+    }
+    return callbacks;
+  }
+
+  static void reportUncaughtException(Throwable exception) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
+  }
+
+  private @Nullable Watch findWatch(ReferenceHandle<?> target, @Nullable Object key) {
+    return (Watch) watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY).valAt(key);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void unregisterWatch(Watch watch) {
+    watchesByName.computeIfPresent(
+        watch.target.getName(),
+        (name, watches) -> {
+          IPersistentMap remaining =
+              watches.valAt(watch.key) == watch ? watches.without(watch.key) : watches;
+          return remaining.count() == 0 ? null : remaining;
+        });
+  }
+
+  /** Relies on a shard's leader sending earlier watch events before the reply to a read. */
+  private void awaitEarlierEvents(ReferenceHandle<?> target, Watch watch) {
+    if (watch.isCallbackThread()) {
+      return;
+    }
+    try {
+      runtime.read(target, object -> object).await();
+    } catch (LockstepException unavailable) {
+      // No more events can arrive now, and removing a watch must not depend on the cluster.
+    }
+  }
+}
