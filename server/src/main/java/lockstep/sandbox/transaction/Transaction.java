@@ -304,7 +304,7 @@ final class Transaction {
       ObjectState state = states.get(index);
       if (state.needsWrite()) {
         StoredObject object = state.encode(result, encodedResult);
-        writes.add(new Evaluation.Write(state.name, object));
+        writes.add(new Evaluation.Write(state.name, object, state.isValueChanged()));
         byteCount += object == null ? 0 : object.value().length;
       }
     }
