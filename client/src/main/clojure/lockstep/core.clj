@@ -16,7 +16,8 @@
            (java.util.concurrent CompletableFuture)
            (lockstep.client ClientOptions ClientTransactions LockstepClient)
            (lockstep.client.runtime OutcomeUnknownException)
-           (lockstep.handle AtomHandle Procedure RefHandle ReferenceHandle Store Transactions)))
+           (lockstep.handle AtomHandle ChannelHandle Procedure RefHandle ReferenceHandle Store
+                            Transactions)))
 
 (set! *warn-on-reflection* true)
 
@@ -110,10 +111,12 @@
      (execute Procedure/CREATE (get-create-arguments initial-value options)))))
 
 (defn delete!
-  "Removes an atom or a ref, ends its watches and returns nil. Later operations on it throw
-  `:lockstep/not-found` until it is created again."
+  "Removes an atom, a ref or a channel, and returns nil. Its watches end, and later operations on it
+  throw `:lockstep/not-found` until it is created again. A transaction cannot delete a channel."
   [handle]
-  (execute handle Procedure/DELETE nil))
+  (if (instance? ChannelHandle handle)
+    (.delete ^ChannelHandle handle)
+    (execute handle Procedure/DELETE nil)))
 
 (defmacro dosync
   "Runs `body` on a server as one strictly serializable transaction, and returns its result.
@@ -172,7 +175,7 @@
    (create-async (ref client name) initial-value options)))
 
 (defn delete-async!
-  "As `delete!`, but returns a `CompletableFuture` of nil."
+  "As `delete!` for an atom or a ref, but returns a `CompletableFuture` of nil."
   ^CompletableFuture [handle]
   (execute-async handle Procedure/DELETE nil))
 

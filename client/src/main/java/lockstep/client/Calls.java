@@ -42,7 +42,7 @@ final class Calls {
     Object store = value;
     if (value instanceof ReferenceHandle<?> handle) {
       store = handle.getStore();
-    } else if (value instanceof RemoteChannel channel) {
+    } else if (value instanceof RemoteChannel<?> channel) {
       store = channel.getStore();
     }
     return store instanceof LockstepClient client ? client : null;
@@ -64,10 +64,7 @@ final class Calls {
   @SuppressWarnings("ReferenceEquality")
   private static void requireSameCluster(LockstepClient client, @Nullable Object value) {
     LockstepClient owner = findClient(value);
-    if (owner != null
-        && owner != client
-        && owner.getRuntime().getCore().getClusterId()
-            != client.getRuntime().getCore().getClusterId()) {
+    if (owner != null && owner != client && !owner.isSameCluster(client)) {
       throw new LockstepException(
           ErrorType.FUNCTION_REJECTED,
           "%s belongs to another cluster than the %s; one operation can use only one cluster"

@@ -5,6 +5,7 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
 import java.io.Closeable;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -12,8 +13,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import lockstep.client.channel.Channels;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.ReadHandler;
-import lockstep.client.core.RequestFailure;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
 import lockstep.function.CallEncoder;
@@ -204,14 +203,17 @@ public final class LockstepClient implements Store, Closeable {
     return "client of " + servers;
   }
 
+  boolean isSameCluster(LockstepClient other) {
+    return !Collections.disjoint(servers, other.servers);
+  }
+
   ClientRuntime getRuntime() {
     return runtime;
   }
 
   private <T extends @Nullable Object> PendingResult<T> read(
       ReferenceHandle<?> target, Function<StoredObject, T> decoder) {
-    return runtime.read(
-        target, object -> decoder.apply(Handles.requireObject(target, object)));
+    return runtime.read(target, object -> decoder.apply(Handles.requireObject(target, object)));
   }
 
   private PendingResult<@Nullable Object> submit(

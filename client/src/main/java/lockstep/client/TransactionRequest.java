@@ -5,8 +5,6 @@ import clojure.lang.IPersistentCollection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.HeldDeliveries;
 import lockstep.client.channel.RemoteChannel;
@@ -45,7 +43,7 @@ final class TransactionRequest implements ResultHandler {
   private final HeldDeliveries heldDeliveries;
   private final Object body;
   private final Prediction prediction;
-  private final List<Delivery> deliveries;
+  private final List<Delivery<?>> deliveries;
   private final PendingResult<@Nullable Object> pending;
   private final int submissionNumber;
 
@@ -56,7 +54,7 @@ final class TransactionRequest implements ResultHandler {
       LockstepClient client,
       Object body,
       Prediction prediction,
-      List<Delivery> deliveries,
+      List<Delivery<?>> deliveries,
       int submissionNumber) {
     this.client = client;
     this.runtime = client.getRuntime();
@@ -118,7 +116,7 @@ final class TransactionRequest implements ResultHandler {
     boolean isComplete = true;
     for (int index = 0; index + 1 < pairs.size(); index += 2) {
       Object value = pairs.get(index + 1);
-      if (pairs.get(index) instanceof RemoteChannel channel && value != null) {
+      if (pairs.get(index) instanceof RemoteChannel<?> channel && value != null) {
         // Branches of a body may each acknowledge the same value.
         if (!isPrediction || !isClaimed(channel.getName(), value)) {
           isComplete &= addDelivery(heldDeliveries.claim(channel.getName(), value));
@@ -152,7 +150,7 @@ final class TransactionRequest implements ResultHandler {
 
   @SuppressWarnings("ReferenceEquality")
   private boolean isClaimed(ObjectName channel, Object value) {
-    for (Delivery delivery : deliveries) {
+    for (Delivery<?> delivery : deliveries) {
       if (delivery.getValue() == value && delivery.getId().channel().equals(channel)) {
         return true;
       }
@@ -160,7 +158,11 @@ final class TransactionRequest implements ResultHandler {
     return false;
   }
 
-  private boolean addDelivery(@Nullable Delivery delivery) {
+  private boolean addDelivery(@Nullable Delivery<?> delivery) {
+    if (delivery != null && deliveries.contains(delivery)) {
+      heldDeliveries.unclaim(delivery);
+      return false;
+    }
     return delivery != null && deliveries.add(delivery);
   }
 
@@ -194,7 +196,7 @@ final class TransactionRequest implements ResultHandler {
     List<ObjectName> putChannels = new ArrayList<>();
     addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
     List<DeliveryId> deliveryIds = new ArrayList<>(deliveries.size());
-    for (Delivery delivery : deliveries) {
+    for (Delivery<?> delivery : deliveries) {
       deliveryIds.add(delivery.getId());
     }
     return new Operation.Transact(call.call(), keys, deliveryIds, putChannels);

@@ -99,6 +99,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   /** Removes the channel with all its values. */
+  @Override
   public void delete() {
     execute(new Operation.DeleteChannel(name), "deleting ");
   }

@@ -109,7 +109,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     throw createRefusal("listing the watches", target);
   }
 
-  private static LockstepException createRefusal(String operation, ReferenceHandle<?> target) {
+  private static LockstepException createRefusal(String operation, Handle target) {
     return new LockstepException(
         ErrorType.FUNCTION_REJECTED,
         target
@@ -138,6 +138,11 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     @Override
     public boolean putInTransaction(Object value) {
       return store.getTransaction().getChannelEffects("lsa/put!").put(this, value);
+    }
+
+    @Override
+    public void delete() {
+      throw createRefusal("deleting a channel", this);
     }
 
     @Override
