@@ -19,6 +19,13 @@ public sealed interface AdminRequest {
   @Tag(1)
   record CreateCluster(ClusterDescriptor descriptor) implements AdminRequest {}
 
+  /**
+   * Adds a node or changes one, unless the cluster has a more recent description of it; the node
+   * that gets this passes it on. Answered with {@link AdminReply.Done}.
+   */
+  @Tag(3)
+  record UpdateNode(ClusterDescriptor.NodeDescriptor node) implements AdminRequest {}
+
   /** Asks the leader of {@code shard} to hand over to {@code targetNodeId}; does not wait. */
   @Tag(2)
   record TransferLeadership(int shard, int targetNodeId) implements AdminRequest {}

@@ -39,7 +39,9 @@ record StatusReport(boolean healthy, String clusterId, List<Node> nodes, List<Sh
     return new StatusReport(
         status.isHealthy(),
         HexFormat.of().toHexDigits(status.descriptor().clusterId()),
-        status.descriptor().nodes().stream().map(node -> createNode(node, status)).toList(),
+        status.descriptor().getCurrentNodes().stream()
+            .map(node -> createNode(node, status))
+            .toList(),
         status.shards().stream().map(StatusReport::createShard).toList());
   }
 

@@ -1,26 +1,35 @@
 package lockstep.cluster;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import lockstep.protocol.Limits;
 import lockstep.transport.Address;
 import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The identity and the nodes of a cluster. Every node stores a copy.
+ * The identity and the nodes of a cluster. Every node stores a copy, and copies {@link #merge} in
+ * any order to the same result. No safety property depends on {@code nodes}: which replicas count
+ * is decided in each shard's own log.
  *
  * @param clusterId random and not 0
  * @param replicaCount voters per shard
  * @param founders the nodes that the cluster was created with, which fix the first placement
- * @param version increases whenever {@code nodes} changes
+ * @param nodes removed ones included
  */
 public record ClusterDescriptor(
     long clusterId,
     int shardCount,
     int replicaCount,
     List<Founder> founders,
-    long version,
     List<NodeDescriptor> nodes) {
   public static final Codec<ClusterDescriptor> CODEC = Codec.of(ClusterDescriptor.class);
+
+  private static final Comparator<NodeDescriptor> BY_RECENCY =
+      Comparator.comparingLong(NodeDescriptor::version).thenComparing(NodeDescriptor::toString);
 
   public ClusterDescriptor {
     if (shardCount < 1 || shardCount > Limits.MAX_SHARD_COUNT) {
@@ -31,6 +40,25 @@ public record ClusterDescriptor(
       throw new IllegalArgumentException(
           "replica count " + replicaCount + " is not in 1.." + founders.size() + " (node count)");
     }
+    nodes = nodes.stream().sorted(Comparator.comparingInt(NodeDescriptor::nodeId)).toList();
+  }
+
+  /** Returns the nodes that have not been removed, ordered by id. */
+  public List<NodeDescriptor> getCurrentNodes() {
+    return nodes.stream().filter(node -> node.state() != NodeState.REMOVED).toList();
+  }
+
+  public @Nullable NodeDescriptor findNode(int nodeId) {
+    return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst().orElse(null);
+  }
+
+  /** Returns this descriptor with the more recent description of each node. */
+  public ClusterDescriptor merge(List<NodeDescriptor> otherNodes) {
+    Map<Integer, NodeDescriptor> merged = new TreeMap<>();
+    nodes.forEach(node -> merged.put(node.nodeId(), node));
+    otherNodes.forEach(node -> merged.merge(node.nodeId(), node, BinaryOperator.maxBy(BY_RECENCY)));
+    return new ClusterDescriptor(
+        clusterId, shardCount, replicaCount, founders, List.copyOf(merged.values()));
   }
 
   /**
@@ -39,6 +67,30 @@ public record ClusterDescriptor(
    */
   public record Founder(int nodeId, long incarnation, String zone) {}
 
-  /** A server. Replicas of one shard are placed in different zones where possible. */
-  public record NodeDescriptor(int nodeId, Address address, String zone) {}
+  /**
+   * A server. Replicas of one shard are placed in different zones where possible.
+   *
+   * @param version increases with each change to this node
+   */
+  public record NodeDescriptor(
+      int nodeId, Address address, String zone, NodeState state, long version) {
+    public NodeDescriptor(int nodeId, Address address, String zone) {
+      this(nodeId, address, zone, NodeState.ACTIVE, 0);
+    }
+
+    public NodeDescriptor withState(NodeState newState) {
+      return new NodeDescriptor(nodeId, address, zone, newState, version + 1);
+    }
+  }
+
+  /** What the operator intends for a node. */
+  public enum NodeState {
+    ACTIVE,
+
+    /** Its replicas move to other nodes. */
+    DRAINING,
+
+    /** The other nodes no longer talk to it. */
+    REMOVED
+  }
 }

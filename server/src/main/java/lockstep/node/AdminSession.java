@@ -40,6 +40,14 @@ final class AdminSession implements Session {
       sendStatus(cluster);
     } else if (cluster == null) {
       sendOutcome(Node.NO_CLUSTER_MESSAGE);
+    } else if (request instanceof AdminRequest.UpdateNode update) {
+      node.getEnvironment()
+          .controlLoop()
+          .execute(
+              () -> {
+                cluster.getControl().mergeNodes(List.of(update.node()));
+                sendOutcome(null);
+              });
     } else if (request instanceof AdminRequest.TransferLeadership transfer) {
       cluster
           .getOwner(transfer.shard())

@@ -37,7 +37,7 @@ final class ClientRegistry {
 
   ClusterView createView() {
     return new ClusterView(
-        directory.getDescriptor().nodes().stream()
+        directory.getDescriptor().getCurrentNodes().stream()
             .map(node -> new NodeAddress(node.nodeId(), node.address()))
             .toList(),
         routes.getRoutes().stream().map(Route::toShardRoute).toList());

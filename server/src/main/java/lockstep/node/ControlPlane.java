@@ -40,11 +40,13 @@ final class ControlPlane implements PeerEvents {
   private final PeerDirectory directory;
   private final FailureDetector failureDetector;
   private final WalCompactor compactor;
+  private final Balancer balancer;
 
   /** For each shard, the last tick at which it had a leader on a live node. */
   private final AtomicLongArray lastReachableTicks;
 
   private volatile long tickCount;
+  private volatile boolean isStopping;
   private long lastSyncedPosition;
   private int stalledTickCount;
   private boolean hasQuarantine;
@@ -63,6 +65,7 @@ final class ControlPlane implements PeerEvents {
     directory = services.directory();
     failureDetector = new FailureDetector(loop, environment.network(), directory, this);
     compactor = new WalCompactor(services.wal(), node, options.minWalBytes());
+    balancer = new Balancer(options, environment, node, services, failureDetector);
     lastReachableTicks = new AtomicLongArray(directory.getDescriptor().shardCount());
     hasQuarantine = storage.hasQuarantine();
   }
@@ -81,6 +84,9 @@ final class ControlPlane implements PeerEvents {
     if (tick % TICKS_PER_WAL_TICK == 0) {
       services.wal().handleTick();
       deleteQuarantineIfHealed();
+    }
+    if (tick % FailureDetector.TICKS_PER_TIMEOUT == 0) {
+      balancer.runRound();
     }
     tickCount = tick;
     loop.schedule(
@@ -131,9 +137,26 @@ final class ControlPlane implements PeerEvents {
     node.executeOnAll(shardLoop -> shardLoop.handleLivenessChange(peer));
   }
 
-  /** Takes in a route from a peer. It may name this node as leader from before a restart. */
   @Override
-  public void handleRoutes(List<Route> routes) {
+  public void handleMessage(int sourceNodeId, ControlMessage message) {
+    if (message instanceof ControlMessage.Routes routes) {
+      handleRoutes(routes.routes());
+    } else if (message instanceof ControlMessage.DescriptorChanged changed) {
+      mergeNodes(changed.descriptor().nodes());
+    } else if (message instanceof ControlMessage.ShardLoads loads) {
+      balancer.handleLoads(loads.loads());
+    } else if (message instanceof ControlMessage.ChangePlacement placement) {
+      balancer.handleChange(sourceNodeId, placement.change());
+    }
+  }
+
+  /** Makes the node hand over its shards and take no more. Thread-safe. */
+  void startShutdown() {
+    isStopping = true;
+  }
+
+  /** Takes in routes from a peer. One may name this node as leader from before a restart. */
+  private void handleRoutes(List<Route> routes) {
     List<Route> resignations = new ArrayList<>();
     for (Route route : routes) {
       boolean isOutdatedClaim =
@@ -149,9 +172,10 @@ final class ControlPlane implements PeerEvents {
     }
   }
 
-  @Override
-  public void handleDescriptor(ClusterDescriptor descriptor) {
-    if (descriptor.version() <= directory.getDescriptor().version()) {
+  /** Stores whatever is new in {@code nodes}, and passes it on to peers and clients. */
+  void mergeNodes(List<ClusterDescriptor.NodeDescriptor> nodes) {
+    ClusterDescriptor descriptor = directory.getDescriptor().merge(nodes);
+    if (descriptor.equals(directory.getDescriptor())) {
       return;
     }
     try {
@@ -188,11 +212,10 @@ final class ControlPlane implements PeerEvents {
     stalledTickCount = isWaiting ? stalledTickCount + 1 : 0;
     lastSyncedPosition = syncedPosition;
     boolean isStalled = stalledTickCount > STALLED_TICK_COUNT;
-    if (isStalled != directory.isDegraded()) {
-      LOGGER.warn(
-          isStalled ? "the log sync has stalled; handing shards over" : "the log syncs again");
-      directory.setDegraded(isStalled);
+    if (isStalled && !directory.isDegraded()) {
+      LOGGER.warn("the log sync has stalled; handing shards over");
     }
+    directory.setDegraded(isStalled || isStopping);
   }
 
   private void deleteQuarantineIfHealed() {

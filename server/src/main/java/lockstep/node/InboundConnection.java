@@ -127,7 +127,15 @@ final class InboundConnection implements ConnectionHandler {
           .formatted(
               options.nodeId(), options.clusterName(), hello.targetNodeId(), hello.clusterName());
     }
-    return lane == ControlMessage.LANE ? node.joinCluster(hello.descriptor()) : null;
+    String refusal = lane == ControlMessage.LANE ? node.joinCluster(hello.descriptor()) : null;
+    ClusterNode cluster = node.getCluster();
+    int peerNodeId = hello.boot().nodeId();
+    if (refusal == null
+        && cluster != null
+        && cluster.getServices().directory().findPeer(peerNodeId) == null) {
+      return "node " + peerNodeId + " has been removed from the cluster";
+    }
+    return refusal;
   }
 
   private void accept() {

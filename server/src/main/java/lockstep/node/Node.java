@@ -67,6 +67,22 @@ public final class Node {
     return node;
   }
 
+  /** Starts handing this node's shards over, so that stopping it causes no election. */
+  public void startShutdown() {
+    ClusterNode current = getCluster();
+    if (current != null) {
+      current.getControl().startShutdown();
+    }
+  }
+
+  /** Returns whether this node leads any shard. Thread-safe. */
+  public boolean isLeading() {
+    ClusterNode current = getCluster();
+    return current != null
+        && current.getServices().routes().getRoutes().stream()
+            .anyMatch(route -> route.isLedBy(options.nodeId()));
+  }
+
   /** Stops listening and closes the files. Call it after the environment's threads have stopped. */
   public void close() throws IOException {
     lifecycle.markStopped();
@@ -107,10 +123,10 @@ public final class Node {
       if (clusterId != descriptor.clusterId()) {
         return "node %d already belongs to cluster %x".formatted(options.nodeId(), clusterId);
       }
-      current.getControl().handleDescriptor(descriptor);
+      current.getControl().mergeNodes(descriptor.nodes());
       return null;
     }
-    if (descriptor.nodes().stream().noneMatch(node -> node.nodeId() == options.nodeId())) {
+    if (descriptor.findNode(options.nodeId()) == null) {
       return "the cluster has no node " + options.nodeId();
     }
     try {

@@ -8,6 +8,8 @@ import lockstep.transport.Address;
  *
  * @param clusterName must match the name recorded in the data directory
  * @param failureTimeout silence after which a peer counts as failed and its shards elect
+ * @param replacementDelay time for which a peer must be down before its replicas are rebuilt on
+ *     other nodes
  * @param walSegmentBytes size of one preallocated WAL file
  * @param minWalBytes WAL size below which no snapshot is taken to shorten it
  * @param logCacheBytes memory per replica for committed entries that a follower still needs
@@ -18,10 +20,12 @@ public record NodeOptions(
     String zone,
     Address listenAddress,
     Duration failureTimeout,
+    Duration replacementDelay,
     int walSegmentBytes,
     long minWalBytes,
     int logCacheBytes) {
   public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMillis(250);
+  public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofMinutes(5);
   public static final int DEFAULT_WAL_SEGMENT_BYTES = 64 << 20;
   public static final long DEFAULT_MIN_WAL_BYTES = 512L << 20;
   public static final int DEFAULT_LOG_CACHE_BYTES = 4 << 20;

@@ -2,6 +2,7 @@ package lockstep.peer;
 
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.wire.Codec;
@@ -35,6 +36,17 @@ public sealed interface ControlMessage {
   /** The set of nodes changed. */
   @Tag(3)
   record DescriptorChanged(ClusterDescriptor descriptor) implements ControlMessage {}
+
+  /** The load of the shards that the sender leads, for the planner. */
+  @Tag(4)
+  record ShardLoads(List<ShardLoad> loads) implements ControlMessage {}
+
+  /** The planner asks the leader of a shard for {@code change}. */
+  @Tag(5)
+  record ChangePlacement(PlacementChange change) implements ControlMessage {}
+
+  /** How many messages from clients and other shards a shard's leader handles. */
+  record ShardLoad(int shard, double inputsPerSecond) {}
 
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}

@@ -1,9 +1,7 @@
 package lockstep.peer;
 
-import lockstep.peer.ControlMessage.DescriptorChanged;
 import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.ControlMessage.Pong;
-import lockstep.peer.ControlMessage.Routes;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.transport.MessageSender;
 import lockstep.wire.WireReader;
@@ -39,10 +37,8 @@ public final class ControlSession {
                 directory.getOwnIncarnation(),
                 directory.isDegraded(),
                 witness.getObservations(boot)));
-      } else if (message instanceof Routes routes) {
-        events.handleRoutes(routes.routes());
-      } else if (message instanceof DescriptorChanged changed) {
-        events.handleDescriptor(changed.descriptor());
+      } else {
+        events.handleMessage(boot.nodeId(), message);
       }
     }
   }

@@ -51,6 +51,14 @@ public final class FailureDetector {
     tickCount++;
   }
 
+  /** Sends {@code message}, or drops it if {@code nodeId} is not connected. */
+  public void send(int nodeId, ControlMessage message) {
+    Monitor monitor = monitors.get(directory.findPeer(nodeId));
+    if (monitor != null) {
+      monitor.send(message);
+    }
+  }
+
   /** Sends {@code message} to every connected peer. */
   public void broadcast(ControlMessage message) {
     monitors.values().forEach(monitor -> monitor.send(message));
@@ -64,6 +72,7 @@ public final class FailureDetector {
 
     Monitor(Peer peer) {
       this.peer = peer;
+      peer.markFailed(loop.nanoTime());
     }
 
     boolean closeIfRemoved() {
@@ -143,7 +152,7 @@ public final class FailureDetector {
         LOGGER.warn("node {} at {} is down: {}", peer.getNodeId(), peer.getAddress(), reason);
       }
       if (peer.isAlive()) {
-        peer.markFailed();
+        peer.markFailed(loop.nanoTime());
         events.handleLivenessChange(peer);
       }
     }

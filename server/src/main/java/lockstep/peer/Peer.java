@@ -1,6 +1,7 @@
 package lockstep.peer;
 
 import lockstep.transport.Address;
+import org.jspecify.annotations.Nullable;
 
 /** What the failure detector knows of another node. The control loop writes; any thread reads. */
 public final class Peer {
@@ -13,6 +14,7 @@ public final class Peer {
   private volatile long incarnation;
   private volatile long healthySinceNanos;
   private volatile long connectionEpoch;
+  private @Nullable Long downSinceNanos;
 
   Peer(int nodeId, Address address) {
     this.nodeId = nodeId;
@@ -46,6 +48,11 @@ public final class Peer {
     return isAlive && !isDegraded && nowNanos - healthySinceNanos >= durationNanos;
   }
 
+  /** Returns whether the peer has been down for {@code durationNanos}. Control loop only. */
+  public boolean isDownFor(long durationNanos, long nowNanos) {
+    return !isAlive && downSinceNanos != null && nowNanos - downSinceNanos >= durationNanos;
+  }
+
   /** Returns a number that increases when all connections to the peer should be reopened. */
   public long getConnectionEpoch() {
     return connectionEpoch;
@@ -65,7 +72,8 @@ public final class Peer {
     isAlive = true;
   }
 
-  void markFailed() {
+  void markFailed(long nowNanos) {
+    downSinceNanos = nowNanos;
     isAlive = false;
   }
 }

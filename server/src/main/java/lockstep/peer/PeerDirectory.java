@@ -39,7 +39,7 @@ public final class PeerDirectory {
   /** Replaces the descriptor. Peers whose address is unchanged keep their state. */
   public void setDescriptor(ClusterDescriptor newDescriptor) {
     Map<Integer, Peer> newPeers = new TreeMap<>();
-    for (NodeDescriptor node : newDescriptor.nodes()) {
+    for (NodeDescriptor node : newDescriptor.getCurrentNodes()) {
       Peer known = peers.get(node.nodeId());
       if (known != null && known.getAddress().equals(node.address())) {
         newPeers.put(node.nodeId(), known);
@@ -65,7 +65,9 @@ public final class PeerDirectory {
     return peer == null ? nodeId == getOwnNodeId() : peer.isAlive();
   }
 
-  /** Returns whether this node should lead no shard, because its disk has stalled. */
+  /**
+   * Returns whether this node should lead no shard, because its disk has stalled or it is stopping.
+   */
   public boolean isDegraded() {
     return isDegraded;
   }

@@ -1,7 +1,6 @@
 package lockstep.peer;
 
 import java.util.List;
-import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
 import lockstep.peer.ControlMessage.Observation;
 
@@ -17,7 +16,6 @@ public interface PeerEvents {
   /** {@link Peer#isAlive} has changed. */
   void handleLivenessChange(Peer peer);
 
-  void handleRoutes(List<Route> routes);
-
-  void handleDescriptor(ClusterDescriptor descriptor);
+  /** Handles any message but a ping or its answer. */
+  void handleMessage(int sourceNodeId, ControlMessage message);
 }

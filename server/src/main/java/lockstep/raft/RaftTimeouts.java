@@ -19,6 +19,11 @@ public record RaftTimeouts(long failureNanos) {
     return failureNanos / 5;
   }
 
+  /** Time for which a node must have been healthy before leaders or replicas move to it. */
+  public long getSettlingNanos() {
+    return 20 * failureNanos;
+  }
+
   /** Time for which a leader accepts no commands while it hands over. */
   public long getTransferNanos() {
     return failureNanos;

@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.cluster.PlacementChange;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.Leader;
@@ -12,8 +13,6 @@ import org.slf4j.LoggerFactory;
 
 /** A leader's care for its group: it repairs the membership and hands over when it should. */
 final class GroupMaintenance {
-  /** Failure timeouts for which a node must have been healthy before leadership returns to it. */
-  private static final int SETTLING_TIMEOUT_COUNT = 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupMaintenance.class);
 
@@ -47,6 +46,45 @@ final class GroupMaintenance {
     }
   }
 
+  /** Carries out {@code change} if it still applies. The planner asks again otherwise. */
+  void handlePlacementChange(PlacementChange change) {
+    if (!leader.canChangeMembership() || !raft.getMembership().equals(change.expected())) {
+      return;
+    }
+    switch (change.kind()) {
+      case ADD_REPLICA -> addReplica(change.nodeId());
+      case REMOVE_REPLICA -> removeReplica(change.nodeId());
+      case PREFER_LEADER -> preferLeader(change.nodeId());
+    }
+  }
+
+  private void addReplica(int nodeId) {
+    Peer peer = directory.findPeer(nodeId);
+    if (peer != null && peer.isAlive()) {
+      LOGGER.info("shard {}: adding a replica on node {}", shard, nodeId);
+      leadership.changeMembership(raft.getMembership().withLearner(nodeId, peer.getIncarnation()));
+    }
+  }
+
+  /** A leader does not remove itself, but hands over to a voter that then can. */
+  private void removeReplica(int nodeId) {
+    Member removed = raft.getMembership().findMemberOnNode(nodeId);
+    if (removed == null) {
+      return;
+    }
+    Membership remaining = raft.getMembership().withoutMember(removed);
+    if (removed.replicaId() == raft.getReplicaId()) {
+      remaining.getVoters().stream()
+          .filter(leader::isReadyToLead)
+          .findFirst()
+          .ifPresent(successor -> preferLeader(successor.nodeId()));
+    } else if (remaining.getVoters().stream().filter(leader::isCaughtUp).count()
+        >= remaining.getQuorumSize()) {
+      LOGGER.info("shard {}: removing the replica on node {}", shard, nodeId);
+      leadership.changeMembership(remaining);
+    }
+  }
+
   /** Makes {@code nodeId} the preferred leader and hands over; returns why not, or null. */
   @Nullable String preferLeader(int nodeId) {
     Member target = raft.getMembership().findMemberOnNode(nodeId);
@@ -59,7 +97,7 @@ final class GroupMaintenance {
     }
     leadership.changeMembership(raft.getMembership().withPreferredLeader(target));
     if (!isSelf) {
-      startTransfer(target, "an administrator asked");
+      startTransfer(target, "it was made the preferred leader");
     }
     return null;
   }
@@ -90,7 +128,7 @@ final class GroupMaintenance {
 
   private void transferIfDue() {
     boolean isDegraded = directory.isDegraded();
-    long settlingNanos = isDegraded ? 0 : SETTLING_TIMEOUT_COUNT * getFailureNanos();
+    long settlingNanos = isDegraded ? 0 : getSettlingNanos();
     for (Member member : raft.getMembership().members()) {
       if (member.replicaId() == raft.getReplicaId() && !isDegraded) {
         return;
@@ -114,10 +152,10 @@ final class GroupMaintenance {
     leadership.closeEntry();
     leader.startTransfer(target);
     // A transfer stops the shard, so one that fails is not repeated at once.
-    nextTransferNanos = context.nanoTime() + SETTLING_TIMEOUT_COUNT * getFailureNanos();
+    nextTransferNanos = context.nanoTime() + getSettlingNanos();
   }
 
-  private long getFailureNanos() {
-    return context.getServices().timeouts().failureNanos();
+  private long getSettlingNanos() {
+    return context.getServices().timeouts().getSettlingNanos();
   }
 }

@@ -2,6 +2,7 @@ package lockstep.replica;
 
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.cluster.Placement;
+import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
 import lockstep.protocol.ClientMessage.ShardMessage;
@@ -34,12 +35,14 @@ public final class ShardHost {
    *
    * @param pinnedPosition the lowest write-ahead log position that it needs
    * @param logBytes size of its entries since its last snapshot
+   * @param inputCount messages that it has handled as leader since the node started
    * @param isSettled whether it has no replica, or one that serves as a voter
    */
   public record Usage(
       long pinnedPosition,
       long stateBytes,
       long logBytes,
+      long inputCount,
       boolean isCheckpointing,
       boolean isSettled) {}
 
@@ -53,12 +56,13 @@ public final class ShardHost {
   private long identityPosition;
   private long pinnedPosition;
   private long logBytes;
+  private long inputCount;
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
   private boolean hasStaleSnapshot;
 
   private boolean isDeletingSnapshot;
-  private volatile Usage usage = new Usage(0, 0, 0, false, false);
+  private volatile Usage usage = new Usage(0, 0, 0, 0, false, false);
 
   public ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -95,6 +99,7 @@ public final class ShardHost {
   public void handleClientMessage(ClientEndpoint client, ShardMessage message) {
     Leadership leadership = getLeadership();
     if (leadership != null) {
+      inputCount++;
       leadership.handleClientMessage(client, message);
     } else {
       context.sendToClient(client, new ServerMessage.NotLeader(getRoute().toShardRoute()));
@@ -113,6 +118,7 @@ public final class ShardHost {
     } else if (message instanceof ReplicaMessage.Link link) {
       Leadership leadership = replica.getLeadership();
       if (leadership != null) {
+        inputCount++;
         leadership.handleLinkMessage(link.sourceShard(), link.message());
       }
     } else if (message instanceof ReplicaMessage.SnapshotRequest request) {
@@ -188,6 +194,13 @@ public final class ShardHost {
     return maintenance == null
         ? "node " + directory.getOwnNodeId() + " does not lead shard " + shard
         : maintenance.preferLeader(nodeId);
+  }
+
+  public void handlePlacementChange(PlacementChange change) {
+    GroupMaintenance maintenance = replica == null ? null : replica.getMaintenance();
+    if (maintenance != null) {
+      maintenance.handlePlacementChange(change);
+    }
   }
 
   public @Nullable ReplicaStatus getStatus() {
@@ -313,6 +326,7 @@ public final class ShardHost {
             pinnedPosition,
             machine == null ? 0 : machine.getStatistics().stateBytes(),
             logBytes,
+            inputCount,
             (identity != null && identityPosition >= syncedPosition)
                 || (replica != null && replica.getCheckpointer().isBusy()),
             replica == null

@@ -56,6 +56,10 @@ public record ServerConfiguration(
             createMillisParser(50),
             NodeOptions.DEFAULT_FAILURE_TIMEOUT),
         file.getValue(
+            Setting.REPLACEMENT_DELAY_MS,
+            createMillisParser(1000),
+            NodeOptions.DEFAULT_REPLACEMENT_DELAY),
+        file.getValue(
             Setting.WAL_SEGMENT_SIZE,
             createSizeParser("64KiB", "1GiB").andThen(Long::intValue),
             NodeOptions.DEFAULT_WAL_SEGMENT_BYTES),

@@ -16,7 +16,7 @@ class PlacementTest {
         IntStream.range(0, nodeCount)
             .mapToObj(node -> new Founder(node, 1, "zone-" + node % zoneCount))
             .toList();
-    ClusterDescriptor descriptor = new ClusterDescriptor(1, 60, 3, founders, 1, List.of());
+    ClusterDescriptor descriptor = new ClusterDescriptor(1, 60, 3, founders, List.of());
     return IntStream.range(0, 60)
         .mapToObj(
             shard ->

@@ -52,6 +52,7 @@ public final class SimulatedCluster {
               "zone" + nodeId,
               addresses.get(nodeId),
               NodeOptions.DEFAULT_FAILURE_TIMEOUT,
+              NodeOptions.DEFAULT_REPLACEMENT_DELAY,
               profile.walSegmentBytes(),
               profile.minWalBytes(),
               profile.logCacheBytes());
@@ -87,7 +88,6 @@ public final class SimulatedCluster {
                         new ClusterDescriptor.Founder(
                             node.nodeId(), node.incarnation(), node.zone()))
                 .toList(),
-            1,
             nodes.stream()
                 .map(
                     node ->

@@ -6,11 +6,11 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -39,21 +39,18 @@ public final class ClusterAdmin implements Closeable {
       return String.join(", ", parts);
     }
 
-    /** Throws if the descriptors belong to more than one cluster. */
-    List<ClusterDescriptor> listDescriptorsNewestFirst() throws IOException {
+    /** Returns the merged descriptor, if any. Throws if the servers span several clusters. */
+    Optional<ClusterDescriptor> mergeDescriptors() throws IOException {
       List<ClusterDescriptor> descriptors =
-          statuses.values().stream()
-              .map(NodeStatus::descriptor)
-              .filter(Objects::nonNull)
-              .sorted(Comparator.comparingLong(ClusterDescriptor::version).reversed())
-              .toList();
+          statuses.values().stream().map(NodeStatus::descriptor).filter(Objects::nonNull).toList();
+
       if (descriptors.stream().map(ClusterDescriptor::clusterId).distinct().count() > 1) {
         throw new IOException(
             "the servers "
                 + statuses.keySet()
                 + " belong to different clusters: list the servers of one cluster");
       }
-      return descriptors;
+      return descriptors.stream().reduce((merged, next) -> merged.merge(next.nodes()));
     }
   }
 
@@ -85,13 +82,15 @@ public final class ClusterAdmin implements Closeable {
               + seeds.describeFailures()
               + ". Check the addresses, and that the servers are running");
     }
-    List<ClusterDescriptor> descriptors = seeds.listDescriptorsNewestFirst();
-    if (descriptors.isEmpty()) {
-      throw new IOException("the servers belong to no cluster yet: create it with `lockstep init`");
-    }
-    ClusterDescriptor descriptor = descriptors.get(0);
+    ClusterDescriptor descriptor =
+        seeds
+            .mergeDescriptors()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "the servers belong to no cluster yet: create it with `lockstep init`"));
     List<Address> remainingAddresses =
-        descriptor.nodes().stream()
+        descriptor.getCurrentNodes().stream()
             .map(ClusterDescriptor.NodeDescriptor::address)
             .filter(address -> !seedAddresses.contains(address))
             .toList();

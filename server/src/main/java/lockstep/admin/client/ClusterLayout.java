@@ -56,11 +56,11 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
               + survey.describeFailures());
     }
     requireDistinctNodeIds(survey);
-    List<ClusterDescriptor> descriptors = survey.listDescriptorsNewestFirst();
-    if (descriptors.isEmpty()) {
+    ClusterDescriptor existing = survey.mergeDescriptors().orElse(null);
+    if (existing == null) {
       return createDescriptor(survey);
     }
-    ClusterDescriptor existing = descriptors.get(0);
+
     requireUnchanged("shard count", shardCount, existing.shardCount());
     requireUnchanged("replica count", replicaCount, existing.replicaCount());
     for (Map.Entry<Address, NodeStatus> entry : survey.statuses().entrySet()) {
@@ -112,7 +112,6 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
         Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
         Objects.requireNonNullElse(replicaCount, Math.min(DEFAULT_REPLICA_COUNT, nodes.size())),
         founders,
-        1,
         nodes);
   }
 

@@ -124,8 +124,8 @@ public record ClusterStatus(
   public String formatSummary() {
     return "%d of %d nodes up, %d of %d shards with a leader, %d with all replicas caught up"
         .formatted(
-            descriptor.nodes().stream().filter(node -> isNodeUp(node.nodeId())).count(),
-            descriptor.nodes().size(),
+            descriptor.getCurrentNodes().stream().filter(node -> isNodeUp(node.nodeId())).count(),
+            descriptor.getCurrentNodes().size(),
             countShardsWithLeader(),
             shards.size(),
             shards.stream().filter(Shard::isHealthy).count());

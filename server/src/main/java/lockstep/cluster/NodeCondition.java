@@ -1,0 +1,16 @@
+package lockstep.cluster;
+
+/** A node as the planner sees it. */
+public record NodeCondition(int nodeId, String zone, Health health) {
+  /** Ordered from best to worst. */
+  public enum Health {
+    /** Can take replicas. */
+    HEALTHY,
+
+    /** Down, degraded or just restarted. It keeps its replicas, and balancing waits for it. */
+    UNSTABLE,
+
+    /** Draining, or down for so long that its replicas are rebuilt elsewhere. */
+    LEAVING
+  }
+}

@@ -1,0 +1,163 @@
+package lockstep.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.cluster.NodeCondition.Health;
+import lockstep.cluster.PlacementChange.Kind;
+import lockstep.raft.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the next steps toward a placement in which every shard has its replicas on nodes that
+ * stay, in as many zones as possible, and nodes have equal shares. A move adds a replica, then
+ * removes one. The plan depends only on the current memberships, so any node can continue it.
+ */
+public final class ReplicaPlanner {
+  private static final int MIN_CONCURRENT_MOVES = 4;
+
+  /** Adding {@code target} lets {@code source} go. */
+  private record Move(int target, int source, int zoneGain, int countDifference) {}
+
+  private final int replicaCount;
+  private final Map<Integer, NodeCondition> nodes = new LinkedHashMap<>();
+
+  /** Replicas per node once the moves in progress and those planned have finished. */
+  private final Map<Integer, Integer> counts = new HashMap<>();
+
+  private final List<PlacementChange> changes = new ArrayList<>();
+  private int moveCount;
+
+  private ReplicaPlanner(int replicaCount, List<NodeCondition> conditions) {
+    this.replicaCount = replicaCount;
+    conditions.forEach(node -> nodes.put(node.nodeId(), node));
+  }
+
+  /** Returns at most one change per shard. A node absent from {@code nodes} counts as leaving. */
+  public static List<PlacementChange> planChanges(
+      int replicaCount, List<NodeCondition> nodes, List<Route> routes) {
+    ReplicaPlanner planner = new ReplicaPlanner(replicaCount, nodes);
+    routes.forEach(route -> getNodeIds(route).forEach(nodeId -> planner.addToCount(nodeId, 1)));
+    List<Route> settled = new ArrayList<>();
+    for (Route route : routes) {
+      if (route.leader() != null && !planner.continueMove(route)) {
+        settled.add(route);
+      }
+    }
+    settled.stream().filter(planner::needsRepair).forEach(planner::startMove);
+    if (nodes.stream().noneMatch(node -> node.health() == Health.UNSTABLE)) {
+      settled.stream().filter(route -> !planner.needsRepair(route)).forEach(planner::startMove);
+    }
+    return planner.changes;
+  }
+
+  /**
+   * Returns whether the shard is in the middle of a move, and plans its next step if it has one.
+   */
+  private boolean continueMove(Route route) {
+    List<Integer> nodeIds = getNodeIds(route);
+    Member learner =
+        route.membership().members().stream()
+            .filter(member -> !member.isVoter())
+            .findFirst()
+            .orElse(null);
+    if (learner != null && getHealth(learner.nodeId()) == Health.LEAVING) {
+      addChange(route, Kind.REMOVE_REPLICA, learner.nodeId());
+      addToCount(learner.nodeId(), -1);
+    } else if (nodeIds.size() > replicaCount) {
+      int source = selectSurplusNode(nodeIds);
+      addToCount(source, -1);
+      if (learner == null) {
+        addChange(route, Kind.REMOVE_REPLICA, source);
+      }
+    } else if (learner == null) {
+      return false;
+    }
+    moveCount += learner == null || getHealth(learner.nodeId()) == Health.HEALTHY ? 1 : 0;
+    return true;
+  }
+
+  private boolean needsRepair(Route route) {
+    List<Integer> nodeIds = getNodeIds(route);
+    return nodeIds.size() < replicaCount
+        || nodeIds.stream().anyMatch(nodeId -> getHealth(nodeId) == Health.LEAVING);
+  }
+
+  private void startMove(Route route) {
+    if (moveCount >= Math.max(MIN_CONCURRENT_MOVES, nodes.size() / 2)) {
+      return;
+    }
+    Move move = findBestMove(getNodeIds(route));
+    if (move != null
+        && (needsRepair(route)
+            || move.zoneGain() > 0
+            || (move.zoneGain() == 0 && move.countDifference() >= 2))) {
+      addChange(route, Kind.ADD_REPLICA, move.target());
+      addToCount(move.target(), 1);
+      addToCount(move.source(), route.membership().members().size() < replicaCount ? 0 : -1);
+      moveCount++;
+    }
+  }
+
+  private @Nullable Move findBestMove(List<Integer> nodeIds) {
+    return nodes.values().stream()
+        .filter(node -> node.health() == Health.HEALTHY && !nodeIds.contains(node.nodeId()))
+        .map(node -> evaluateMove(nodeIds, node.nodeId()))
+        .max(Comparator.comparingInt(Move::zoneGain).thenComparingInt(Move::countDifference))
+        .orElse(null);
+  }
+
+  private Move evaluateMove(List<Integer> nodeIds, int target) {
+    List<Integer> extended = new ArrayList<>(nodeIds);
+    extended.add(target);
+    int source = selectSurplusNode(extended);
+    int zoneGain = countZonesWithout(extended, source) - countZonesWithout(extended, target);
+    return new Move(target, source, zoneGain, getCount(source) - getCount(target));
+  }
+
+  /** Returns the node whose replica the shard can best do without. */
+  private int selectSurplusNode(List<Integer> nodeIds) {
+    return Collections.max(
+        nodeIds,
+        Comparator.comparing((Integer nodeId) -> getHealth(nodeId) == Health.LEAVING)
+            .thenComparingInt(nodeId -> countZonesWithout(nodeIds, nodeId))
+            .thenComparing(this::getHealth)
+            .thenComparingInt(this::getCount));
+  }
+
+  private int countZonesWithout(List<Integer> nodeIds, int excludedNodeId) {
+    return (int)
+        nodeIds.stream()
+            .filter(nodeId -> nodeId != excludedNodeId)
+            .map(nodes::get)
+            .filter(node -> node != null && node.health() != Health.LEAVING)
+            .map(NodeCondition::zone)
+            .distinct()
+            .count();
+  }
+
+  private Health getHealth(int nodeId) {
+    NodeCondition node = nodes.get(nodeId);
+    return node == null ? Health.LEAVING : node.health();
+  }
+
+  private int getCount(int nodeId) {
+    return counts.getOrDefault(nodeId, 0);
+  }
+
+  private void addToCount(int nodeId, int delta) {
+    counts.merge(nodeId, delta, Integer::sum);
+  }
+
+  private void addChange(Route route, Kind kind, int nodeId) {
+    changes.add(new PlacementChange(route.shard(), route.membership(), kind, nodeId));
+  }
+
+  private static List<Integer> getNodeIds(Route route) {
+    return route.membership().members().stream().map(Member::nodeId).toList();
+  }
+}

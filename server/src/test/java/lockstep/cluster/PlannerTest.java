@@ -1,0 +1,158 @@
+package lockstep.cluster;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import lockstep.cluster.ClusterDescriptor.Founder;
+import lockstep.cluster.NodeCondition.Health;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+  private static final int SHARD_COUNT = 64;
+
+  private final List<Route> routes = new ArrayList<>();
+  private final List<NodeCondition> nodes = new ArrayList<>();
+  private final List<Double> loads = new ArrayList<>(Collections.nCopies(SHARD_COUNT, 0.0));
+  private int addedReplicaCount;
+
+  private void createCluster(int nodeCount, int zoneCount) {
+    IntStream.range(0, nodeCount).forEach(node -> addNode("zone-" + node % zoneCount));
+    List<Founder> founders =
+        nodes.stream().map(node -> new Founder(node.nodeId(), 1, node.zone())).toList();
+    ClusterDescriptor descriptor = new ClusterDescriptor(1, SHARD_COUNT, 3, founders, List.of());
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      routes.add(new Route(shard, 1, 0, 0, Placement.getInitialMembership(descriptor, shard)));
+    }
+  }
+
+  private void addNode(String zone) {
+    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY));
+  }
+
+  private void setHealth(int nodeId, Health health) {
+    nodes.set(nodeId, new NodeCondition(nodeId, nodes.get(nodeId).zone(), health));
+  }
+
+  private void setMembership(int shard, Membership membership) {
+    routes.set(shard, new Route(shard, 1, 0, 0, membership));
+  }
+
+  private void applyChange(PlacementChange change) {
+    Membership membership = change.expected();
+    Member member = membership.findMemberOnNode(change.nodeId());
+    addedReplicaCount += change.kind() == PlacementChange.Kind.ADD_REPLICA ? 1 : 0;
+    setMembership(
+        change.shard(),
+        switch (change.kind()) {
+          case ADD_REPLICA -> membership.withLearner(change.nodeId(), 1);
+          case REMOVE_REPLICA -> membership.withoutMember(member);
+          case PREFER_LEADER -> membership.withPreferredLeader(member);
+        });
+  }
+
+  /** Promotes one learner per round, so that moves overlap. */
+  private boolean promoteLearner() {
+    for (Route route : routes) {
+      for (Member member : route.membership().members()) {
+        if (!member.isVoter()) {
+          setMembership(route.shard(), route.membership().withPromotion(member));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void runUntilSettled() {
+    for (int round = 0; round < 2000; round++) {
+      List<PlacementChange> changes = ReplicaPlanner.planChanges(3, nodes, routes);
+      changes.forEach(this::applyChange);
+      assertThat(routes).allMatch(route -> route.membership().getVoters().size() >= 3);
+      if (!promoteLearner() && changes.isEmpty()) {
+        PlacementChange change = LeaderPlanner.planChange(nodes, routes, loads);
+        if (change == null) {
+          return;
+        }
+        applyChange(change);
+      }
+    }
+    throw new AssertionError("the plan does not converge");
+  }
+
+  private Map<Integer, Long> countReplicas() {
+    return routes.stream()
+        .flatMap(route -> route.membership().members().stream())
+        .collect(groupingBy(Member::nodeId, counting()));
+  }
+
+  private Map<Integer, Long> countLeaders() {
+    return routes.stream()
+        .collect(groupingBy(route -> route.membership().members().get(0).nodeId(), counting()));
+  }
+
+  @Test
+  void leavesANewClusterAlone() {
+    createCluster(3, 3);
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
+    assertThat(LeaderPlanner.planChange(nodes, routes, loads)).isNull();
+  }
+
+  @Test
+  void growsAndShrinksToEqualShares() {
+    createCluster(3, 1);
+    IntStream.range(0, 4).forEach(node -> addNode("zone-0"));
+    runUntilSettled();
+    assertThat(countReplicas().values()).hasSize(7).allMatch(count -> count == 27 || count == 28);
+    assertThat(countLeaders().values()).hasSize(7).allMatch(count -> count >= 8 && count <= 11);
+    assertThat(addedReplicaCount).isLessThanOrEqualTo(120);
+
+    setHealth(0, Health.LEAVING);
+    setHealth(4, Health.LEAVING);
+    runUntilSettled();
+    assertThat(countReplicas()).containsOnlyKeys(1, 2, 3, 5, 6);
+    assertThat(countReplicas().values()).allMatch(count -> count == 38 || count == 39);
+  }
+
+  @Test
+  void spreadsEachShardOverNewZones() {
+    createCluster(3, 1);
+    addNode("zone-1");
+    addNode("zone-2");
+    runUntilSettled();
+    assertThat(countReplicas()).containsEntry(3, 64L).containsEntry(4, 64L);
+  }
+
+  @Test
+  void movesNothingWhileANodeIsBrieflyDown() {
+    createCluster(4, 4);
+    addNode("zone-4");
+    setHealth(1, Health.UNSTABLE);
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
+    assertThat(LeaderPlanner.planChange(nodes, routes, loads)).isNull();
+  }
+
+  @Test
+  void keepsTheReplicasOfALostNodeIfNoOtherNodeCanTakeThem() {
+    createCluster(3, 3);
+    setHealth(2, Health.LEAVING);
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
+  }
+
+  @Test
+  void relievesTheLeaderOfABusyShard() {
+    createCluster(3, 3);
+    Collections.fill(loads, 2000.0);
+    loads.set(0, 100_000.0);
+    runUntilSettled();
+    int busyNode = routes.get(0).membership().members().get(0).nodeId();
+    assertThat(countLeaders().get(busyNode)).isLessThan(8);
+  }
+}
