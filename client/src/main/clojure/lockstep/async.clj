@@ -50,6 +50,11 @@
   [^ChannelHandle channel value]
   (.acknowledge channel value))
 
+(defn ack-async!
+  "Like ack!, but returns a CompletableFuture at once. Not available inside ls/dosync."
+  [^RemoteChannel channel value]
+  (.acknowledgeAsync channel value))
+
 (defn nack!
   "Gives back the delivery that ack! would finish. The value returns to its position in the channel,
   and its delivery count rises. Not available inside ls/dosync."
@@ -66,6 +71,11 @@
   "Returns how many times the held value has been delivered, starting at 1."
   [^RemoteChannel channel value]
   (long (.getDeliveryCount (.getDelivery channel value))))
+
+(defn delete!
+  "Removes channel with all its values. It then behaves as a closed channel until it is created again."
+  [^RemoteChannel channel]
+  (.delete channel))
 
 (defn auto-ack
   "Returns a port for the same channel that acknowledges each value as it is taken, for pipe, mult,

@@ -149,24 +149,27 @@ final class ParkedClauses {
               new ResultHandler() {
                 @Override
                 public void handleResult(Result result) {
-                  executor.execute(() -> serveTakes(requested, null));
+                  TakeOutcome ending =
+                      RemoteChannel.isClosedResult(result) ? new TakeOutcome.Drained() : null;
+                  executor.execute(() -> serveTakes(requested, ending));
                 }
 
                 @Override
                 public void handleFailure(RequestFailure failure) {
                   // After a session has expired, the takes wait on the next one.
                   boolean isFinal = failure.kind() != RequestFailure.Kind.OUTCOME_UNKNOWN;
-                  executor.execute(() -> serveTakes(requested, isFinal ? failure : null));
+                  TakeOutcome ending = isFinal ? new TakeOutcome.Failed(failure) : null;
+                  executor.execute(() -> serveTakes(requested, ending));
                 }
               });
     }
 
-    /** Lets the oldest takes poll until one finds nothing, or ends them with {@code failure}. */
-    private void serveTakes(Notice received, @Nullable RequestFailure failure) {
+    /** Lets the oldest takes poll until one finds nothing, or ends them with {@code ending}. */
+    private void serveTakes(Notice received, @Nullable TakeOutcome ending) {
       TakeClause take;
       while ((take = findOldestTake(received)) != null) {
-        if (failure != null) {
-          take.fail(failure);
+        if (ending != null) {
+          take.end(ending);
         } else if (!take.resume()) {
           break;
         }

@@ -257,36 +257,51 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Acknowledges the held delivery of {@code value} itself, or else of the oldest equal value. */
   @Override
   public void acknowledge(@Nullable Object value) {
-    settle(value, Operation.Ack::new);
+    settle(value, Operation.Ack::new).await();
+  }
+
+  public CompletableFuture<@Nullable Void> acknowledgeAsync(@Nullable Object value) {
+    return settle(value, Operation.Ack::new).toFuture();
   }
 
   /** Gives back the delivery that {@link #acknowledge} would select. */
   public void reject(@Nullable Object value) {
-    settle(value, id -> new Operation.Nack(id, true));
+    settle(value, id -> new Operation.Nack(id, true)).await();
   }
 
-  private void settle(@Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
-    if (!isPromise) {
-      Delivery<?> delivery = requireHeld(channels.getHeldDeliveries().claim(name, value));
-      delivery.settle(operationFactory.apply(delivery.getId())).await();
+  private PendingResult<@Nullable Void> settle(
+      @Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
+    Delivery<?> delivery = channels.getHeldDeliveries().claim(name, value);
+    if (delivery != null) {
+      return delivery.settle(operationFactory.apply(delivery.getId()));
     }
+    PendingResult<@Nullable Void> pending = channels.runtime.createPendingResult();
+    pending.complete(
+        () -> {
+          if (!isPromise) {
+            throw createNotHeldException();
+          }
+          return null;
+        });
+    return pending;
   }
 
   /** Returns the delivery that {@link #acknowledge} would select. */
   public Delivery<?> getDelivery(@Nullable Object value) {
-    return requireHeld(channels.getHeldDeliveries().find(name, value));
-  }
-
-  private Delivery<?> requireHeld(@Nullable Delivery<?> delivery) {
+    Delivery<?> delivery = channels.getHeldDeliveries().find(name, value);
     if (delivery == null) {
-      throw new LockstepException(
-          ErrorType.DELIVERY_REVOKED,
-          "this client holds no delivery of that value from "
-              + this
-              + ": it was already acknowledged, given back or redelivered; pass the value as it"
-              + " was taken, once, on the client that took it");
+      throw createNotHeldException();
     }
     return delivery;
+  }
+
+  private LockstepException createNotHeldException() {
+    return new LockstepException(
+        ErrorType.DELIVERY_REVOKED,
+        "this client holds no delivery of that value from "
+            + this
+            + ": it was already acknowledged, given back or redelivered; pass the value as it"
+            + " was taken, once, on the client that took it");
   }
 
   /** Runs {@code handler} on the channel's values until the result is closed. */

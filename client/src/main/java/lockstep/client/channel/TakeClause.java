@@ -4,7 +4,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
-import lockstep.client.core.RequestFailure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +48,11 @@ final class TakeClause {
     return !handler.isActive();
   }
 
-  /** Ends a parked clause as if the channel were closed. */
-  void fail(RequestFailure failure) {
+  /** Ends a parked clause with an outcome that has no value. */
+  void end(TakeOutcome outcome) {
     Consumer<@Nullable Object> callback = ShardProbes.commitIfActive(handler);
     if (callback != null) {
-      finish(new Selection(new TakeOutcome.Failed(failure), callback));
+      finish(new Selection(outcome, callback));
     }
   }
 

@@ -74,6 +74,11 @@ public final class ClientCore {
     return connected;
   }
 
+  /** Returns the id of the cluster, or 0 before the first connection. */
+  public long getClusterId() {
+    return router.pool.getClusterId();
+  }
+
   /**
    * Runs {@code operation} exactly once. Cancelling it acts as an early timeout. Takes, polls,
    * reservations and watches have their own methods.

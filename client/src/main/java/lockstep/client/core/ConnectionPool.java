@@ -42,7 +42,7 @@ final class ConnectionPool {
   private final int lane;
   private final Map<Address, Server> serversByAddress = new LinkedHashMap<>();
   private final Map<Integer, Server> serversByNodeId = new LinkedHashMap<>();
-  private long clusterId;
+  private volatile long clusterId;
   private int shardCount;
   private int readyCount;
   private boolean isClosed;
@@ -59,6 +59,11 @@ final class ConnectionPool {
     this.listener = listener;
     this.lane = random.nextInt(1, LANE_COUNT); // Lane 0 is reserved for servers.
     seeds.forEach(address -> serversByAddress.put(address, new Server(address)));
+  }
+
+  /** Returns 0 until a server has accepted the client. Thread-safe. */
+  long getClusterId() {
+    return clusterId;
   }
 
   /** Returns 0 until a server has accepted the client. */

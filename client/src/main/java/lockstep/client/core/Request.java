@@ -26,7 +26,6 @@ final class Request extends Command implements Cancellable {
   /** 0 until the request is first sent. */
   long sequence;
 
-  boolean wasResent;
   boolean isAbandoned;
 
   Request(

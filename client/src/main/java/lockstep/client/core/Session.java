@@ -91,13 +91,12 @@ final class Session {
   }
 
   /** Submits an operation that the client itself needs. It does not count as pending memory. */
-  Request submitInternal(Operation operation, long deadline, ResultHandler handler) {
+  void submitInternal(Operation operation, long deadline, ResultHandler handler) {
     long timeoutNanos = deadline == Scheduler.NEVER ? deadline : deadline - scheduler.getTime();
     Request request = new Request(commands, operation, null, timeoutNanos, handler);
     request.deadline = deadline;
     scheduler.registerDeadline(deadline);
     submit(request);
-    return request;
   }
 
   private void sendAdmissible() {
@@ -217,10 +216,7 @@ final class Session {
     isCloseSent = false;
     shard.resetRetryDelay();
     sendRelease();
-    for (Request request : window.getUnanswered()) {
-      request.wasResent = true;
-      send(request);
-    }
+    window.getUnanswered().forEach(this::send);
     if (id == 0) {
       id = attached.sessionId();
       takers.handleSessionOpened(attached.takerEpoch(), window.listUnsent());

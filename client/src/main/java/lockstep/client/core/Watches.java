@@ -61,12 +61,13 @@ final class Watches {
   }
 
   private void subscribe(Watch watch) {
-    WatchRequestHandler handler = new WatchRequestHandler(watch);
+
     long deadline = watch.hasStarted() ? Scheduler.NEVER : watch.deadline;
-    handler.request = session.submitInternal(new Operation.Watch(watch.name), deadline, handler);
+    session.submitInternal(
+        new Operation.Watch(watch.name), deadline, new WatchRequestHandler(watch));
   }
 
-  private void handleWatching(Watch watch, Result.Watching watching, boolean wasResent) {
+  private void handleWatching(Watch watch, Result.Watching watching) {
     Subscription subscription = subscriptions.get(watch.name);
     if (subscription == null || !subscription.watches.contains(watch)) {
       return;
@@ -74,10 +75,6 @@ final class Watches {
     if (subscription.value == null) {
       subscription.version = watching.version();
       subscription.value = watching.value();
-      if (wasResent) {
-        // The last attach had no position for this object, so events may have been skipped.
-        session.attach();
-      }
     }
     if (subscription.version > watching.version()) {
       watch.advance(subscription.version, subscription.value);
@@ -131,7 +128,6 @@ final class Watches {
 
   private final class WatchRequestHandler implements ResultHandler {
     private final Watch watch;
-    @Nullable Request request;
 
     WatchRequestHandler(Watch watch) {
       this.watch = watch;
@@ -140,7 +136,7 @@ final class Watches {
     @Override
     public void handleResult(Result result) {
       if (result instanceof Result.Watching watching) {
-        handleWatching(watch, watching, request != null && request.wasResent);
+        handleWatching(watch, watching);
       } else if (result instanceof Result.Failed failed && remove(watch)) {
         if (failed.kind() == FailureKind.NOT_FOUND) {
           watch.reportAbsent();

@@ -1,0 +1,144 @@
+package lockstep.client.core;
+
+import static lockstep.client.core.ClientCore.NO_TIMEOUT;
+import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
+import static lockstep.client.core.ScriptedCluster.NODE_IDS;
+import static lockstep.client.core.ScriptedCluster.SESSION_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import lockstep.protocol.Call;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ShardRoute;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest {
+  private static final ObjectName NAME = ObjectName.of("counter");
+  private static final Result DONE = new Result.Done();
+
+  private final ScriptedCluster cluster = ScriptedCluster.connect(1);
+  private final ClientCore client = cluster.client;
+  private final ScriptedCluster.Server leader = cluster.servers.get(0);
+  private final ScriptedCluster.Server follower = cluster.servers.get(1);
+  private final RecordingHandler handler = new RecordingHandler();
+
+  @Test
+  void namesEachServerAndItsErrorWhenNoneIsReachable() {
+    ScriptedCluster unreachable = new ScriptedCluster(1);
+    unreachable.servers.get(0).isDown = true;
+    CompletableFuture<Void> connected = unreachable.client.connect(TimeUnit.SECONDS.toNanos(10));
+    unreachable.client.read(NAME, TimeUnit.SECONDS.toNanos(1), handler);
+    unreachable.advanceMillis(10_000);
+
+    assertThat(connected).isCompletedExceptionally();
+    assertThatThrownBy(connected::join).hasMessageContaining("node0:7400 (connection refused)");
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
+    assertThat(unreachable.servers.get(0).connectCount).isBetween(10, 50);
+  }
+
+  @Test
+  void connectsToReplicasOnFirstUseAndRefusesAnotherCluster() {
+    assertThat(follower.isConnected()).isFalse();
+    cluster.servers.get(2).clusterId++;
+    client.read(NAME, NO_TIMEOUT, handler);
+    cluster.advanceMillis(0);
+    assertThat(follower.isConnected()).isTrue();
+    assertThat(cluster.servers.get(2).isConnected()).isFalse();
+  }
+
+  @Test
+  void resendsAReadAfterReconnectingAndAfterARedirect() {
+    client.read(NAME, NO_TIMEOUT, handler);
+    List<ClientMessage> read = leader.drain();
+    leader.disconnect();
+    cluster.advanceMillis(20);
+    assertThat(leader.drain()).isEqualTo(read).hasSize(1);
+    leader.send(new ServerMessage.NotLeader(new ShardRoute(0, 2, 1, NODE_IDS)));
+    assertThat(follower.drain()).isEqualTo(read);
+    follower.send(
+        new ServerMessage.ReadReply(0, 1, 9, null), new ServerMessage.ReadReply(0, 1, 9, null));
+    assertThat(handler.events).containsExactly("absent");
+  }
+
+  @Test
+  void replacesASilentConnection() {
+    client.read(NAME, NO_TIMEOUT, handler);
+    cluster.advanceMillis(1500);
+    leader.isSilent = true;
+    cluster.advanceMillis(4000);
+    assertThat(leader.connectCount).isEqualTo(1);
+    cluster.advanceMillis(1000);
+    assertThat(leader.connectCount).isEqualTo(2);
+    assertThat(follower.connectCount).isEqualTo(1);
+  }
+
+  @Test
+  void keepsConnectionsAcrossItsOwnPause() {
+    cluster.pauseMillis(60_000);
+    cluster.advanceMillis(10_000);
+    assertThat(leader.connectCount).isEqualTo(1);
+  }
+
+  @Test
+  void schedulesNoTaskPerRequestAndFewWhenIdle() {
+    long initialCount = cluster.getTaskCount();
+    for (int index = 0; index < 1000; index++) {
+      client.submit(new Operation.Unwatch(NAME), null, TimeUnit.SECONDS.toNanos(30), handler);
+    }
+    leader.acceptAttach();
+    assertThat(leader.drain()).hasSize(1000);
+    assertThat(cluster.getTaskCount() - initialCount).isLessThan(20);
+
+    LongStream.rangeClosed(1, 1000).forEach(sequence -> leader.reply(sequence, DONE));
+    long idleCount = cluster.getTaskCount();
+    cluster.advanceMillis(100_000);
+    // Each second: the timer, and for each of three servers a heartbeat and its reply.
+    assertThat(cluster.getTaskCount() - idleCount).isLessThan(100 * 8);
+  }
+
+  @Test
+  void selectsTheBusiestKeyAsCoordinatorAndNeverTheChannelOfAnAcknowledgement() {
+    ScriptedCluster sharded = ScriptedCluster.connect(3);
+    ScriptedCluster.Server server = sharded.servers.get(0);
+    List<ObjectName> names = IntStream.range(0, 3).mapToObj(RoutingTest::findNameOnShard).toList();
+    Operation transact =
+        new Operation.Transact(
+            new Call(null, new byte[0]),
+            names.subList(0, 2),
+            List.of(new DeliveryId(names.get(2), 1, 1)),
+            List.of());
+    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+    assertThat(server.acceptAttach().shard()).isZero();
+    server.drain();
+
+    List<ServerMessage.KeyLoad> loads =
+        List.of(
+            new ServerMessage.KeyLoad(names.get(0), 2), new ServerMessage.KeyLoad(names.get(1), 9));
+    server.send(new ServerMessage.Reply(0, SESSION_ID, 1, 1, DONE, loads));
+    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+    assertThat(server.acceptAttach().shard()).isEqualTo(1);
+
+    sharded.advanceMillis(60_000);
+    server.drain();
+    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+    assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(0);
+  }
+
+  private static ObjectName findNameOnShard(int shard) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> ObjectName.of("key" + index))
+        .filter(name -> name.getShard(3) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+}

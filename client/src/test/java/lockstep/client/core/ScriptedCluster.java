@@ -1,0 +1,256 @@
+package lockstep.client.core;
+
+import java.io.Closeable;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.NodeAddress;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ShardRoute;
+import lockstep.transport.Address;
+import lockstep.transport.Connection;
+import lockstep.transport.ConnectionHandler;
+import lockstep.transport.EventLoop;
+import lockstep.transport.Network;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
+
+/** Three servers whose every message a test supplies, with a manual clock and a client. */
+final class ScriptedCluster implements EventLoop, Network {
+  static final long CLUSTER_ID = 77;
+  static final long SESSION_ID = 5;
+  static final List<Integer> NODE_IDS = List.of(0, 1, 2);
+
+  private record Task(long time, long order, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::time).thenComparingLong(Task::order));
+  private final int shardCount;
+  private long now = -123_456_789;
+  private long taskCount;
+
+  final List<Server> servers = NODE_IDS.stream().map(Server::new).toList();
+  final ClientCore client;
+
+  /** Node 0 leads every shard in term 1, and is the only seed. */
+  ScriptedCluster(int shardCount) {
+    this.shardCount = shardCount;
+    client = new ClientCore(this, this, List.of(getAddress(0)), new SplittableRandom(1));
+  }
+
+  static ScriptedCluster connect(int shardCount) {
+    ScriptedCluster cluster = new ScriptedCluster(shardCount);
+    CompletableFuture<Void> connected = cluster.client.connect(ClientCore.NO_TIMEOUT);
+    cluster.advanceMillis(0);
+    connected.join();
+    return cluster;
+  }
+
+  private static Address getAddress(int nodeId) {
+    return new Address("node" + nodeId, 7400);
+  }
+
+  @Override
+  public long nanoTime() {
+    return now;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    tasks.add(new Task(now + delayNanos, taskCount++, task));
+  }
+
+  long getTaskCount() {
+    return taskCount;
+  }
+
+  void advanceMillis(long millis) {
+    long end = now + TimeUnit.MILLISECONDS.toNanos(millis);
+    while (!tasks.isEmpty() && tasks.element().time() <= end) {
+      Task task = tasks.remove();
+      now = Math.max(now, task.time());
+      task.action().run();
+    }
+    now = end;
+  }
+
+  /** Moves the clock without running tasks, as a stopped process sees it. */
+  void pauseMillis(long millis) {
+    now += TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  @Override
+  public void connect(Address address, int lane, EventLoop loop, ConnectionHandler handler) {
+    Server server = servers.get(Integer.parseInt(address.host().substring("node".length())));
+    server.connectCount++;
+    execute(() -> server.accept(handler));
+  }
+
+  @Override
+  public Closeable listen(Address address, Acceptor acceptor) {
+    throw new UnsupportedOperationException("a client never listens");
+  }
+
+  /** Answers handshakes and heartbeats by itself, and queues all other messages for the test. */
+  final class Server {
+    private final int nodeId;
+    private final ArrayDeque<ClientMessage> inbox = new ArrayDeque<>();
+    private Socket socket;
+    boolean isDown;
+    boolean isSilent;
+    long clusterId = CLUSTER_ID;
+    int connectCount;
+
+    Server(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    private void accept(ConnectionHandler handler) {
+      if (isDown) {
+        handler.handleClose("connection refused");
+      } else {
+        socket = new Socket(handler);
+        handler.handleOpen(socket);
+      }
+    }
+
+    boolean isConnected() {
+      return socket != null && !socket.isClosed;
+    }
+
+    void disconnect() {
+      socket.close();
+      advanceMillis(0);
+    }
+
+    void send(ServerMessage... messages) {
+      for (ServerMessage message : messages) {
+        socket.deliver(Codec.of(ServerMessage.class).encode(message));
+      }
+      advanceMillis(0);
+    }
+
+    void reply(long sequence, Result result) {
+      send(new ServerMessage.Reply(0, SESSION_ID, sequence, 100 + sequence, result, List.of()));
+    }
+
+    void announceLeadership(long term) {
+      send(new ServerMessage.RouteChanged(new ShardRoute(0, term, nodeId, NODE_IDS)));
+    }
+
+    /** Returns and removes the messages received so far. */
+    List<ClientMessage> drain() {
+      advanceMillis(0);
+      List<ClientMessage> messages = List.copyOf(inbox);
+      inbox.clear();
+      return messages;
+    }
+
+    List<ClientMessage.Request> drainRequests() {
+      return drain().stream()
+          .filter(ClientMessage.Request.class::isInstance)
+          .map(ClientMessage.Request.class::cast)
+          .toList();
+    }
+
+    List<Operation> drainOperations() {
+      return drainRequests().stream().map(ClientMessage.Request::operation).toList();
+    }
+
+    /** Answers the next message, which must be an attach. */
+    ClientMessage.Attach acceptAttach(long sessionId, long takerEpoch) {
+      advanceMillis(0);
+      ClientMessage.Attach attach = (ClientMessage.Attach) inbox.remove();
+      send(new ServerMessage.Attached(attach.shard(), attach.attachId(), sessionId, takerEpoch));
+      return attach;
+    }
+
+    ClientMessage.Attach acceptAttach() {
+      return acceptAttach(SESSION_ID, 1);
+    }
+
+    private final class Socket implements Connection {
+      private final ConnectionHandler handler;
+      private boolean hasHandshake;
+      private boolean isClosed;
+
+      Socket(ConnectionHandler handler) {
+        this.handler = handler;
+      }
+
+      void deliver(byte[] frame) {
+        execute(
+            () -> {
+              if (!isClosed && !isSilent) {
+                handler.handleFrame(frame, frame.length);
+              }
+            });
+      }
+
+      @Override
+      public void send(byte[] frame, int length) {
+        if (!hasHandshake) {
+          hasHandshake = true;
+          answerHandshake();
+          return;
+        }
+        WireReader reader = new WireReader(frame, 0, length);
+        while (!isClosed && reader.hasRemaining()) {
+          ClientMessage message = Codec.of(ClientMessage.class).read(reader);
+          if (message instanceof ClientMessage.Heartbeat) {
+            deliver(Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply()));
+          } else {
+            inbox.add(message);
+          }
+        }
+      }
+
+      private void answerHandshake() {
+        HandshakeReply reply = new HandshakeReply.Accepted(clusterId, nodeId, shardCount);
+        deliver(Codec.of(HandshakeReply.class).encode(reply));
+        ServerMessage view =
+            new ServerMessage.ClusterView(
+                NODE_IDS.stream().map(id -> new NodeAddress(id, getAddress(id))).toList(),
+                IntStream.range(0, shardCount)
+                    .mapToObj(shard -> new ShardRoute(shard, 1, 0, NODE_IDS))
+                    .toList());
+        deliver(Codec.of(ServerMessage.class).encode(view));
+      }
+
+      @Override
+      public long getQueuedBytes() {
+        return 0;
+      }
+
+      @Override
+      public void setReadingPaused(boolean isPaused) {}
+
+      @Override
+      public String getPeerPrincipal() {
+        return null;
+      }
+
+      @Override
+      public void close() {
+        if (!isClosed) {
+          isClosed = true;
+          execute(() -> handler.handleClose("connection closed"));
+        }
+      }
+    }
+  }
+}

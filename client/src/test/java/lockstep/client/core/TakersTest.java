@@ -1,0 +1,170 @@
+package lockstep.client.core;
+
+import static lockstep.client.core.ClientCore.NO_TIMEOUT;
+import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
+import static lockstep.client.core.ScriptedCluster.SESSION_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import org.junit.jupiter.api.Test;
+
+class TakersTest {
+  private static final ObjectName CHANNEL = ObjectName.of("tasks");
+  private static final Operation CANCEL_DEMAND = new Operation.CancelDemand(CHANNEL);
+  private static final Result DONE = new Result.Done();
+
+  private final ScriptedCluster cluster = ScriptedCluster.connect(1);
+  private final ClientCore client = cluster.client;
+  private final ScriptedCluster.Server leader = cluster.servers.get(0);
+  private final ScriptedCluster.Server follower = cluster.servers.get(1);
+  private final RecordingHandler handler = new RecordingHandler();
+
+  private static DeliveredValue createValue(long valueId, long takerEpoch) {
+    return new DeliveredValue(new DeliveryId(CHANNEL, valueId, 1), takerEpoch, 1, new byte[0]);
+  }
+
+  private static ServerMessage createDelivered(long number) {
+    return new ServerMessage.Delivered(0, SESSION_ID, number, createValue(number, 1));
+  }
+
+  private static Operation createGiveBack(long valueId) {
+    return new Operation.Nack(new DeliveryId(CHANNEL, valueId, 1), false);
+  }
+
+  @Test
+  void mergesTakesIntoOneDemandAheadOfALaterOffer() {
+    client.take(CHANNEL, handler);
+    client.take(CHANNEL, handler);
+    client.submit(new Operation.Offer(CHANNEL, new byte[0]), null, NO_TIMEOUT, handler);
+    leader.acceptAttach(SESSION_ID, 7);
+    assertThat(leader.drainOperations())
+        .hasSize(2)
+        .startsWith(new Operation.AddDemand(CHANNEL, 7, 2));
+  }
+
+  @Test
+  void resumesDeliveriesAfterTheLastNumberAndDropsDuplicates() {
+    IntStream.range(0, 3).forEach(index -> client.take(CHANNEL, handler));
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    leader.send(createDelivered(1));
+    follower.announceLeadership(2);
+    leader.send(createDelivered(3));
+    assertThat(follower.acceptAttach().lastDeliveryNumber()).isEqualTo(1);
+    follower.send(createDelivered(1), createDelivered(2));
+    assertThat(handler.events).containsExactly("value 1", "value 2");
+
+    assertThat(follower.drainOperations()).containsExactly(CANCEL_DEMAND);
+    follower.reply(2, DONE);
+    assertThat(follower.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  @Test
+  void givesBackAValueThatArrivesForACancelledTake() {
+    Cancellable take = client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.drain();
+    take.cancel();
+    assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
+    leader.send(createDelivered(1));
+    assertThat(leader.drainOperations()).containsExactly(createGiveBack(1));
+    assertThat(handler.events).containsExactly("empty");
+  }
+
+  @Test
+  void revokesDeliveriesAndRenewsDemandWhenTheTakerExpires() {
+    client.take(CHANNEL, handler);
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.drain();
+    leader.send(createDelivered(1));
+    assertThat(handler.epoch.hasEnded()).isFalse();
+    leader.send(new ServerMessage.TakerExpired(0, SESSION_ID, 2), createDelivered(2));
+    assertThat(handler.epoch.hasEnded()).isTrue();
+    assertThat(handler.events).containsExactly("value 1");
+    assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 2, 1));
+  }
+
+  @Test
+  void keepsWaitingOnANewSession() {
+    client.take(CHANNEL, handler);
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.send(createDelivered(1));
+    leader.drain();
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    assertThat(handler.epoch.hasEnded()).isTrue();
+    assertThat(leader.acceptAttach(SESSION_ID + 1, 1).lastDeliveryNumber()).isZero();
+    assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  @Test
+  void doesNotApplyAnOldDrainedNoticeToALaterTake() {
+    ServerMessage drained = new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL);
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.send(drained);
+    client.take(CHANNEL, handler);
+    leader.send(drained);
+    assertThat(handler.events).containsExactly("drained");
+    assertThat(leader.drainOperations()).endsWith(CANCEL_DEMAND);
+    leader.reply(2, DONE);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  @Test
+  void givesBackTheValueOfAPollThatTimedOut() {
+    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), handler);
+    leader.acceptAttach();
+    cluster.advanceMillis(1500);
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
+    leader.drain();
+    leader.reply(1, new Result.Taken(createValue(4, 1)));
+    assertThat(leader.drainOperations()).containsExactly(createGiveBack(4));
+  }
+
+  @Test
+  void pollsAgainIfTheRetainedResultWasRevoked() {
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    follower.announceLeadership(2);
+    follower.acceptAttach(SESSION_ID, 2);
+    follower.reply(1, new Result.Taken(createValue(4, 1)));
+    follower.reply(2, new Result.Taken(createValue(5, 2)));
+    assertThat(handler.events).containsExactly("value 5");
+  }
+
+  @Test
+  void cancelsAReservationThatIsGrantedTooLate() {
+    Cancellable reservation = client.reserve(CHANNEL, true, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    leader.drain();
+    reservation.cancel();
+    assertThat(leader.drain()).containsExactly(new ClientMessage.Abandon(0, 1));
+    leader.reply(1, DONE);
+    assertThat(leader.drainOperations())
+        .containsExactly(new Operation.CancelReservation(CHANNEL, 1));
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
+  }
+
+  @Test
+  void doesNotUseAReservationOfAnExpiredSession() {
+    client.reserve(CHANNEL, true, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    leader.drain();
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    handler.reservation.put(new byte[0], handler);
+    leader.acceptAttach(SESSION_ID + 1, 1);
+    Operation.PutReserved put = (Operation.PutReserved) leader.drainOperations().get(0);
+    assertThat(put.reservationSequence()).isZero();
+  }
+}

@@ -1,0 +1,77 @@
+package lockstep.client.core;
+
+import static lockstep.client.core.ClientCore.NO_TIMEOUT;
+import static lockstep.client.core.ScriptedCluster.SESSION_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import org.junit.jupiter.api.Test;
+
+class WatchesTest {
+  private static final ObjectName NAME = ObjectName.of("counter");
+  private final ScriptedCluster cluster = ScriptedCluster.connect(1);
+  private final ClientCore client = cluster.client;
+  private final ScriptedCluster.Server leader = cluster.servers.get(0);
+  private final ScriptedCluster.Server follower = cluster.servers.get(1);
+  private final RecordingHandler handler = new RecordingHandler();
+
+  private static Result createWatching(int version) {
+    return new Result.Watching(version, new byte[] {(byte) version});
+  }
+
+  private static ServerMessage createEvent(int version) {
+    return new ServerMessage.WatchEvent(0, SESSION_ID, NAME, version, new byte[] {(byte) version});
+  }
+
+  private Cancellable startWatch() {
+    Cancellable watch = client.watch(NAME, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    leader.reply(1, createWatching(1));
+    leader.drain();
+    return watch;
+  }
+
+  @Test
+  void resumesFromTheLastVersionAndEndsAtDeletion() {
+    startWatch();
+    leader.send(createEvent(2));
+    follower.announceLeadership(2);
+    assertThat(follower.acceptAttach().watches())
+        .containsExactly(new ClientMessage.WatchPosition(NAME, 2));
+    follower.send(
+        createEvent(2), createEvent(3), new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 4, null));
+    assertThat(handler.events).containsExactly("start 1", "1 to 2", "2 to 3", "absent");
+  }
+
+  @Test
+  void sharesOneSubscriptionUntilTheLastWatchIsCancelled() {
+    Cancellable first = startWatch();
+    RecordingHandler secondHandler = new RecordingHandler();
+    Cancellable second = client.watch(NAME, NO_TIMEOUT, secondHandler);
+    leader.drain();
+    leader.send(createEvent(2));
+    leader.reply(2, createWatching(2));
+    first.cancel();
+    leader.send(createEvent(3));
+    assertThat(leader.drain()).isEmpty();
+    second.cancel();
+
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Unwatch(NAME));
+    assertThat(handler.events).containsExactly("start 1", "1 to 2");
+    assertThat(secondHandler.events).containsExactly("start 2", "2 to 3");
+  }
+
+  @Test
+  void reportsWhatItMissedAsOneEventAfterTheSessionExpires() {
+    startWatch();
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    assertThat(leader.acceptAttach(SESSION_ID + 1, 1).watches()).isEmpty();
+    leader.send(new ServerMessage.Reply(0, SESSION_ID + 1, 1, 1, createWatching(9), List.of()));
+    assertThat(handler.events).containsExactly("start 1", "1 to 9");
+  }
+}
