@@ -1,5 +1,7 @@
 package lockstep.harness;
 
+import lockstep.benchmark.BenchCommand;
+import lockstep.benchmark.DemoCommand;
 import lockstep.simulation.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,6 +13,8 @@ import picocli.CommandLine.ScopeType;
     name = "lockstep",
     subcommands = {
       SimulateCommand.class,
+      DemoCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class HarnessMain {

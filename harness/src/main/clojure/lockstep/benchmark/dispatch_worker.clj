@@ -1,0 +1,60 @@
+(ns lockstep.benchmark.dispatch-worker
+  "Runs the example application, and records each step for the audit."
+  (:require [dispatch.core :as dispatch]
+            [dispatch.steps :as steps]
+            [lockstep.async :as lsa]
+            [lockstep.benchmark.dispatch-producer :as producer]
+            [lockstep.core :as ls])
+  (:import (lockstep.benchmark.dispatch AttemptLog DispatchSettings)
+           (lockstep.benchmark.measurement RunClock)))
+
+(set! *warn-on-reflection* true)
+
+(def ^:private defective-task-id 1)
+
+(defn- plant-defect
+  "Returns `dispatch!` with `defect` in its handling of one task."
+  [dispatch! defect]
+  (fn [tasks task]
+    (if (= defective-task-id (:id task))
+      (case (str defect)
+        "LOSS" (do (lsa/ack! tasks task) nil)
+        "DUPLICATE" (let [charge (dispatch/calculate-charge @(:parcel task) task)]
+                      (ls/dosync (dispatch/apply-task! task charge))
+                      (dispatch! tasks task)))
+      (dispatch! tasks task))))
+
+(defn- select-dispatch-function [^DispatchSettings settings]
+  (cond-> (case (str (.mode settings))
+            "TRANSACTION" dispatch/dispatch!
+            "STEPS" steps/dispatch!)
+    (.plantedDefect settings) (plant-defect (.plantedDefect settings))))
+
+(defn- sleep
+  "Sleeps for `millis`, and returns the elapsed microseconds."
+  ^long [^long millis]
+  (if (zero? millis)
+    0
+    (let [start (RunClock/readEpochMicros)]
+      (Thread/sleep millis)
+      (- (RunClock/readEpochMicros) start))))
+
+(defn start-consumer
+  "Dispatches the tasks on `channel-name` until the returned consumer is closed."
+  [client prefix channel-name ^DispatchSettings settings ^AttemptLog log]
+  (let [tasks (lsa/chan client channel-name (long (.bufferSize settings)))
+        counter (producer/get-counter client prefix)
+        dispatch! (select-dispatch-function settings)]
+    (lsa/consume
+     tasks
+     (fn [task]
+       (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))
+             sleep-micros (sleep (.handlerMillis settings))
+             driver (dispatch! tasks task)]
+         (.recordAcknowledgement log attempt (RunClock/readEpochMicros) sleep-micros
+                                 (:version driver 0) (= (:parcel task) (:parcel driver)))
+         (when (:counted? task)
+           (.recordCounterSwapSent log attempt)
+           (dispatch/count-task! counter task)
+           (.recordCounterSwapAcknowledged log attempt))))
+     {:concurrency (.concurrency settings)})))

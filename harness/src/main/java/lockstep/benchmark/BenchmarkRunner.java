@@ -1,0 +1,181 @@
+package lockstep.benchmark;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import lockstep.benchmark.measurement.RunClock;
+import lockstep.benchmark.measurement.Threads;
+import lockstep.benchmark.report.BenchmarkResult;
+import lockstep.benchmark.workload.LoadSettings;
+import lockstep.benchmark.workload.Machines;
+import lockstep.benchmark.workload.RunContext;
+import lockstep.benchmark.workload.Workload;
+import lockstep.local.LocalCluster;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one machine through a run: cluster, data, load, faults and audit. */
+final class BenchmarkRunner {
+  /** Lets the load's threads start before the first operation is due. */
+  private static final long START_DELAY_MICROS = 100_000;
+
+  /** The settings in which the machines of one run may differ. */
+  private static final Set<String> MACHINE_SETTINGS =
+      Set.of(
+          "servers",
+          "machine-index",
+          "client-cores",
+          "worker-jvm-option",
+          "kill-worker-at",
+          "freeze-worker-at",
+          "recover-after-s",
+          "json",
+          "series",
+          "report",
+          "work-dir",
+          "keep-files");
+
+  private final RunOptions run;
+  private final ClusterOptions clusterOptions;
+  private final FaultOptions faults;
+  private final PrintWriter log;
+  private @Nullable LocalCluster cluster;
+
+  BenchmarkRunner(
+      RunOptions run, ClusterOptions clusterOptions, FaultOptions faults, PrintWriter log) {
+    this.run = run;
+    this.clusterOptions = clusterOptions;
+    this.faults = faults;
+    this.log = log;
+  }
+
+  /** Returns the result on machine 0, and empty on the others. */
+  Optional<BenchmarkResult> runWorkload(
+      String name,
+      Map<String, String> settings,
+      LoadSettings load,
+      Function<RunContext, Workload> createWorkload)
+      throws Exception {
+    try (RunResources resources = new RunResources(log)) {
+      try {
+        RunContext context = createContext(name, settings, load, resources);
+        return measure(name, settings, context, resources.add(createWorkload.apply(context)));
+      } finally {
+        requireNoServerFailure();
+      }
+    }
+  }
+
+  /** A server that exits by itself fails the run, and is the cause of any other failure. */
+  private void requireNoServerFailure() throws IOException {
+    for (int node = 0; cluster != null && node < cluster.getNodeCount(); node++) {
+      cluster.requireNoFailure(node);
+    }
+  }
+
+  private Optional<BenchmarkResult> measure(
+      String name, Map<String, String> settings, RunContext context, Workload workload)
+      throws Exception {
+    LoadSettings load = context.load();
+    workload.prepare();
+    context.machines().exchange("prepared", true);
+
+    RunClock clock =
+        new RunClock(RunClock.readEpochMicros() + START_DELAY_MICROS + load.warmupMicros());
+    RunMonitor monitor = new RunMonitor(clock, load, workload, this::getServerProcesses);
+    FaultInjector injector = new FaultInjector(faults, cluster, workload, clock, log);
+    runConcurrently(
+        monitor,
+        List.of(
+            threadIndex -> workload.run(clock),
+            threadIndex -> monitor.measureCpu(),
+            threadIndex -> injector.run(load.durationMicros())));
+
+    Path recordFile = context.directory().resolve("records");
+    try (OutputStream output = Files.newOutputStream(recordFile)) {
+      workload.writeRecords(output);
+    }
+    if (run.machineIndex != 0) {
+      context.machines().sendFile(recordFile);
+      return Optional.empty();
+    }
+    Workload.Outcome outcome = workload.evaluate(context.machines().receiveFiles(recordFile));
+    Map<String, Number> figures =
+        monitor.getFigures(outcome.measurements().total().operationCount(), run.machineCount);
+    figures.putAll(outcome.counts());
+    Map<String, String> effectiveSettings = new LinkedHashMap<>(settings);
+    effectiveSettings.put("seed", Long.toString(context.seed()));
+    return Optional.of(
+        new BenchmarkResult(
+            name,
+            effectiveSettings,
+            outcome.measurements(),
+            injector.getEvents(),
+            figures,
+            outcome.audit()));
+  }
+
+  private RunContext createContext(
+      String name, Map<String, String> settings, LoadSettings load, RunResources resources)
+      throws Exception {
+    Path directory = resources.createDirectory(run.workDirectory, run.keepsFiles);
+    String servers = clusterOptions.servers;
+    if (servers == null) {
+      log.printf("starting %d servers%n", clusterOptions.nodeCount);
+      cluster = resources.add(clusterOptions.startCluster(directory.resolve("cluster")));
+      servers = cluster.getServerList();
+    }
+    clusterOptions.pinClients();
+    String runId =
+        Objects.requireNonNullElse(run.runId, UUID.randomUUID().toString().substring(0, 8));
+    Machines machines =
+        resources.add(new Machines(servers, run.prefix, runId, run.machineIndex, run.machineCount));
+    Map<String, String> sharedSettings = new TreeMap<>(settings);
+    sharedSettings.keySet().removeAll(MACHINE_SETTINGS);
+    List<String> commands = machines.exchange("settings", name + " " + sharedSettings);
+    if (commands.stream().distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          "the machines of run "
+              + runId
+              + " have different options:\n"
+              + String.join("\n", commands));
+    }
+    long proposedSeed =
+        run.seed != null ? run.seed : ThreadLocalRandom.current().nextLong(1L << 48);
+    long seed = machines.exchange("seed", proposedSeed).get(0);
+    return new RunContext(servers, run.prefix, seed, load, machines, directory, log);
+  }
+
+  private void runConcurrently(RunMonitor monitor, List<Threads.Task> tasks) throws Exception {
+    Thread progress = new Thread(() -> monitor.printProgress(log), "benchmark-progress");
+    progress.start();
+    try {
+      Threads.runAll(tasks.size(), index -> tasks.get(index).run(index));
+    } finally {
+      progress.interrupt();
+    }
+  }
+
+  private List<ProcessHandle> getServerProcesses() {
+    LocalCluster startedCluster = cluster;
+    if (startedCluster == null) {
+      return List.of();
+    }
+    return IntStream.range(0, clusterOptions.nodeCount)
+        .mapToObj(node -> ProcessHandle.of(startedCluster.getProcessId(node)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+}

@@ -1,0 +1,91 @@
+package lockstep.benchmark;
+
+import static lockstep.benchmark.BenchCommand.requireOption;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.local.LocalCluster;
+import lockstep.local.LocalClusterOptions;
+import lockstep.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select the cluster, or describe the one to start. */
+final class ClusterOptions {
+  private static final String CORE_LIST_PATTERN = "\\d+(-\\d+)?(,\\d+(-\\d+)?)*";
+
+  @Option(
+      names = "--servers",
+      paramLabel = "HOST:PORT,...",
+      description = "Use this cluster instead of starting one.")
+  @Nullable String servers;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Servers to start (default 3).")
+  int nodeCount = 3;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards to create (default 64).")
+  int shardCount = 64;
+
+  @Option(
+      names = "--server-cores",
+      paramLabel = "CORES",
+      split = "/",
+      description = "Pin the servers with taskset, as in 0-3/4-7/8-11.")
+  List<String> serverCores = new ArrayList<>();
+
+  @Option(
+      names = "--client-cores",
+      paramLabel = "CORES",
+      description = "Pin this process and the workers, as in 12-23.")
+  @Nullable String clientCores;
+
+  @Option(names = "--server-jvm-option", paramLabel = "OPTION", description = "Repeatable.")
+  List<String> serverJvmOptions = new ArrayList<>();
+
+  @Option(names = "--server-property", paramLabel = "KEY=VALUE", description = "Repeatable.")
+  Map<String, String> serverProperties = new LinkedHashMap<>();
+
+  void validate() {
+    requireOption(nodeCount >= 1, "--nodes must be at least 1");
+    requireOption(
+        shardCount >= 1 && shardCount <= Limits.MAX_SHARD_COUNT,
+        "--shards must be 1 to " + Limits.MAX_SHARD_COUNT);
+    requireOption(
+        servers == null
+            || (serverCores.isEmpty() && serverJvmOptions.isEmpty() && serverProperties.isEmpty()),
+        "--server-cores, --server-jvm-option and --server-property cannot be used with --servers");
+    requireOption(
+        serverCores.isEmpty()
+            || (serverCores.size() == nodeCount
+                && serverCores.stream().allMatch(cores -> cores.matches(CORE_LIST_PATTERN))),
+        "--server-cores needs a list of cores for each of "
+            + nodeCount
+            + " servers, as in 0-3/4-7/8-11");
+    requireOption(
+        clientCores == null || clientCores.matches(CORE_LIST_PATTERN),
+        "--client-cores needs a list of cores, as in 12-23");
+  }
+
+  LocalCluster startCluster(Path directory) throws IOException {
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory).setNodeCount(nodeCount).setShardCount(shardCount);
+    if (!serverCores.isEmpty()) {
+      options.setCommandPrefix(node -> List.of("taskset", "-c", serverCores.get(node)));
+    }
+    serverJvmOptions.forEach(options::addJvmOptions);
+    serverProperties.forEach(options::setProperty);
+    return LocalCluster.start(options);
+  }
+
+  /** Pins every thread of this process; processes started later inherit the cores. */
+  void pinClients() throws IOException, InterruptedException {
+    if (clientCores != null) {
+      String processId = Long.toString(ProcessHandle.current().pid());
+      SystemCommands.run("taskset", "-a", "-c", "-p", clientCores, processId);
+    }
+  }
+}

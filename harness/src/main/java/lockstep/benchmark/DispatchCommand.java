@@ -1,0 +1,127 @@
+package lockstep.benchmark;
+
+import static lockstep.benchmark.BenchCommand.requireOption;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import lockstep.benchmark.dispatch.DispatchSettings;
+import lockstep.benchmark.dispatch.DispatchWorkload;
+import lockstep.benchmark.workload.LoadSettings;
+import lockstep.benchmark.workload.RunContext;
+import lockstep.benchmark.workload.Workload;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bench dispatch}. */
+@Command(name = "dispatch", description = "Run the dispatch job (default rate 30,000/s).")
+final class DispatchCommand extends WorkloadCommand {
+  private static final int DEFAULT_RATE = 30_000;
+  private static final int DRIVER_COUNT = 200_000;
+  private static final int PARCEL_COUNT = 1_800_000;
+  private static final int DEPOT_COUNT = 50_000;
+  private static final int MAX_TASK_COUNT = 1_000_000_000;
+
+  /** The default concurrency sustains the rate while handlers wait this long for the cluster. */
+  private static final int HANDLER_ALLOWANCE_MILLIS = 30;
+
+  private static final int MIN_DEFAULT_CONCURRENCY = 4;
+
+  @Option(names = "--mode", description = "transaction (default) or steps.")
+  DispatchSettings.Mode mode = DispatchSettings.Mode.TRANSACTION;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "F",
+      description = "Data size; 1 (default) is 2,000,000 atoms and 50,000 refs.")
+  double scale = 1;
+
+  @Option(names = "--channels", paramLabel = "N", description = "Chosen by Zipf(0.99) (default 1).")
+  int channelCount = 1;
+
+  @Option(names = "--buffer", paramLabel = "N", description = "Channel size (default 1,000,000).")
+  int bufferSize = 1_000_000;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description = "A quarter are producers, the rest workers (default 400).")
+  int clientCount = 400;
+
+  @Option(
+      names = "--worker-processes",
+      paramLabel = "N",
+      description = "Processes for the worker clients, on each machine (default 4).")
+  int workerProcessCount = 4;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description = "Tasks that a consumer handles at once (default: from the rate).")
+  @Nullable Integer concurrency;
+
+  @Option(names = "--handler-ms", paramLabel = "T", description = "Sleep in each task (default 0).")
+  int handlerMillis;
+
+  @Option(names = "--plant", description = "duplicate or loss: a defect that must fail the audit.")
+  DispatchSettings.@Nullable Defect plantedDefect;
+
+  @Option(
+      names = "--worker-jvm-option",
+      paramLabel = "OPTION",
+      description = "Repeatable; replaces the default options.")
+  List<String> workerJvmOptions = new ArrayList<>();
+
+  @Override
+  LoadSettings createLoadSettings() {
+    LoadSettings load = run.createLoadSettings(DEFAULT_RATE, run.machineCount, clientCount);
+    requireOption(scale >= 0.0001 && scale <= 100, "--scale must be 0.0001 to 100");
+    requireOption(
+        channelCount >= 1 && bufferSize >= 1, "--channels and --buffer must be at least 1");
+    requireOption(handlerMillis >= 0, "--handler-ms must not be negative");
+    requireOption(concurrency == null || concurrency >= 1, "--concurrency must be at least 1");
+    requireOption(workerProcessCount >= 1, "--worker-processes must be at least 1");
+    requireOption(
+        DispatchSettings.countProducers(clientCount) >= run.machineCount
+            && countWorkerClients() >= workerProcessCount * run.machineCount,
+        "--clients must provide a producer for each machine and a worker for each worker process");
+    requireOption(
+        load.createSchedule().getOperationCount() <= MAX_TASK_COUNT,
+        "--rate and --duration-s give more than " + MAX_TASK_COUNT + " tasks");
+    run.rate = load.rate();
+    if (concurrency == null) {
+      double taskCount = load.rate() * (handlerMillis + HANDLER_ALLOWANCE_MILLIS) / 1000;
+      concurrency =
+          Math.max(MIN_DEFAULT_CONCURRENCY, (int) Math.ceil(taskCount / countWorkerClients()));
+    }
+    return load;
+  }
+
+  private int countWorkerClients() {
+    return clientCount - DispatchSettings.countProducers(clientCount);
+  }
+
+  @Override
+  Workload createWorkload(RunContext context) {
+    return new DispatchWorkload(
+        context,
+        new DispatchSettings(
+            mode,
+            (int) Math.round(DRIVER_COUNT * scale),
+            (int) Math.round(PARCEL_COUNT * scale),
+            (int) Math.round(DEPOT_COUNT * scale),
+            channelCount,
+            bufferSize,
+            workerProcessCount,
+            Objects.requireNonNull(concurrency),
+            handlerMillis,
+            plantedDefect,
+            workerJvmOptions));
+  }
+
+  @Override
+  int getWorkerProcessCount() {
+    return workerProcessCount;
+  }
+}

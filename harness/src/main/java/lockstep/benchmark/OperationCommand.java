@@ -1,0 +1,105 @@
+package lockstep.benchmark;
+
+import static lockstep.benchmark.BenchCommand.requireOption;
+
+import lockstep.benchmark.operation.AuditedOperation;
+import lockstep.benchmark.operation.ChannelRoundTrip;
+import lockstep.benchmark.operation.CounterIncrement;
+import lockstep.benchmark.operation.KeyUpdate;
+import lockstep.benchmark.operation.OperationWorkload;
+import lockstep.benchmark.operation.Transfer;
+import lockstep.benchmark.workload.LoadSettings;
+import lockstep.benchmark.workload.RunContext;
+import lockstep.benchmark.workload.Workload;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The subcommands of {@code bench} that measure a single operation. */
+abstract class OperationCommand extends WorkloadCommand {
+  private static final int DEFAULT_IN_FLIGHT_COUNT = 1024;
+
+  @Option(
+      names = "--in-flight",
+      paramLabel = "N",
+      description = "Operations in flight, closed loop (default 1,024 without --rate).")
+  @Nullable Integer inFlightCount;
+
+  @Option(names = "--clients", paramLabel = "N", description = "Clients (default 4).")
+  int clientCount = 4;
+
+  abstract AuditedOperation createOperation(RunContext context);
+
+  void validateOperationOptions() {}
+
+  @Override
+  LoadSettings createLoadSettings() {
+    requireOption(run.rate == null || inFlightCount == null, "use --rate or --in-flight, not both");
+    validateOperationOptions();
+    int effectiveCount = inFlightCount == null ? DEFAULT_IN_FLIGHT_COUNT : inFlightCount;
+    inFlightCount = run.rate == null ? effectiveCount : null;
+    return run.createLoadSettings(0, effectiveCount, clientCount);
+  }
+
+  @Override
+  Workload createWorkload(RunContext context) {
+    return new OperationWorkload(context, createOperation(context));
+  }
+
+  @Command(name = "hot-counter", description = "Swap one counter.")
+  static final class HotCounterCommand extends OperationCommand {
+    @Override
+    AuditedOperation createOperation(RunContext context) {
+      return new CounterIncrement(context);
+    }
+  }
+
+  @Command(name = "zipf", description = "Swap atoms of 200 bytes, chosen by a Zipf distribution.")
+  static final class ZipfCommand extends OperationCommand {
+    @Option(names = "--keys", paramLabel = "N", description = "Atoms (default 100,000).")
+    int keyCount = 100_000;
+
+    @Option(names = "--exponent", paramLabel = "S", description = "0 is uniform (default 0.99).")
+    double exponent = 0.99;
+
+    @Override
+    void validateOperationOptions() {
+      requireOption(keyCount >= 1, "--keys must be at least 1");
+      requireOption(exponent >= 0, "--exponent must not be negative");
+    }
+
+    @Override
+    AuditedOperation createOperation(RunContext context) {
+      return new KeyUpdate(context, keyCount, exponent);
+    }
+  }
+
+  @Command(name = "transfer", description = "Move an amount between two refs in a transaction.")
+  static final class TransferCommand extends OperationCommand {
+    @Option(names = "--refs", paramLabel = "N", description = "Refs (default 50,000).")
+    int refCount = 50_000;
+
+    @Option(
+        names = "--pattern",
+        description = "uniform (default), zipf, hub (one ref in every transfer) or pair (two).")
+    Transfer.Pattern pattern = Transfer.Pattern.UNIFORM;
+
+    @Override
+    void validateOperationOptions() {
+      requireOption(refCount >= 2, "--refs must be at least 2");
+    }
+
+    @Override
+    AuditedOperation createOperation(RunContext context) {
+      return new Transfer(context, pattern, refCount);
+    }
+  }
+
+  @Command(name = "channel", description = "Put, take and acknowledge 200 bytes on one channel.")
+  static final class ChannelCommand extends OperationCommand {
+    @Override
+    AuditedOperation createOperation(RunContext context) {
+      return new ChannelRoundTrip(context);
+    }
+  }
+}

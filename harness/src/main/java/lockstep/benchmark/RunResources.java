@@ -1,0 +1,51 @@
+package lockstep.benchmark;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.stream.Stream;
+
+/** Releases a run's processes and files in reverse order, also on SIGINT and SIGTERM. */
+final class RunResources implements AutoCloseable {
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final PrintWriter log;
+
+  RunResources(PrintWriter log) {
+    this.log = log;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "benchmark-cleanup"));
+  }
+
+  synchronized <T extends AutoCloseable> T add(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  Path createDirectory(Path parent, boolean isKept) throws IOException {
+    Path directory = Files.createTempDirectory(Files.createDirectories(parent), "lockstep-bench-");
+    add(isKept ? () -> log.println("kept " + directory) : () -> deleteRecursively(directory));
+    return directory;
+  }
+
+  private static void deleteRecursively(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        log.println("cleanup failed: " + e);
+      }
+    }
+  }
+}

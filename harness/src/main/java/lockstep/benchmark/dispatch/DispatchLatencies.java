@@ -1,0 +1,63 @@
+package lockstep.benchmark.dispatch;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import lockstep.benchmark.measurement.LatencyRecorder;
+import lockstep.benchmark.measurement.Measurements;
+import lockstep.benchmark.measurement.Schedule;
+
+/** Computes each task's latency, from its scheduled put to its acknowledgement. */
+final class DispatchLatencies {
+  /** An acknowledged task. Each time is on the run clock of the machine that observed it. */
+  private interface TaskVisitor {
+    void visit(int producer, long scheduledMicros, int worker, long startMicros, Attempt attempt);
+  }
+
+  private DispatchLatencies() {}
+
+  /** Both lists have one element per machine. */
+  static Measurements measure(
+      Schedule schedule, long durationMicros, List<Path> recordFiles, List<Long> clockOrigins)
+      throws IOException {
+    ClockOffsets offsets = new ClockOffsets(recordFiles.size(), durationMicros);
+    visitTasks(
+        schedule,
+        recordFiles,
+        clockOrigins,
+        (producer, scheduledMicros, worker, startMicros, attempt) ->
+            offsets.addSample(producer, scheduledMicros, worker, startMicros));
+    LatencyRecorder recorder = new LatencyRecorder(durationMicros);
+    visitTasks(
+        schedule,
+        recordFiles,
+        clockOrigins,
+        (producer, scheduledMicros, worker, startMicros, attempt) -> {
+          long offsetMicros = offsets.getOffsetMicros(producer, scheduledMicros, worker);
+          long completedMicros = startMicros - offsetMicros + attempt.durationMicros();
+          recorder.record(scheduledMicros, completedMicros, attempt.sleepMicros());
+        });
+    return recorder.summarize();
+  }
+
+  private static void visitTasks(
+      Schedule schedule, List<Path> recordFiles, List<Long> clockOrigins, TaskVisitor visitor)
+      throws IOException {
+    for (int machine = 0; machine < recordFiles.size(); machine++) {
+      int worker = machine;
+      long originMicros = clockOrigins.get(machine);
+      AttemptLog.readAttempts(
+          recordFiles.get(machine),
+          attempt -> {
+            if (attempt.isAcknowledged()) {
+              visitor.visit(
+                  attempt.taskId() % recordFiles.size(),
+                  schedule.getTimeMicros(attempt.taskId()),
+                  worker,
+                  attempt.startEpochMicros() - originMicros,
+                  attempt);
+            }
+          });
+    }
+  }
+}

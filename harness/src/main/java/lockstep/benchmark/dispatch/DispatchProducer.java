@@ -1,0 +1,23 @@
+package lockstep.benchmark.dispatch;
+
+import java.util.concurrent.CompletableFuture;
+
+/** One client that loads data, puts tasks and reads the state. */
+public interface DispatchProducer extends DispatchState {
+  /** Creates the driver, or restores its initial value. */
+  CompletableFuture<?> resetDriver(int driver);
+
+  CompletableFuture<?> resetParcel(int parcel, int serial);
+
+  /** Deletes the parcel if it exists. */
+  CompletableFuture<?> deleteParcel(int parcel);
+
+  CompletableFuture<?> resetDepot(int depot);
+
+  CompletableFuture<?> resetCounter();
+
+  /** Completes when the channel has acknowledged the put. */
+  CompletableFuture<?> putTask(Task task);
+
+  void deleteChannels();
+}

@@ -1,0 +1,42 @@
+package lockstep.benchmark.dispatch;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of the dispatch job.
+ *
+ * @param workerProcessCount worker processes on each machine
+ * @param concurrency tasks that each consumer handles at a time
+ * @param handlerMillis deliberate sleep in each task
+ * @param plantedDefect a defect that the audit must find
+ */
+public record DispatchSettings(
+    Mode mode,
+    int driverCount,
+    int parcelCount,
+    int depotCount,
+    int channelCount,
+    int bufferSize,
+    int workerProcessCount,
+    int concurrency,
+    int handlerMillis,
+    @Nullable Defect plantedDefect,
+    List<String> workerJvmOptions) {
+  /** How a worker applies a task. */
+  public enum Mode {
+    TRANSACTION,
+    STEPS
+  }
+
+  /** What a worker does wrong with one task, without recording it. */
+  public enum Defect {
+    DUPLICATE,
+    LOSS
+  }
+
+  /** Returns how many of {@code clientCount} clients are producers; the others are workers. */
+  public static int countProducers(int clientCount) {
+    return Math.max(1, clientCount / 4);
+  }
+}

@@ -1,0 +1,178 @@
+package lockstep.benchmark.dispatch;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import lockstep.benchmark.measurement.LoadGenerator;
+import lockstep.benchmark.measurement.Measurements;
+import lockstep.benchmark.measurement.RunClock;
+import lockstep.benchmark.workload.Bulk;
+import lockstep.benchmark.workload.ClojureApi;
+import lockstep.benchmark.workload.Machines;
+import lockstep.benchmark.workload.RunContext;
+import lockstep.benchmark.workload.Workload;
+
+/** The dispatch job: producers in this process, and the example application in worker processes. */
+public final class DispatchWorkload implements Workload {
+  private static final int DRAIN_POLL_INTERVAL_MILLIS = 100;
+
+  /** Exceeds the time after which the cluster redelivers the tasks of a silent worker. */
+  private static final long REDELIVERY_TIMEOUT_MICROS = 7_000_000;
+
+  /** Exceeds the clients' operation timeout. */
+  private static final long DRAIN_TIMEOUT_MICROS = 45_000_000;
+
+  private final RunContext context;
+  private final Machines machines;
+  private final DispatchPlan plan;
+  private final List<String> channelNames;
+  private final WorkerProcesses workers = new WorkerProcesses();
+  private final List<Closeable> clients = new ArrayList<>();
+  private final List<DispatchProducer> producers = new ArrayList<>();
+
+  /** Each machine's {@link RunClock#originEpochMicros}. */
+  private List<Long> clockOrigins = List.of();
+
+  public DispatchWorkload(RunContext context, DispatchSettings settings) {
+    this.context = context;
+    machines = context.machines();
+    plan = new DispatchPlan(context.seed(), settings, context.load());
+    channelNames =
+        IntStream.range(0, settings.channelCount())
+            .mapToObj(index -> context.createUniqueName("tasks/" + index))
+            .toList();
+  }
+
+  @Override
+  public void prepare() throws IOException, InterruptedException, ExecutionException {
+    workers.start(context, plan, channelNames);
+    int producerCount = DispatchSettings.countProducers(context.load().clientCount());
+    clients.addAll(ClojureApi.connectAll(context.servers(), machines.getShare(producerCount)));
+    for (Closeable client : clients) {
+      producers.add(
+          (DispatchProducer)
+              ClojureApi.loadFunction("lockstep.benchmark.dispatch-producer", "create-producer")
+                  .invoke(client, context.prefix(), channelNames, plan.getSettings().bufferSize()));
+    }
+    loadData();
+    workers.awaitReady();
+  }
+
+  private void loadData() throws InterruptedException, ExecutionException {
+    Bulk<DispatchProducer> bulk = new Bulk<>(producers, context.log());
+    DispatchSettings settings = plan.getSettings();
+    producers.get(0).resetCounter().get();
+    bulk.runShare(machines, "loading depots", settings.depotCount(), DispatchProducer::resetDepot);
+    bulk.runShare(
+        machines, "loading drivers", settings.driverCount(), DispatchProducer::resetDriver);
+    bulk.runShare(
+        machines,
+        "loading parcels",
+        plan.getParcelNameCount(),
+        (producer, parcel) -> {
+          OptionalInt serial = plan.findSerial(parcel, 0);
+          return serial.isPresent()
+              ? producer.resetParcel(parcel, serial.getAsInt())
+              : producer.deleteParcel(parcel);
+        });
+  }
+
+  @Override
+  public void run(RunClock clock)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    new LoadGenerator(
+            clock,
+            machines.getIndex(),
+            machines.getCount(),
+            (caller, id) ->
+                producers.get((int) (caller % producers.size())).putTask(plan.createTask((int) id)),
+            (scheduledMicros, completedMicros) -> {})
+        .runOpenLoop(plan.getSchedule(), context.load().rate());
+    clockOrigins = machines.exchange("clock-origin", clock.originEpochMicros());
+    awaitDrain(clock);
+    workers.stop();
+  }
+
+  /**
+   * Waits until every task is acknowledged, or no more progress can be expected: a killed worker
+   * may have committed tasks without recording it. The audit decides whether a task is missing.
+   */
+  private void awaitDrain(RunClock clock) throws InterruptedException {
+    long previousCount = -1;
+    long progressMicros = 0;
+    while (true) {
+      long acknowledgedCount = sumOverMachines("acknowledged", AttemptLog::getAcknowledgedCount);
+      long attemptCount = sumOverMachines("attempted", AttemptLog::getAttemptCount);
+      if (acknowledgedCount != previousCount) {
+        previousCount = acknowledgedCount;
+        progressMicros = clock.readMicros();
+      }
+      long timeoutMicros =
+          plan.getSettings().handlerMillis() * 1000L
+              + (attemptCount >= plan.getTaskCount()
+                  ? REDELIVERY_TIMEOUT_MICROS
+                  : DRAIN_TIMEOUT_MICROS);
+      if (acknowledgedCount >= plan.getTaskCount()
+          || clock.readMicros() - progressMicros > timeoutMicros) {
+        return;
+      }
+      Thread.sleep(DRAIN_POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private long sumOverMachines(String key, ToLongFunction<AttemptLog> getCount) {
+    long ownCount = workers.getLogs().stream().mapToLong(getCount).sum();
+    return machines.publish(key, ownCount).stream().mapToLong(Long::longValue).sum();
+  }
+
+  @Override
+  public void writeRecords(OutputStream output) throws IOException {
+    for (AttemptLog log : workers.getLogs()) {
+      log.writeTo(output);
+    }
+  }
+
+  @Override
+  public Outcome evaluate(List<Path> recordFiles)
+      throws IOException, InterruptedException, ExecutionException {
+    DispatchAudit audit = new DispatchAudit(plan);
+    for (Path file : recordFiles) {
+      AttemptLog.readAttempts(file, audit::addAttempt);
+    }
+    String verdict = audit.checkFinalState(producers, context.log());
+    producers.get(0).deleteChannels();
+    Measurements measurements =
+        DispatchLatencies.measure(
+            plan.getSchedule(), context.load().durationMicros(), recordFiles, clockOrigins);
+    return new Outcome(measurements, verdict, audit.getCounts());
+  }
+
+  @Override
+  public long getCompletedCount() {
+    return workers.getLogs().stream().mapToLong(AttemptLog::getAcknowledgedCount).sum();
+  }
+
+  @Override
+  public String getBusiestObjectName() {
+    return channelNames.get(0);
+  }
+
+  @Override
+  public List<ProcessHandle> getWorkerProcesses() {
+    return workers.getHandles();
+  }
+
+  @Override
+  public void close() throws IOException {
+    workers.close();
+    ClojureApi.closeAll(clients);
+  }
+}

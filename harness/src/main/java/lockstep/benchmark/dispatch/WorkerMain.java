@@ -1,0 +1,59 @@
+package lockstep.benchmark.dispatch;
+
+import com.google.gson.Gson;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.benchmark.workload.ClojureApi;
+
+/**
+ * A worker process of the dispatch job. It prints {@link #READY_LINE} once its consumers run, and
+ * drains them and exits when its standard input ends, so it never outlives its parent.
+ */
+public final class WorkerMain {
+  static final String READY_LINE = "ready";
+
+  /** The process's argument, as JSON. It has one client per element of {@code channelsByClient}. */
+  record Assignment(
+      String servers,
+      String prefix,
+      DispatchSettings settings,
+      List<List<String>> channelsByClient,
+      String logFile,
+      long logCapacity) {}
+
+  private WorkerMain() {}
+
+  public static void main(String[] arguments) {
+    try {
+      runWorkers(new Gson().fromJson(arguments[0], Assignment.class));
+      System.exit(0);
+    } catch (IOException | RuntimeException e) {
+      System.err.println("worker process failed: " + e);
+      System.exit(1);
+    }
+  }
+
+  private static void runWorkers(Assignment assignment) throws IOException {
+    AttemptLog log = new AttemptLog(Path.of(assignment.logFile()), assignment.logCapacity());
+    List<Closeable> clients = new ArrayList<>();
+    List<Closeable> consumers = new ArrayList<>();
+    for (List<String> channels : assignment.channelsByClient()) {
+      Closeable client = ClojureApi.connect(assignment.servers());
+      clients.add(client);
+      for (String channel : channels) {
+        consumers.add(
+            (Closeable)
+                ClojureApi.loadFunction("lockstep.benchmark.dispatch-worker", "start-consumer")
+                    .invoke(client, assignment.prefix(), channel, assignment.settings(), log));
+      }
+    }
+    System.out.println(READY_LINE);
+    System.in.transferTo(OutputStream.nullOutputStream());
+    ClojureApi.closeAll(consumers);
+    ClojureApi.closeAll(clients);
+  }
+}

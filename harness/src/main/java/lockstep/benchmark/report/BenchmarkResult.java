@@ -1,0 +1,68 @@
+package lockstep.benchmark.report;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonObject;
+import java.util.List;
+import java.util.Map;
+import lockstep.benchmark.measurement.IntervalSummary;
+import lockstep.benchmark.measurement.Measurements;
+import lockstep.benchmark.workload.Violations;
+
+/**
+ * Everything that a run reports.
+ *
+ * @param settings the effective options, by name
+ * @param figures further figures, by their JSON names
+ * @param audit {@link Violations#NONE} or a description of the violations
+ */
+public record BenchmarkResult(
+    String workload,
+    Map<String, String> settings,
+    Measurements measurements,
+    List<Event> events,
+    Map<String, Number> figures,
+    String audit) {
+  private static final Gson GSON =
+      new GsonBuilder()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .disableHtmlEscaping()
+          .create();
+
+  /** A fault or a recovery, {@code timeS} seconds into the measured interval. */
+  public record Event(double timeS, String description) {}
+
+  public boolean isAuditClean() {
+    return audit.equals(Violations.NONE);
+  }
+
+  /** Returns one line, which ends with the main figures. */
+  public String formatJson(boolean includesSeries) {
+    JsonObject json = new JsonObject();
+    json.addProperty("workload", workload);
+    json.add("settings", GSON.toJsonTree(settings));
+    if (includesSeries) {
+      json.add("series", GSON.toJsonTree(measurements.series()));
+    }
+    json.add("windows", GSON.toJsonTree(measurements.windows()));
+    json.add("events", GSON.toJsonTree(events));
+    figures.forEach(json::addProperty);
+    IntervalSummary total = measurements.total();
+    json.addProperty("operation_count", total.operationCount());
+    json.addProperty("late_count", total.lateCount());
+    json.addProperty("longest_gap_ms", measurements.longestGapMs());
+    json.addProperty("worst_window_p99_ms", findWorstWindowP99Ms());
+    json.addProperty("throughput", total.throughput());
+    json.addProperty("p50_ms", total.p50Ms());
+    json.addProperty("p99_ms", total.p99Ms());
+    json.addProperty("p999_ms", total.p999Ms());
+    json.addProperty("max_ms", total.maxMs());
+    json.addProperty("audit", audit);
+    return GSON.toJson(json);
+  }
+
+  private double findWorstWindowP99Ms() {
+    return measurements.windows().stream().mapToDouble(IntervalSummary::p99Ms).max().orElse(0);
+  }
+}

@@ -1,0 +1,58 @@
+package lockstep.benchmark.report;
+
+import java.util.Locale;
+import lockstep.benchmark.measurement.IntervalSummary;
+
+/** Formats a result for a terminal. */
+public final class TextReport {
+  private TextReport() {}
+
+  public static String format(BenchmarkResult result) {
+    StringBuilder text = new StringBuilder();
+    text.append("window          ops/s    p50 ms    p99 ms  p99.9 ms    max ms  over 1 s\n");
+    for (IntervalSummary window : result.measurements().windows()) {
+      String label = String.format(Locale.ROOT, "%.0f-%.0f s", window.startS(), window.endS());
+      text.append(formatRow(label, window));
+    }
+    IntervalSummary total = result.measurements().total();
+    text.append(formatRow("all", total)).append('\n');
+    for (BenchmarkResult.Event event : result.events()) {
+      text.append(
+          formatLine(String.format(Locale.ROOT, "at %.1f s", event.timeS()), event.description()));
+    }
+    text.append(
+        formatLine("throughput", String.format(Locale.ROOT, "%,.0f/s", total.throughput())));
+    text.append(formatLine("later than 1 s", formatNumber(total.lateCount())));
+    text.append(
+        formatLine("longest gap", formatNumber(result.measurements().longestGapMs()) + " ms"));
+    result
+        .figures()
+        .forEach(
+            (name, value) -> text.append(formatLine(name.replace('_', ' '), formatNumber(value))));
+    String verdict =
+        result.isAuditClean() ? "ok: nothing lost or doubled" : "FAILED: " + result.audit();
+    return text.append(formatLine("audit", verdict)).toString();
+  }
+
+  private static String formatRow(String label, IntervalSummary summary) {
+    return String.format(
+        Locale.ROOT,
+        "%-11s %,9.0f %9.2f %9.2f %9.2f %9.2f %,9d\n",
+        label,
+        summary.throughput(),
+        summary.p50Ms(),
+        summary.p99Ms(),
+        summary.p999Ms(),
+        summary.maxMs(),
+        summary.lateCount());
+  }
+
+  private static String formatLine(String label, String value) {
+    return String.format(Locale.ROOT, "%-31s %s\n", label, value);
+  }
+
+  private static String formatNumber(Number value) {
+    return String.format(
+        Locale.ROOT, value instanceof Double ? "%,.1f" : "%,.0f", value.doubleValue());
+  }
+}

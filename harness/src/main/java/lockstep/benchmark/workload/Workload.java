@@ -1,0 +1,46 @@
+package lockstep.benchmark.workload;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import lockstep.benchmark.measurement.Measurements;
+import lockstep.benchmark.measurement.RunClock;
+
+/** One machine's part in a benchmark run. The runner calls the steps in the order declared. */
+public interface Workload extends AutoCloseable {
+  /**
+   * The outcome of a run on all machines.
+   *
+   * @param audit {@link Violations#NONE} or a description of the violations
+   * @param counts further figures of this workload, by their JSON names
+   */
+  record Outcome(Measurements measurements, String audit, Map<String, Number> counts) {}
+
+  /** Connects the clients and loads this machine's share of the data. */
+  void prepare() throws Exception;
+
+  /** Generates the load, and returns when all of it has been processed. */
+  void run(RunClock clock) throws Exception;
+
+  /** Writes what this machine's clients observed. */
+  void writeRecords(OutputStream output) throws IOException;
+
+  /** Audits the cluster's state against every machine's records. Runs on machine 0 only. */
+  Outcome evaluate(List<Path> recordFiles) throws Exception;
+
+  /** Returns the number of operations completed on this machine so far. Thread-safe. */
+  long getCompletedCount();
+
+  /** Returns the name of the atom, ref or channel that gets the most requests. */
+  String getBusiestObjectName();
+
+  /** Returns the client processes that {@link #prepare} started. */
+  default List<ProcessHandle> getWorkerProcesses() {
+    return List.of();
+  }
+
+  @Override
+  void close() throws IOException;
+}

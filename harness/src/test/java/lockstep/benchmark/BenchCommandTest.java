@@ -1,0 +1,91 @@
+package lockstep.benchmark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the workloads briefly, one after another on one cluster. */
+class BenchCommandTest {
+  private static final String SMALL_DISPATCH =
+      "dispatch --rate 50 --scale 0.0002 --clients 8 --worker-processes 1";
+
+  private static TestCluster cluster;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = TestCluster.start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  private BenchRun runBench(String arguments) {
+    return BenchRun.execute(
+        arguments + " --warmup-s 0 --duration-s 1 --json --servers " + cluster.getServerList(),
+        "--work-dir=" + directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hot-counter --rate 100",
+        "hot-counter --in-flight 8",
+        "zipf --keys 50 --rate 100",
+        "transfer --refs 20 --pattern hub --in-flight 8",
+        "channel --rate 100",
+        SMALL_DISPATCH + " --mode steps --channels 3 --handler-ms 5"
+      })
+  void workloadPassesItsAudit(String arguments) {
+    JsonObject result = runBench(arguments).assertExitCode(0).parseResult();
+    assertThat(result.get("audit").getAsString()).isEqualTo("ok");
+    assertThat(result.get("max_ms").getAsDouble()).isPositive();
+    assertThat(result.keySet()).contains("throughput", "p50_ms", "p99_ms", "p999_ms");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"duplicate", "loss"})
+  void plantedDefectFailsAudit(String defect) {
+    BenchRun run = runBench(SMALL_DISPATCH + " --plant " + defect).assertExitCode(1);
+    assertThat(run.parseResult().get("audit").getAsString()).containsPattern("parcel \\d+ is");
+  }
+
+  @Test
+  void twoMachinesProduceOneResult() throws Exception {
+    String arguments = SMALL_DISPATCH + " --run-id shared --machine-count 2 --machine-index ";
+    CompletableFuture<BenchRun> second =
+        CompletableFuture.supplyAsync(() -> runBench(arguments + 1));
+    JsonObject result = runBench(arguments + 0).assertExitCode(0).parseResult();
+    assertThat(second.get().assertExitCode(0).output()).isEmpty();
+    assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hot-counter --rate 0, --rate must be",
+    "hot-counter --rate 10 --in-flight 10, not both",
+    "hot-counter --kill-worker-at 0, dispatch worker process",
+    "dispatch --kill-server-at 0, cannot be used with --servers",
+    "dispatch --clients 2, --clients must provide",
+    "zipf --machine-count 2, needs --run-id",
+    "zipf --report missing/report.html, does not exist"
+  })
+  void badUsageIsRefused(String arguments, String message) {
+    assertThat(runBench(arguments).assertExitCode(2).log()).contains(message);
+  }
+}
