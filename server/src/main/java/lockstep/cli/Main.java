@@ -22,6 +22,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InitCommand.class,
       StatusCommand.class,
       LocateCommand.class,
+      NodeCommand.class,
     },
     footer = {
       "  classpath  Print the client's class path; with --testing, also the servers'.",

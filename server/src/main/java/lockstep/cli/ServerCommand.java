@@ -50,8 +50,9 @@ final class ServerCommand implements Callable<Integer> {
     if (isCheckOnly) {
       return ExitCode.OK;
     }
-    // The server needs no shutdown step: it is built to be killed at any moment.
     Server server = Server.start(configuration, ServerCommand::haltProcess);
+    // The hook only saves time: the server is built to be killed at any moment.
+    Runtime.getRuntime().addShutdownHook(new Thread(server::handOverShards, "lockstep-shutdown"));
     try (server) {
       if (exitsOnStdinClose) {
         System.in.transferTo(OutputStream.nullOutputStream());

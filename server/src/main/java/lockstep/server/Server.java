@@ -7,9 +7,11 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import lockstep.admin.client.Polling;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
 import lockstep.sandbox.SandboxEvaluator;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link Node} on threads, sockets and files, and restarts it when it asks. Thread-safe. */
 public final class Server implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+
+  private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerConfiguration configuration;
   private final FileDisk disk;
@@ -104,6 +108,26 @@ public final class Server implements Closeable {
       } catch (IOException | RuntimeException failure) {
         failureHandler.accept(failure);
       }
+    }
+  }
+
+  /**
+   * Hands the server's shards to other replicas, so that stopping it costs no election. Gives up
+   * after 3 s, because those replicas may be stopping too.
+   */
+  public synchronized void handOverShards() {
+    Node node = currentRun == null ? null : currentRun.node;
+    if (node == null) {
+      return;
+    }
+    node.startShutdown();
+    try {
+      Polling.waitUntil(
+          "the hand-over",
+          HAND_OVER_TIMEOUT,
+          () -> node.isLeading() ? "it still leads shards" : null);
+    } catch (IOException timeout) {
+      LOGGER.warn("Stopping anyway: {}", timeout.getMessage());
     }
   }
 

@@ -1,0 +1,107 @@
+package lockstep.admin.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminRequest;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
+import lockstep.cluster.ClusterDescriptor.NodeState;
+import lockstep.transport.Address;
+
+/** Changes the set of a cluster's nodes. Every method can be repeated after an interruption. */
+public final class NodeAdmin {
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterAdmin admin;
+
+  public NodeAdmin(ClusterAdmin admin) {
+    this.admin = admin;
+  }
+
+  /**
+   * Adds the running server at {@code address}, and returns its node id. If the cluster knows that
+   * id, the server takes its place: this changes a node's address or zone, or cancels a drain.
+   */
+  public int addNode(Address address) throws IOException {
+    NodeStatus server = (NodeStatus) admin.sendRequest(address, new AdminRequest.GetStatus());
+    ClusterStatus status = admin.getStatus();
+    int nodeId = server.nodeId();
+    if (server.descriptor() != null
+        && server.descriptor().clusterId() != status.descriptor().clusterId()) {
+      throw new IOException(
+          address + " belongs to another cluster: start it with an empty data directory");
+    }
+    NodeDescriptor known = status.descriptor().findNode(nodeId);
+    NodeStatus running = status.nodeStatuses().get(nodeId);
+    if (known != null && running != null && running.incarnation() != server.incarnation()) {
+      throw new IOException(
+          "node %d is running at %s: give the server at %s another node-id"
+              .formatted(nodeId, known.address(), address));
+    }
+    long version = known == null ? 0 : known.version() + 1;
+    publishNode(
+        status, new NodeDescriptor(nodeId, address, server.zone(), NodeState.ACTIVE, version));
+    admin.awaitStatus(
+        "node " + nodeId + " to join (its cluster-name must match)",
+        JOIN_TIMEOUT,
+        current ->
+            current.nodeStatuses().values().stream()
+                .anyMatch(node -> node.nodeId() == nodeId && node.descriptor() != null));
+    return nodeId;
+  }
+
+  /** Moves all replicas off {@code nodeId}, which may be down, and waits for that. */
+  public void drainNode(int nodeId, Duration timeout) throws IOException {
+    ClusterStatus status = admin.getStatus();
+    NodeDescriptor node = requireNode(status.descriptor(), nodeId);
+    if (node.state() == NodeState.ACTIVE) {
+      long remainingCount =
+          status.descriptor().nodes().stream()
+              .filter(other -> other.nodeId() != nodeId && other.state() == NodeState.ACTIVE)
+              .count();
+      if (remainingCount < status.descriptor().replicaCount()) {
+        throw new IOException(
+            "without node %d, %d nodes would remain for %d replicas per shard: add a node first"
+                .formatted(nodeId, remainingCount, status.descriptor().replicaCount()));
+      }
+      publishNode(status, node.withState(NodeState.DRAINING));
+    }
+    Polling.waitUntil(
+        "node " + nodeId + " to drain",
+        timeout,
+        () -> {
+          long count =
+              admin.getStatus().shards().stream()
+                  .filter(shard -> shard.replicas().contains(nodeId) || shard.leader() == null)
+                  .count();
+          return count == 0 ? null : count + " shards have a replica on it, or no leader";
+        });
+  }
+
+  /** Drains {@code nodeId}, then makes the other nodes and the clients forget it. */
+  public void removeNode(int nodeId, Duration timeout) throws IOException {
+    drainNode(nodeId, timeout);
+    ClusterStatus status = admin.getStatus();
+    publishNode(status, requireNode(status.descriptor(), nodeId).withState(NodeState.REMOVED));
+  }
+
+  /** Tells every node that is up, so that the change outlives any one of them. */
+  private void publishNode(ClusterStatus status, NodeDescriptor changed) throws IOException {
+    for (NodeDescriptor node : status.descriptor().getCurrentNodes()) {
+      NodeStatus answer = status.nodeStatuses().get(node.nodeId());
+      if (answer != null && answer.descriptor() != null && node.nodeId() != changed.nodeId()) {
+        admin.sendRequest(node.address(), new AdminRequest.UpdateNode(changed));
+      }
+    }
+  }
+
+  private static NodeDescriptor requireNode(ClusterDescriptor descriptor, int nodeId) {
+    NodeDescriptor node = descriptor.findNode(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException(
+          "the cluster has no node " + nodeId + "; `lockstep status` lists the ids");
+    }
+    return node;
+  }
+}
