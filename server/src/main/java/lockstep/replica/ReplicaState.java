@@ -2,6 +2,7 @@ package lockstep.replica;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import lockstep.raft.LogEntry;
@@ -102,6 +103,8 @@ final class ReplicaState {
             return Optional.empty();
           }
           loaded = services.stateMachineFactory().restore(shard, shardCount, input);
+          // Verifies the end of the file now, and not only when a peer depends on this copy.
+          input.transferTo(OutputStream.nullOutputStream());
         }
       }
       for (int offset = 0; offset < positions.length; offset++) {
