@@ -1,21 +1,218 @@
 package lockstep.function;
 
+import clojure.lang.Keyword;
+import clojure.lang.Namespace;
+import clojure.lang.Symbol;
+import clojure.lang.Var;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
+import lockstep.protocol.Limits;
+import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
+import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
+import lockstep.value.ValueLimitException;
+import lockstep.value.ValueOutput;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes functions and their arguments on a client. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Encodes functions and their arguments on a client. It caches bundles, so the clients of one
+ * process should share an instance. Thread-safe.
+ */
 public final class CallEncoder {
-  public CallEncoder(CodeVerifier verifier) {}
+  private static final int MAX_CACHED_BUNDLE_COUNT = 4096;
+  private static final long MAX_CACHED_BUNDLE_BYTES = 64L << 20;
 
-  public static void startWarmUp() {}
+  /** Up to this many roots, a linear search is faster than a hash table. */
+  private static final int MAX_SCANNED_ROOT_COUNT = 16;
 
-  public ValueCodec createValueCodec(HandleResolver handleResolver) {
-    throw new UnsupportedOperationException();
+  private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
+
+  private final CodeVerifier verifier;
+  private final CodeResolver codeResolver;
+  private final Set<Keyword> verifiedVars = ConcurrentHashMap.newKeySet();
+
+  /** The key lists the classes, Vars and other definitions that a payload names, in order. */
+  private final Map<List<Object>, CapturedBundle> bundles = new ConcurrentHashMap<>();
+
+  private long cachedBundleBytes;
+
+  public CallEncoder(CodeVerifier verifier) {
+    this.verifier = verifier;
+    this.codeResolver = new ClientCodeResolver(this, verifier);
   }
 
+  /**
+   * Loads the agent and the capture code on a background thread, once per process, so that the
+   * first call does not wait for them. A process that compiles no Clojure code needs no agent.
+   */
+  public void startWarmUp() {
+    if (IS_WARM_UP_STARTED.compareAndSet(false, true)) {
+      Thread thread = new Thread(this::warmUp, "lockstep-capture-warm-up");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private void warmUp() {
+    try {
+      Object closure = BuiltIns.getCoreVar("fnil").invoke(BuiltIns.getCoreVar("inc").deref(), 0L);
+      encode(closure, BuiltIns.getCoreVar("spread"));
+      if (Namespace.find(Symbol.intern("lockstep.core")) != null) {
+        ClassFiles.loadInstrumentation();
+      }
+    } catch (UnencodableValueException expected) {
+      // The first call that needs the agent reports why it is missing.
+    }
+  }
+
+  /** Returns a codec for state that uses this process's record classes and ships comparators. */
+  public ValueCodec createValueCodec(HandleResolver handleResolver) {
+    return new ValueCodec(handleResolver, codeResolver);
+  }
+
+  /**
+   * Encodes {@code values}, which may hold functions, with the calling thread's dynamic bindings.
+   * It realizes the lazy sequences and delays that they reach. An exception from one of those, or
+   * from the verifier, passes through unchanged.
+   *
+   * @throws UnencodableValueException if they reach something that cannot be shipped
+   * @throws ValueLimitException if the call or its bundle is too large
+   */
   public CapturedCall encode(@Nullable Object... values) {
-    throw new UnsupportedOperationException();
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+      PayloadWriter writer = new PayloadWriter(output);
+      writer.writeCallValues(values);
+      CapturedBundle bundle = writer.writeBindings();
+      if (bundle != null) {
+        writer.handles.addAll(bundle.handles());
+        writer.unlistedHandles.addAll(bundle.unlistedHandles());
+      }
+      return new CapturedCall(
+          new Call(bundle == null ? null : bundle.id(), output.toByteArray()),
+          bundle == null ? null : bundle.bytes(),
+          writer.handles,
+          writer.unlistedHandles,
+          writer.store != null || bundle == null ? writer.store : bundle.store(),
+          writer.capturedValues);
+    }
+  }
+
+  /** Returns whether this process built the bundle {@code id} from its own code. */
+  boolean hasBuiltBundle(BundleId id) {
+    return bundles.values().stream().anyMatch(bundle -> bundle.id().equals(id));
+  }
+
+  private CapturedBundle getBundle(List<Object> roots) {
+    CapturedBundle bundle = bundles.get(roots);
+    if (bundle == null || !bundle.isCurrent()) {
+      bundle = new BundleBuilder(codeResolver).buildBundle(roots, verifier);
+      cacheBundle(List.copyOf(roots), bundle);
+    }
+    return bundle;
+  }
+
+  private synchronized void cacheBundle(List<Object> roots, CapturedBundle bundle) {
+    if (bundles.size() >= MAX_CACHED_BUNDLE_COUNT || cachedBundleBytes > MAX_CACHED_BUNDLE_BYTES) {
+      bundles.clear();
+      cachedBundleBytes = 0;
+    }
+    CapturedBundle replaced = bundles.put(roots, bundle);
+    cachedBundleBytes += bundle.bytes().length - (replaced == null ? 0 : replaced.bytes().length);
+  }
+
+  private final class PayloadWriter extends CaptureWriter {
+    final List<Object> capturedValues = new ArrayList<>();
+    private final List<Object> roots = new ArrayList<>();
+    private @Nullable Map<Object, Integer> rootIndexes;
+    private boolean hasBuiltInFunction;
+
+    PayloadWriter(ValueOutput output) {
+      super(output, codeResolver);
+    }
+
+    @Override
+    int getDefinitionIndex(Object definition) {
+      if (rootIndexes != null) {
+        return rootIndexes.computeIfAbsent(definition, this::addRoot);
+      }
+      int index = roots.indexOf(definition);
+      return index >= 0 ? index : addRoot(definition);
+    }
+
+    private int addRoot(Object definition) {
+      roots.add(definition);
+      if (roots.size() == MAX_SCANNED_ROOT_COUNT) {
+        rootIndexes = new IdentityHashMap<>();
+        for (int index = 0; index < roots.size(); index++) {
+          rootIndexes.put(roots.get(index), index);
+        }
+      }
+      return roots.size() - 1;
+    }
+
+    @Override
+    void onBuiltInVar(Var var, Keyword name) {
+      hasBuiltInFunction = true;
+      if (!verifiedVars.contains(name)) {
+        verifier.verifyVar(name.sym.toString());
+        verifiedVars.add(name);
+      }
+    }
+
+    @Override
+    void onCapturedValue(Object value) {
+      capturedValues.add(value);
+    }
+
+    /** Ends the payload with the bindings that its code can see, and returns its bundle. */
+    @Nullable CapturedBundle writeBindings() {
+      if (hasBuiltInFunction || !roots.isEmpty()) {
+        writeSettings();
+      }
+      CapturedBundle bundle = null;
+      List<Var> boundVars = new ArrayList<>();
+      // A bound value can hold further code, which can read further Vars.
+      for (int coveredRootCount = 0; coveredRootCount < roots.size(); ) {
+        coveredRootCount = roots.size();
+        bundle = getBundle(roots);
+        for (Var var : bundle.dynamicVars()) {
+          if (var.deref() != var.getRawRoot() && !boundVars.contains(var)) {
+            boundVars.add(var);
+            writeBinding(var);
+          }
+        }
+      }
+      writeValue(null);
+      return bundle;
+    }
+
+    private void writeSettings() {
+      for (int index = 0; index < BuiltIns.SETTINGS.size(); index++) {
+        BuiltIns.Setting setting = BuiltIns.SETTINGS.get(index);
+        Object value = setting.var().deref();
+        if (!Objects.equals(value, setting.defaultValue())) {
+          writeValue((long) index);
+          writeValue(value);
+        }
+      }
+    }
+
+    private void writeBinding(Var var) {
+      writeValue(var);
+      try {
+        writeValue(var.deref());
+      } catch (UnencodableValueException e) {
+        throw e.prependPath("the binding of " + var);
+      }
+    }
   }
 }

@@ -1,32 +1,71 @@
 package lockstep.function;
 
+import java.util.List;
 import lockstep.value.HandleResolver;
 import lockstep.value.ValueCodec;
+import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** A bundle whose classes are loaded and whose data is decoded. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A bundle whose classes are loaded and whose data is decoded. Linking and decoding can run shipped
+ * code, such as the hash function of a record. Thread-safe.
+ */
 public final class LinkedBundle {
-  private LinkedBundle() {}
+  private static final Bundle EMPTY = new Bundle(List.of(), List.of(), List.of(), List.of());
 
+  private final LinkedCode code;
+  private final ValueCodec valueCodec;
+
+  private LinkedBundle(LinkedCode code) {
+    code.linkData();
+    this.code = code;
+    this.valueCodec = new ValueCodec(code.handleResolver, code);
+  }
+
+  /**
+   * Links a verified bundle.
+   *
+   * @param loader defines the bundle's classes itself, and has not been used for another link
+   * @throws MalformedDataException if the bundle's data does not match its classes
+   * @throws LinkageError if the JVM refuses a class
+   */
   public static LinkedBundle link(
       byte[] encodedBundle, ClassLoader loader, LinkPolicy policy, HandleResolver handleResolver) {
-    throw new UnsupportedOperationException();
+    Bundle bundle = Bundle.CODEC.decode(encodedBundle);
+    return new LinkedBundle(new LinkedCode(encodedBundle, bundle, loader, policy, handleResolver));
   }
 
+  /** Returns what serves the calls that have no bundle. */
   public static LinkedBundle createEmpty(LinkPolicy policy, HandleResolver handleResolver) {
-    throw new UnsupportedOperationException();
+    ClassLoader loader = LinkedBundle.class.getClassLoader();
+    return new LinkedBundle(new LinkedCode(null, EMPTY, loader, policy, handleResolver));
   }
 
+  /** Returns the codec for state, which decodes records with this bundle's classes. */
   public ValueCodec getValueCodec() {
-    throw new UnsupportedOperationException();
+    return valueCodec;
   }
 
+  /** Decodes the payload of a call, or throws {@link MalformedDataException}. */
   public DecodedCall decodeCall(byte[] payload) {
-    throw new UnsupportedOperationException();
+    return new FunctionReader(payload, code, false).readCall();
   }
 
+  /** Returns a payload for this bundle. {@code values} may hold closures that its code created. */
   public byte[] encodeCall(@Nullable Object... values) {
-    throw new UnsupportedOperationException();
+    return code.encodeCall(values);
+  }
+
+  /**
+   * Returns whether shipped code has changed an array, a date or a Java collection that a Var or a
+   * static field holds. The call must then be refused and the bundle linked again.
+   */
+  public boolean isDataModified() {
+    for (int index = 0; index < code.snapshots.size(); index++) {
+      if (code.snapshots.get(index).isModified()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,0 +1,116 @@
+package lockstep.function;
+
+import clojure.lang.DynamicClassLoader;
+import clojure.lang.IPersistentMap;
+import clojure.lang.IRecord;
+import clojure.lang.Namespace;
+import clojure.lang.RT;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the classes of the application that this process runs. */
+final class ApplicationClasses {
+  private static final Set<String> STANDARD_RECORD_INTERFACES =
+      Set.of(
+          "clojure.lang.IHashEq",
+          "clojure.lang.IKeywordLookup",
+          "clojure.lang.ILookup",
+          "clojure.lang.IObj",
+          "clojure.lang.IPersistentMap",
+          "clojure.lang.IRecord",
+          "java.io.Serializable",
+          "java.util.Map");
+
+  private static final ClassValue<Boolean> HAS_BEHAVIOR =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return !BuiltIns.isBuiltInClass(type)
+              && (!IRecord.class.isAssignableFrom(type)
+                  || Arrays.stream(type.getInterfaces())
+                      .anyMatch(parent -> !STANDARD_RECORD_INTERFACES.contains(parent.getName()))
+                  || Arrays.stream(type.getDeclaredMethods())
+                      .anyMatch(method -> method.getName().equals("toString")));
+        }
+      };
+
+  /** Sees the latest definition of each class that the Clojure compiler generated. */
+  private static final ClassLoader LOADER = new DynamicClassLoader(RT.baseLoader());
+
+  private static final Map<?, ?> NAMESPACES =
+      (Map<?, ?>)
+          Reflection.getRequiredValue(Reflection.getField(Namespace.class, "namespaces"), null);
+
+  /** The mappings of each namespace, and the record classes that they import. */
+  private record Scan(List<IPersistentMap> mappings, List<Class<?>> recordClasses) {}
+
+  private static volatile Scan lastScan = new Scan(List.of(), List.of());
+
+  private ApplicationClasses() {}
+
+  /** Returns the latest application class {@code name} without initializing it, or null. */
+  static @Nullable Class<?> findClass(String name) {
+    try {
+      Class<?> type = LOADER.loadClass(name);
+      return BuiltIns.isBuiltInClass(type) && !Throwable.class.isAssignableFrom(type) ? null : type;
+    } catch (ClassNotFoundException | LinkageError | SecurityException e) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns the class to ship with an instance of the record or enum {@code type}, or null if a
+   * server treats the instance correctly without it.
+   */
+  static @Nullable Class<?> findClassWithBehavior(Class<?> type) {
+    if (!HAS_BEHAVIOR.get(type)) {
+      return null;
+    }
+    Class<?> latest =
+        type.getClassLoader() instanceof DynamicClassLoader ? findClass(type.getName()) : null;
+    return latest == null ? type : latest;
+  }
+
+  /**
+   * Returns the Clojure record classes that any namespace defines, sorted by name. The result is
+   * the same list object until they change.
+   */
+  static List<Class<?>> listRecordClasses() {
+    Scan scan = lastScan;
+    int index = 0;
+    for (Object namespace : NAMESPACES.values()) {
+      if (index == scan.mappings().size()
+          || ((Namespace) namespace).getMappings() != scan.mappings().get(index++)) {
+        return scanNamespaces();
+      }
+    }
+    return index == scan.mappings().size() ? scan.recordClasses() : scanNamespaces();
+  }
+
+  private static synchronized List<Class<?>> scanNamespaces() {
+    List<IPersistentMap> allMappings = new ArrayList<>();
+    List<Class<?>> recordClasses = new ArrayList<>();
+    for (Object value : NAMESPACES.values()) {
+      Namespace namespace = (Namespace) value;
+      IPersistentMap mappings = namespace.getMappings();
+      allMappings.add(mappings);
+      String packageName = namespace.name.getName().replace('-', '_');
+      for (Object entry : mappings) {
+        if (((Map.Entry<?, ?>) entry).getValue() instanceof Class<?> type
+            && type.getPackageName().equals(packageName)
+            && IRecord.class.isAssignableFrom(type)) {
+          recordClasses.add(type);
+        }
+      }
+    }
+    recordClasses.sort(Comparator.comparing(Class::getName));
+    List<Class<?>> previous = lastScan.recordClasses();
+    lastScan = new Scan(allMappings, previous.equals(recordClasses) ? previous : recordClasses);
+    return lastScan.recordClasses();
+  }
+}

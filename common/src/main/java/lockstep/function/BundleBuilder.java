@@ -1,0 +1,354 @@
+package lockstep.function;
+
+import clojure.lang.AFunction;
+import clojure.lang.Compiler;
+import clojure.lang.IPersistentMap;
+import clojure.lang.IRecord;
+import clojure.lang.IType;
+import clojure.lang.Keyword;
+import clojure.lang.MethodImplCache;
+import clojure.lang.MultiFn;
+import clojure.lang.PersistentArrayMap;
+import clojure.lang.PersistentHashMap;
+import clojure.lang.RT;
+import clojure.lang.Var;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Limits;
+import lockstep.value.CodeResolver;
+import lockstep.value.Handle;
+import lockstep.value.StoreMarker;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueLimitException;
+import lockstep.value.ValueOutput;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.FieldNode;
+
+/** Builds one bundle: the transitive closure of the code and data that a call's roots reach. */
+final class BundleBuilder implements Reachability.Listener {
+  private static final int MAX_DEFINITION_COUNT = 16_384;
+  private static final Keyword INTERFACE_KEY = Keyword.intern("on-interface");
+  private static final Keyword IMPLEMENTATIONS_KEY = Keyword.intern("impls");
+  private static final Keyword METHOD_BUILDERS_KEY = Keyword.intern("method-builders");
+  private static final Field MULTIMETHOD_NAME = Reflection.getField(MultiFn.class, "name");
+
+  private final CodeResolver codeResolver;
+  private final WorkQueue queue = new WorkQueue();
+  private final Reachability reachability = new Reachability(queue, this);
+  private final Map<Object, Integer> definitionIndexes = new IdentityHashMap<>();
+  private final Map<Integer, Bundle.Definition> definitions = new TreeMap<>();
+  private final List<Bundle.Constant> clojureConstants = new ArrayList<>();
+  private final List<Bundle.Constant> javaConstants = new ArrayList<>();
+  private final Map<String, Bundle.BuiltInVar> builtInVars = new LinkedHashMap<>();
+  private final Map<Var, Object> roots = new LinkedHashMap<>();
+  private final List<BooleanSupplier> assumptions = new ArrayList<>();
+  private final List<Var> dynamicVars = new ArrayList<>();
+  private final List<Handle> handles = new ArrayList<>();
+  private final List<Handle> unlistedHandles = new ArrayList<>();
+  private @Nullable StoreMarker store;
+  private @Nullable List<Class<?>> recordClasses;
+  private long dataBytes;
+
+  BundleBuilder(CodeResolver codeResolver) {
+    this.codeResolver = codeResolver;
+  }
+
+  /** Returns the bundle whose first definitions are {@code callRoots}, in that order. */
+  CapturedBundle buildBundle(List<Object> callRoots, CodeVerifier verifier) {
+    callRoots.forEach(this::addDefinition);
+    queue.runAll();
+    List<Bundle.ShippedClass> classes = new ArrayList<>();
+    for (ReachedClass reached : reachability.classes.values()) {
+      byte[] classFile = new ClassEmitter(reachability.classes, reached).emitClass();
+      classes.add(new Bundle.ShippedClass(reached.name, reached.path, classFile));
+    }
+    // Decoding a Java constant can run the methods of a record, which need their own constants.
+    List<Bundle.Constant> constants = new ArrayList<>(clojureConstants);
+    constants.addAll(javaConstants);
+    Bundle bundle =
+        new Bundle(
+            classes, List.copyOf(definitions.values()), constants, List.copyOf(builtInVars.values()));
+    byte[] bytes = Bundle.CODEC.encode(bundle);
+    checkBundleSize(bytes.length);
+    verifier.verifyBundle(bundle);
+    return new CapturedBundle(
+        BundleId.compute(bytes),
+        bytes,
+        roots.keySet().toArray(new Var[0]),
+        roots.values().toArray(),
+        assumptions.toArray(new BooleanSupplier[0]),
+        dynamicVars.toArray(new Var[0]),
+        handles,
+        unlistedHandles,
+        store);
+  }
+
+  private static void checkBundleSize(long size) {
+    if (size > Limits.MAX_BUNDLE_BYTES) {
+      throw new ValueLimitException(
+          "the code and the Var values that the function reaches exceed the limit of "
+              + Limits.MAX_BUNDLE_BYTES
+              + " bytes; pass only the data that it needs");
+    }
+  }
+
+  private int addDefinition(Object definition) {
+    Integer known = definitionIndexes.get(definition);
+    if (known != null) {
+      return known;
+    }
+    int index = definitionIndexes.size();
+    if (index == MAX_DEFINITION_COUNT) {
+      throw new ValueLimitException(
+          "the function reaches more than " + MAX_DEFINITION_COUNT + " classes and Vars");
+    }
+    definitionIndexes.put(definition, index);
+    String path = queue.getPath();
+    queue.add(
+        definition instanceof Var var ? WorkQueue.extendPath(path, var.toString()) : path,
+        () -> definitions.put(index, captureDefinition(definition)));
+    return index;
+  }
+
+  private Bundle.Definition captureDefinition(Object definition) {
+    if (definition instanceof Class<?> type) {
+      reachability.reachType(type);
+      if (!type.isInterface()) {
+        reachability.reachInstance(type);
+      }
+      return new Bundle.ClassDefinition(reachability.reachClass(type).name);
+    } else if (definition instanceof Var var) {
+      return captureVar(var);
+    }
+    return new Bundle.ObjectDefinition(encodeData(writer -> writer.writeObject(definition)));
+  }
+
+  private Bundle.VarDefinition captureVar(Var var) {
+    Object root = recordRoot(var);
+    if (var.isDynamic()) {
+      dynamicVars.add(var);
+    }
+    Object shippedRoot = root instanceof IPersistentMap map && isProtocol(map) ? trimProtocol(map, null) : root;
+    return new Bundle.VarDefinition(
+        var.ns == null ? "" : var.toSymbol().toString(),
+        var.isDynamic(),
+        root instanceof Var.Unbound ? null : encodeData(writer -> writer.writeValue(shippedRoot)));
+  }
+
+  /** Returns the root of {@code var} as this bundle first saw it. */
+  private @Nullable Object recordRoot(Var var) {
+    if (!roots.containsKey(var)) {
+      roots.put(var, var.getRawRoot());
+    }
+    return roots.get(var);
+  }
+
+  private static boolean isProtocol(IPersistentMap value) {
+    return (value instanceof PersistentArrayMap || value instanceof PersistentHashMap)
+        && RT.get(value, INTERFACE_KEY) instanceof Class
+        && RT.get(value, METHOD_BUILDERS_KEY) != null;
+  }
+
+  /** Keeps what dispatch on {@code methodKey} needs, or what {@code satisfies?} needs if null. */
+  private static IPersistentMap trimProtocol(IPersistentMap protocol, @Nullable Keyword methodKey) {
+    List<Object> implementations = new ArrayList<>();
+    for (Map.Entry<?, ?> entry : sortEntries(protocol.valAt(IMPLEMENTATIONS_KEY))) {
+      implementations.add(entry.getKey());
+      implementations.add(
+          methodKey == null
+              ? PersistentArrayMap.EMPTY
+              : RT.map(methodKey, RT.get(entry.getValue(), methodKey)));
+    }
+    return RT.map(
+        INTERFACE_KEY,
+        protocol.valAt(INTERFACE_KEY),
+        IMPLEMENTATIONS_KEY,
+        new PersistentArrayMap(implementations.toArray()));
+  }
+
+  /** Orders a table whose keys may be classes, which hash by identity. */
+  private static List<Map.Entry<?, ?>> sortEntries(@Nullable Object table) {
+    List<Map.Entry<?, ?>> entries = new ArrayList<>();
+    if (table != null) {
+      entries.addAll(((Map<?, ?>) table).entrySet());
+    }
+    entries.sort(Comparator.comparing(entry -> String.valueOf(entry.getKey())));
+    return entries;
+  }
+
+  @Override
+  public void onInstantiated(Class<?> type) {
+    // A server encodes the closures that shipped code creates when it stores a validator.
+    addDefinition(type);
+  }
+
+  @Override
+  public void onStaticField(ReachedClass owner, FieldNode field) {
+    Class<?> type = owner.model.type;
+    boolean isClojure =
+        ClassLayout.isClosure(type)
+            || IType.class.isAssignableFrom(type)
+            || IRecord.class.isAssignableFrom(type);
+    String step = "static field " + type.getName() + "." + field.name;
+    queue.add(
+        isClojure ? owner.path : WorkQueue.extendPath(queue.getPath(), step),
+        () -> {
+          byte[] value = encodeData(writer -> writer.writeConstant(owner.model, field.name));
+          (isClojure ? clojureConstants : javaConstants)
+              .add(new Bundle.Constant(owner.name, field.name, value));
+        });
+  }
+
+  @Override
+  public List<Class<?>> listRecordClasses() {
+    if (recordClasses == null) {
+      List<Class<?>> listed = ApplicationClasses.listRecordClasses();
+      assumptions.add(() -> isSameObject(ApplicationClasses.listRecordClasses(), listed));
+      recordClasses = listed;
+    }
+    return recordClasses;
+  }
+
+  private static boolean isSameObject(@Nullable Object first, @Nullable Object second) {
+    return first == second;
+  }
+
+  private byte[] encodeData(Consumer<DataWriter> content) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_BUNDLE_BYTES)) {
+      DataWriter writer = new DataWriter(output);
+      content.accept(writer);
+      handles.addAll(writer.handles);
+      unlistedHandles.addAll(writer.unlistedHandles);
+      store = store == null ? writer.store : store;
+      byte[] bytes = output.toByteArray();
+      dataBytes += bytes.length;
+      checkBundleSize(dataBytes);
+      return bytes;
+    }
+  }
+
+  /** Writes one constant, Var root or object definition. */
+  private final class DataWriter extends CaptureWriter {
+    DataWriter(ValueOutput output) {
+      super(output, codeResolver);
+    }
+
+    @Override
+    int getDefinitionIndex(Object definition) {
+      return addDefinition(definition);
+    }
+
+    @Override
+    void onBuiltInVar(Var var, Keyword name) {
+      builtInVars.computeIfAbsent(
+          name.sym.toString(), text -> new Bundle.BuiltInVar(text, queue.getPath()));
+    }
+
+    @Override
+    void writeVar(Var var) {
+      // Redefining a built-in Var makes it an application Var, so its root matters too.
+      recordRoot(var);
+      super.writeVar(var);
+    }
+
+    @Override
+    protected void onMutableValue(Object value) {
+      MutableSnapshot snapshot = new MutableSnapshot(value);
+      assumptions.add(() -> !snapshot.isModified());
+    }
+
+    void writeConstant(ClassModel model, String fieldName) {
+      Object synthetic = model.syntheticConstants.get(fieldName);
+      if (synthetic instanceof ClojureNormalizer.KeywordSite site) {
+        output.writeByte(CodeTags.KEYWORD_LOOKUP);
+        writeValue(site.keyword());
+      } else if (synthetic instanceof BuiltIns.BuiltInFunction function) {
+        writeBuiltInFunction(function);
+      } else if (synthetic != null) {
+        writeValue(synthetic);
+      } else {
+        writeStaticField(Reflection.getField(model.type, fieldName));
+      }
+    }
+
+    private void writeStaticField(Field field) {
+      if (field.getDeclaringClass().isInterface()) {
+        throw new UnencodableValueException(
+            "an interface can ship only primitive and string constants; move the field to a class");
+      }
+      Object value = Reflection.getValue(field, null);
+      if (!Modifier.isFinal(field.getModifiers())) {
+        boolean isPrimitive = field.getType().isPrimitive();
+        assumptions.add(
+            () -> {
+              Object current = Reflection.getValue(field, null);
+              return isPrimitive ? Objects.equals(current, value) : isSameObject(current, value);
+            });
+      }
+      if (field.isEnumConstant() && value instanceof Enum<?> constant) {
+        output.writeHeader(CodeTags.ENUM_CONSTANT, addDefinition(constant.getClass()));
+        output.writeString(constant.name());
+        output.writeVarLong(constant.ordinal());
+        writeFields(constant, ClassLayout.of(constant.getClass()));
+      } else {
+        writeValue(value);
+      }
+    }
+
+    void writeObject(Object object) {
+      BuiltIns.BuiltInFunction function = BuiltIns.findFunction(object.getClass());
+      if (function != null) {
+        output.writeHeader(CodeTags.HIERARCHY_FUNCTION, BuiltIns.HIERARCHY_VARS.indexOf(function.var()));
+        writeValue(BuiltIns.getCoreVar("global-hierarchy"));
+      } else if (object instanceof MultiFn multimethod) {
+        writeMultimethod(multimethod);
+      } else if (object instanceof AFunction method) {
+        writeProtocolMethod(method.__methodImplCache);
+      } else {
+        output.writeByte(CodeTags.SENTINEL);
+      }
+    }
+
+    private void writeMultimethod(MultiFn multimethod) {
+      IPersistentMap methods = multimethod.getMethodTable();
+      IPersistentMap preferences = multimethod.getPreferTable();
+      assumptions.add(
+          () ->
+              isSameObject(multimethod.getMethodTable(), methods)
+                  && isSameObject(multimethod.getPreferTable(), preferences));
+      output.writeByte(CodeTags.MULTIMETHOD);
+      writeValue(Reflection.getValue(MULTIMETHOD_NAME, multimethod));
+      writeValue(multimethod.dispatchFn);
+      writeValue(multimethod.defaultDispatchVal);
+      writeValue(multimethod.hierarchy);
+      for (IPersistentMap table : List.of(methods, preferences)) {
+        output.writeVarLong(table.count());
+        for (Map.Entry<?, ?> entry : sortEntries(table)) {
+          writeValue(entry.getKey());
+          writeValue(entry.getValue());
+        }
+      }
+    }
+
+    private void writeProtocolMethod(MethodImplCache cache) {
+      String methodName = Compiler.munge(cache.methodk.getName());
+      reachability.reachCalledName(methodName);
+      output.writeByte(CodeTags.PROTOCOL_METHOD);
+      writeValue(trimProtocol(cache.protocol, cache.methodk));
+      output.writeString(String.valueOf(cache.protocol.valAt(Keyword.intern("var"))));
+      writeValue(cache.sym.withMeta(null));
+      writeValue(RT.booleanCast(cache.protocol.valAt(Keyword.intern("extend-via-metadata"))));
+    }
+  }
+}

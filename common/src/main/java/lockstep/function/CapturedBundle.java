@@ -1,0 +1,42 @@
+package lockstep.function;
+
+import clojure.lang.Var;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import lockstep.protocol.BundleId;
+import lockstep.value.Handle;
+import lockstep.value.StoreMarker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An encoded bundle with what a client needs to reuse it. The handle lists and {@code store} are
+ * those of {@link CapturedCall}, for the bundle's data.
+ *
+ * @param roots the value that each of {@code vars} had
+ * @param assumptions what else must still hold for the bundle to be current
+ */
+record CapturedBundle(
+    BundleId id,
+    byte[] bytes,
+    Var[] vars,
+    Object[] roots,
+    BooleanSupplier[] assumptions,
+    Var[] dynamicVars,
+    List<Handle> handles,
+    List<Handle> unlistedHandles,
+    @Nullable StoreMarker store) {
+  /** Returns whether nothing that the bundle holds has been redefined or modified. */
+  boolean isCurrent() {
+    for (int index = 0; index < vars.length; index++) {
+      if (vars[index].getRawRoot() != roots[index]) {
+        return false;
+      }
+    }
+    for (BooleanSupplier assumption : assumptions) {
+      if (!assumption.getAsBoolean()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

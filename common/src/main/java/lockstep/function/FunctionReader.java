@@ -1,0 +1,182 @@
+package lockstep.function;
+
+import clojure.lang.AFn;
+import clojure.lang.AFunction;
+import clojure.lang.Associative;
+import clojure.lang.Delay;
+import clojure.lang.IFn;
+import clojure.lang.ILookupThunk;
+import clojure.lang.IPersistentMap;
+import clojure.lang.IPersistentSet;
+import clojure.lang.ISeq;
+import clojure.lang.Keyword;
+import clojure.lang.MultiFn;
+import clojure.lang.RT;
+import clojure.lang.RestFn;
+import clojure.lang.Symbol;
+import clojure.lang.Var;
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.value.ValueReader;
+import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes what {@link FunctionWriter} wrote, against a linked bundle. */
+final class FunctionReader extends ValueReader {
+  private final LinkedCode code;
+  private final boolean isBundleData;
+  private final List<Object> instances = new ArrayList<>();
+
+  FunctionReader(byte[] bytes, LinkedCode code, boolean isBundleData) {
+    super(bytes, code.handleResolver, code);
+    this.code = code;
+    this.isBundleData = isBundleData;
+  }
+
+  DecodedCall readCall() {
+    @Nullable Object[] values = readElements();
+    Associative bindings = null;
+    for (Object key = readValue(); key != null; key = readValue()) {
+      bindings = RT.assoc(bindings, resolveBoundVar(key), readValue());
+    }
+    requireEnd();
+    return new DecodedCall(values, bindings);
+  }
+
+  private static Var resolveBoundVar(Object key) {
+    if (key instanceof Long index) {
+      return getElement(BuiltIns.SETTINGS, index).var();
+    } else if (key instanceof Var var && var.isDynamic()) {
+      return var;
+    }
+    throw new MalformedDataException("a binding does not name a dynamic Var");
+  }
+
+  private static <T> T getElement(List<T> elements, long index) {
+    if (index < 0 || index >= elements.size()) {
+      throw new MalformedDataException("index " + index + " is not below " + elements.size());
+    }
+    return elements.get((int) index);
+  }
+
+  @Override
+  protected @Nullable Object readExtension(int tag) {
+    return switch (tag) {
+      case CodeTags.INSTANCE -> readInstance();
+      case CodeTags.DEFINITION -> code.getDefinition(input.readVarInt());
+      case CodeTags.BACK_REFERENCE -> getElement(instances, input.readVarInt());
+      case CodeTags.BUILT_IN_FUNCTION -> code.resolveVar(readValue(Keyword.class)).getRawRoot();
+      case CodeTags.BUILT_IN_VAR -> code.resolveVar(readValue(Keyword.class));
+      case CodeTags.BUILT_IN_CLASS -> code.policy.resolveClass(readString());
+      case CodeTags.STORE -> handleResolver.getStore();
+      case CodeTags.DELAY -> createDelay(readValue());
+      default -> isBundleData ? readBundleData(tag) : super.readExtension(tag);
+    };
+  }
+
+  private @Nullable Object readBundleData(int tag) {
+    return switch (tag) {
+      case CodeTags.KEYWORD_LOOKUP -> new KeywordLookup(readValue(Keyword.class));
+      case CodeTags.SENTINEL -> new Object();
+      case CodeTags.PROTOCOL_METHOD -> readProtocolMethod();
+      case CodeTags.MULTIMETHOD -> readMultimethod();
+      case CodeTags.HIERARCHY_FUNCTION ->
+          createHierarchyFunction(
+              getElement(BuiltIns.HIERARCHY_VARS, input.readVarInt()), readValue(Var.class));
+      case CodeTags.ENUM_CONSTANT -> {
+        Instantiator instantiator = code.getInstantiator(input.readVarInt());
+        Object constant = instantiator.allocateEnumConstant(readString(), input.readVarInt());
+        instantiator.readFields(this, constant);
+        yield constant;
+      }
+      default -> super.readExtension(tag);
+    };
+  }
+
+  @Override
+  protected void onMutableValue(Object value) {
+    if (isBundleData) {
+      code.snapshots.add(new MutableSnapshot(value));
+    }
+  }
+
+  private Object readInstance() {
+    Instantiator instantiator = code.getInstantiator(input.readVarInt());
+    if (!instantiator.hasFields()) {
+      return instantiator.getSingleton();
+    }
+    Object instance = instantiator.allocateInstance();
+    instances.add(instance);
+    instantiator.readFields(this, instance);
+    return instance;
+  }
+
+  private ProtocolMethod readProtocolMethod() {
+    IPersistentMap protocol = readValue(IPersistentMap.class);
+    Class<?> type = requireType(protocol.valAt(Keyword.intern("on-interface")), Class.class);
+    // The method is called reflectively, so it must not be one that the verifier never saw.
+    if (code.findClass(type.getName()) != type && !isBuiltInProtocol(type)) {
+      throw new MalformedDataException(type + " is not the interface of a shipped protocol");
+    }
+    return new ProtocolMethod(
+        protocol, type, readString(), readValue(Symbol.class), readValue(Boolean.class));
+  }
+
+  private static boolean isBuiltInProtocol(Class<?> type) {
+    return type.getPackageName().equals("clojure.core.protocols");
+  }
+
+  private MultiFn readMultimethod() {
+    MultiFn multimethod =
+        new MultiFn(readString(), readValue(IFn.class), readValue(), readValue(Var.class));
+    for (int remaining = input.readLength(); remaining > 0; remaining--) {
+      multimethod.addMethod(readValue(), readValue(IFn.class));
+    }
+    for (int remaining = input.readLength(); remaining > 0; remaining--) {
+      Object preferred = readValue();
+      for (ISeq rest = readValue(IPersistentSet.class).seq(); rest != null; rest = rest.next()) {
+        multimethod.preferMethod(preferred, rest.first());
+      }
+    }
+    return multimethod;
+  }
+
+  private static Delay createDelay(@Nullable Object value) {
+    Delay delay =
+        new Delay(
+            new AFn() {
+              @Override
+              public @Nullable Object invoke() {
+                return value;
+              }
+            });
+    delay.deref();
+    return delay;
+  }
+
+  /** Returns {@code function} with the client's global hierarchy as its default first argument. */
+  private static AFunction createHierarchyFunction(Var function, Var hierarchy) {
+    int defaultingArity = function.sym.getName().equals("isa?") ? 2 : 1;
+    return new RestFn() {
+      @Override
+      public int getRequiredArity() {
+        return 0;
+      }
+
+      @Override
+      protected @Nullable Object doInvoke(@Nullable Object arguments) {
+        boolean usesDefault = RT.count(arguments) == defaultingArity;
+        return function.applyTo(
+            usesDefault ? RT.cons(hierarchy.deref(), arguments) : (ISeq) arguments);
+      }
+    };
+  }
+
+  /** A keyword call site without a cache. Returning itself would signal a cache miss. */
+  private record KeywordLookup(Keyword keyword) implements ILookupThunk {
+    @Override
+    public Object get(Object target) {
+      return keyword.invoke(target);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package lockstep.function;
+
+import clojure.lang.AFunction;
+import clojure.lang.Delay;
+import clojure.lang.IObj;
+import clojure.lang.IPersistentMap;
+import clojure.lang.Keyword;
+import clojure.lang.PersistentArrayMap;
+import clojure.lang.Var;
+import java.lang.reflect.Field;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import lockstep.value.CodeResolver;
+import lockstep.value.StoreMarker;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueOutput;
+import lockstep.value.ValueWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes values that may hold code. A subclass decides how code is identified. */
+abstract class FunctionWriter extends ValueWriter {
+  /** The class that {@code with-meta} wraps a function in, and its field for that function. */
+  private static final Class<?> METADATA_WRAPPER;
+
+  private static final Field WRAPPED_FUNCTION;
+
+  static {
+    IObj wrapper = new AFunction() {}.withMeta(PersistentArrayMap.EMPTY);
+    METADATA_WRAPPER = wrapper.getClass();
+    WRAPPED_FUNCTION = Reflection.getField(METADATA_WRAPPER, "this$0");
+  }
+
+  /** The instances with fields written so far, with their back reference numbers. */
+  private @Nullable Map<Object, Integer> instanceNumbers;
+
+  FunctionWriter(ValueOutput output, CodeResolver codeResolver) {
+    super(output, codeResolver);
+  }
+
+  /** Writes a function, a Var, a class or an instance of an application class. */
+  abstract void writeCode(Object value);
+
+  void onStore(StoreMarker store) {}
+
+  void onCapturedValue(Object value) {}
+
+  @Override
+  protected final void writeExtension(Object value) {
+    if (value.getClass() == METADATA_WRAPPER) {
+      IPersistentMap metadata = ((IObj) value).meta();
+      writeMetadata(metadata);
+      writeExtension(Reflection.getRequiredValue(WRAPPED_FUNCTION, value));
+    } else if (value instanceof AFunction || value instanceof Var) {
+      writeCode(value);
+    } else if (value instanceof StoreMarker store) {
+      onStore(store);
+      output.writeByte(CodeTags.STORE);
+    } else if (value instanceof Delay delay) {
+      output.writeByte(CodeTags.DELAY);
+      writeValue(delay.deref());
+    } else {
+      writeCode(value);
+    }
+  }
+
+  @Override
+  protected final void writeCustomComparator(Comparator<?> comparator) {
+    writeValue(comparator);
+  }
+
+  final void writeDefinition(int index) {
+    output.writeHeader(CodeTags.DEFINITION, index);
+  }
+
+  final void writeBuiltIn(int tag, Keyword name) {
+    output.writeByte(tag);
+    writeValue(name);
+  }
+
+  final void writeBuiltInClass(Class<?> type) {
+    output.writeByte(CodeTags.BUILT_IN_CLASS);
+    output.writeString(type.getName());
+  }
+
+  /** Writes an instance of the class that is definition number {@code classIndex}. */
+  final void writeInstance(Object instance, int classIndex) {
+    ClassLayout layout = ClassLayout.of(instance.getClass());
+    if (layout.fields.length > 0) {
+      if (instanceNumbers == null) {
+        instanceNumbers = new IdentityHashMap<>(4);
+      }
+      Integer number = instanceNumbers.putIfAbsent(instance, instanceNumbers.size());
+      if (number != null) {
+        output.writeHeader(CodeTags.BACK_REFERENCE, number);
+        return;
+      }
+    }
+    output.writeHeader(CodeTags.INSTANCE, classIndex);
+    writeFields(instance, layout);
+  }
+
+  final void writeFields(Object instance, ClassLayout layout) {
+    for (Field field : layout.fields) {
+      Object value = Reflection.getValue(field, instance);
+      if (value != null) {
+        onCapturedValue(value);
+      }
+      try {
+        writeValue(value);
+      } catch (UnencodableValueException e) {
+        throw e.prependPath(layout.describeField(field));
+      }
+    }
+  }
+
+  /** Writes the values of a call. Its dynamic bindings follow, and nil ends them. */
+  final void writeCallValues(@Nullable Object[] values) {
+    output.writeVarLong(values.length);
+    for (Object value : values) {
+      writeValue(value);
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package lockstep.function;
+
+import clojure.lang.Keyword;
+import clojure.lang.Namespace;
+import clojure.lang.Symbol;
+import clojure.lang.Var;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import lockstep.protocol.Limits;
+import lockstep.value.CodeResolver;
+import lockstep.value.HandleResolver;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueOutput;
+import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** The classes and definitions of a linked bundle. Thread-safe once {@link #linkData} returns. */
+final class LinkedCode implements CodeResolver {
+  private static final int MAX_LINK_DEPTH = 32;
+  private static final Constructor<Namespace> NEW_NAMESPACE =
+      Reflection.getConstructor(Namespace.class, Symbol.class);
+  private static final Constructor<Var> NEW_VAR =
+      Reflection.getConstructor(Var.class, Namespace.class, Symbol.class);
+
+  private record FieldName(String className, String fieldName) {}
+
+  final LinkPolicy policy;
+  final HandleResolver handleResolver;
+  final List<MutableSnapshot> snapshots = new ArrayList<>();
+
+  private final byte @Nullable [] encodedBundle;
+  private final List<Bundle.Definition> definitions;
+  private final @Nullable Object[] objects;
+  private final @Nullable Instantiator[] instantiators;
+  private final Map<Object, Integer> definitionIndexes = new IdentityHashMap<>();
+  private final Map<String, Class<?>> classes = new HashMap<>();
+  private final Map<FieldName, byte[]> pendingConstants = new LinkedHashMap<>();
+  private final Map<Keyword, Var> builtInVars = new ConcurrentHashMap<>();
+  private int linkDepth;
+
+  LinkedCode(
+      byte @Nullable [] encodedBundle,
+      Bundle bundle,
+      ClassLoader loader,
+      LinkPolicy policy,
+      HandleResolver handleResolver) {
+    this.encodedBundle = encodedBundle;
+    this.policy = policy;
+    this.handleResolver = handleResolver;
+    definitions = bundle.definitions();
+    objects = new Object[definitions.size()];
+    instantiators = new Instantiator[definitions.size()];
+    bundle.classes().forEach(shipped -> classes.put(shipped.name(), loadClass(shipped, loader)));
+    for (Bundle.Constant constant : bundle.constants()) {
+      pendingConstants.put(new FieldName(constant.className(), constant.fieldName()), constant.value());
+    }
+  }
+
+  private static Class<?> loadClass(Bundle.ShippedClass shipped, ClassLoader loader) {
+    try {
+      Class<?> type = Class.forName(shipped.name(), false, loader);
+      if (type.getClassLoader() != loader) {
+        throw new MalformedDataException("a bundle cannot replace the class " + shipped.name());
+      }
+      return type;
+    } catch (ClassNotFoundException e) {
+      throw new MalformedDataException("cannot load the shipped class " + shipped.name(), e);
+    }
+  }
+
+  /** Assigns the static fields first, because decoding the other data can run shipped methods. */
+  void linkData() {
+    List.copyOf(pendingConstants.keySet()).forEach(this::linkConstant);
+    for (int index = 0; index < objects.length; index++) {
+      Object object = getDefinition(index);
+      definitionIndexes.put(object, index);
+      if (definitions.get(index) instanceof Bundle.VarDefinition definition) {
+        byte[] root = definition.root();
+        if (root != null) {
+          ((Var) object).bindRoot(decodeData(root));
+        }
+      }
+    }
+  }
+
+  private void linkConstant(FieldName name) {
+    byte[] value = pendingConstants.remove(name);
+    if (value != null) {
+      Field field = findStaticField(name);
+      if (field == null) {
+        throw new MalformedDataException("the bundle has no static field " + name);
+      }
+      Instantiator.setField(field, null, decodeData(value));
+    }
+  }
+
+  private @Nullable Field findStaticField(FieldName name) {
+    Class<?> type = classes.get(name.className());
+    try {
+      Field field = type == null ? null : type.getDeclaredField(name.fieldName());
+      return field != null && Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()
+          ? field
+          : null;
+    } catch (NoSuchFieldException e) {
+      return null;
+    }
+  }
+
+  private @Nullable Object decodeData(byte[] bytes) {
+    if (++linkDepth > MAX_LINK_DEPTH) {
+      throw new MalformedDataException(
+          "a multimethod or protocol method captures itself; refer to it through its Var");
+    }
+    Object value = new FunctionReader(bytes, this, true).readLastValue();
+    linkDepth--;
+    return value;
+  }
+
+  Object getDefinition(int index) {
+    if (index < 0 || index >= objects.length) {
+      throw new MalformedDataException("the bundle has no definition " + index);
+    }
+    Object object = objects[index];
+    if (object == null) {
+      object = createDefinition(definitions.get(index));
+      if (object == null) {
+        throw new MalformedDataException("the definition " + index + " has no value");
+      }
+      objects[index] = object;
+    }
+    return object;
+  }
+
+  private @Nullable Object createDefinition(Bundle.Definition definition) {
+    if (definition instanceof Bundle.ClassDefinition type) {
+      return classes.get(type.name());
+    } else if (definition instanceof Bundle.VarDefinition var) {
+      return createVar(var.name()).setDynamic(var.isDynamic());
+    }
+    return decodeData(((Bundle.ObjectDefinition) definition).value());
+  }
+
+  /** Returns a Var that prints as {@code name} and is in no namespace's mappings. */
+  private static Var createVar(String name) {
+    Symbol symbol = Symbol.intern(name);
+    if (symbol.getNamespace() == null) {
+      return Var.create();
+    }
+    try {
+      Namespace namespace = NEW_NAMESPACE.newInstance(Symbol.intern(symbol.getNamespace()));
+      return NEW_VAR.newInstance(namespace, Symbol.intern(null, symbol.getName()));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot create the Var " + name, e);
+    }
+  }
+
+  Instantiator getInstantiator(int index) {
+    Object definition = getDefinition(index);
+    Instantiator instantiator = instantiators[index];
+    if (instantiator == null) {
+      if (!(definitions.get(index) instanceof Bundle.ClassDefinition)
+          || ((Class<?>) definition).isInterface()) {
+        throw new MalformedDataException("the definition " + index + " is not a class");
+      }
+      instantiator = new Instantiator((Class<?>) definition);
+      instantiators[index] = instantiator;
+    }
+    return instantiator;
+  }
+
+  Var resolveVar(Keyword name) {
+    Var var = builtInVars.get(name);
+    if (var == null) {
+      var = policy.resolveVar(name.sym.toString());
+      builtInVars.put(name, var);
+    }
+    return var;
+  }
+
+  @Override
+  public @Nullable Class<?> findClass(String name) {
+    return classes.get(name);
+  }
+
+  @Override
+  public @Nullable Object findEnumConstant(String typeName, String name) {
+    FieldName fieldName = new FieldName(typeName, name);
+    if (!pendingConstants.isEmpty()) {
+      linkConstant(fieldName);
+    }
+    Field field = findStaticField(fieldName);
+    return field != null && field.isEnumConstant() ? Reflection.getValue(field, null) : null;
+  }
+
+  @Override
+  public byte[] encodeComparator(Comparator<?> comparator) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      LinkedWriter writer = new LinkedWriter(output);
+      writer.writeCall(new Object[] {comparator});
+      return StoredComparator.CODEC.encode(
+          new StoredComparator(writer.usesBundle ? encodedBundle : null, output.toByteArray()));
+    }
+  }
+
+  @Override
+  public Comparator<?> decodeComparator(byte[] encoded, HandleResolver resolver) {
+    return StoredComparator.CODEC.decode(encoded).load(policy, resolver);
+  }
+
+  byte[] encodeCall(@Nullable Object[] values) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+      new LinkedWriter(output).writeCall(values);
+      return output.toByteArray();
+    }
+  }
+
+  /** Encodes the functions that this bundle's code holds or creates. */
+  private final class LinkedWriter extends FunctionWriter {
+    boolean usesBundle;
+
+    LinkedWriter(ValueOutput output) {
+      super(output, LinkedCode.this);
+    }
+
+    void writeCall(@Nullable Object[] values) {
+      writeCallValues(values);
+      writeValue(null);
+    }
+
+    @Override
+    void writeCode(Object value) {
+      Integer index = definitionIndexes.get(value);
+      Integer classIndex = definitionIndexes.get(value.getClass());
+      usesBundle |= index != null || classIndex != null;
+      if (index != null) {
+        writeDefinition(index);
+      } else if (classIndex != null) {
+        writeInstance(value, classIndex);
+      } else if (value instanceof Class<?> type) {
+        writeBuiltInClass(type);
+      } else {
+        writeBuiltInCode(value);
+      }
+    }
+
+    private void writeBuiltInCode(Object value) {
+      for (Map.Entry<Keyword, Var> entry : builtInVars.entrySet()) {
+        if (value == entry.getValue() || value == entry.getValue().getRawRoot()) {
+          writeBuiltIn(
+              value instanceof Var ? CodeTags.BUILT_IN_VAR : CodeTags.BUILT_IN_FUNCTION,
+              entry.getKey());
+          return;
+        }
+      }
+      throw new UnencodableValueException(
+          "cannot store "
+              + value.getClass().getName()
+              + ", which library code created on the server; write the function as a fn, or create"
+              + " it outside the shipped function");
+    }
+  }
+}

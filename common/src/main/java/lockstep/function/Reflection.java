@@ -1,0 +1,44 @@
+package lockstep.function;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reflective access to members whose absence is a programming error. */
+final class Reflection {
+  private Reflection() {}
+
+  static Field getField(Class<?> type, String name) {
+    try {
+      Field field = type.getDeclaredField(name);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError(type.getName() + " has no field " + name, e);
+    }
+  }
+
+  static <T> Constructor<T> getConstructor(Class<T> type, Class<?>... parameterTypes) {
+    try {
+      Constructor<T> constructor = type.getDeclaredConstructor(parameterTypes);
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError(type.getName() + " lacks the expected constructor", e);
+    }
+  }
+
+  /** Reads an accessible {@code field} of {@code instance}, which is null for a static field. */
+  static @Nullable Object getValue(Field field, @Nullable Object instance) {
+    try {
+      return field.get(instance);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read " + field, e);
+    }
+  }
+
+  static Object getRequiredValue(Field field, @Nullable Object instance) {
+    return Objects.requireNonNull(getValue(field, instance));
+  }
+}
