@@ -46,7 +46,7 @@ final class BundleBuilder implements Reachability.Listener {
   private final CodeResolver codeResolver;
   private final WorkQueue queue = new WorkQueue();
   private final Reachability reachability = new Reachability(queue, this);
-  private final Map<Object, Integer> definitionIndexes = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Integer> definitionIndexes = new IdentityHashMap<>();
   private final Map<Integer, Bundle.Definition> definitions = new TreeMap<>();
   private final List<Bundle.Constant> clojureConstants = new ArrayList<>();
   private final List<Bundle.Constant> javaConstants = new ArrayList<>();
@@ -78,7 +78,10 @@ final class BundleBuilder implements Reachability.Listener {
     constants.addAll(javaConstants);
     Bundle bundle =
         new Bundle(
-            classes, List.copyOf(definitions.values()), constants, List.copyOf(builtInVars.values()));
+            classes,
+            List.copyOf(definitions.values()),
+            constants,
+            List.copyOf(builtInVars.values()));
     byte[] bytes = Bundle.CODEC.encode(bundle);
     checkBundleSize(bytes.length);
     verifier.verifyBundle(bundle);
@@ -139,7 +142,8 @@ final class BundleBuilder implements Reachability.Listener {
     if (var.isDynamic()) {
       dynamicVars.add(var);
     }
-    Object shippedRoot = root instanceof IPersistentMap map && isProtocol(map) ? trimProtocol(map, null) : root;
+    Object shippedRoot =
+        root instanceof IPersistentMap map && isProtocol(map) ? trimProtocol(map, null) : root;
     return new Bundle.VarDefinition(
         var.ns == null ? "" : var.toSymbol().toString(),
         var.isDynamic(),
@@ -297,10 +301,10 @@ final class BundleBuilder implements Reachability.Listener {
             });
       }
       if (field.isEnumConstant() && value instanceof Enum<?> constant) {
-        output.writeHeader(CodeTags.ENUM_CONSTANT, addDefinition(constant.getClass()));
+        output.writeHeader(CodeTags.ENUM_CONSTANT, addDefinition(value.getClass()));
         output.writeString(constant.name());
         output.writeVarLong(constant.ordinal());
-        writeFields(constant, ClassLayout.of(constant.getClass()));
+        writeFields(constant, ClassLayout.of(value.getClass()));
       } else {
         writeValue(value);
       }
@@ -309,7 +313,8 @@ final class BundleBuilder implements Reachability.Listener {
     void writeObject(Object object) {
       BuiltIns.BuiltInFunction function = BuiltIns.findFunction(object.getClass());
       if (function != null) {
-        output.writeHeader(CodeTags.HIERARCHY_FUNCTION, BuiltIns.HIERARCHY_VARS.indexOf(function.var()));
+        output.writeHeader(
+            CodeTags.HIERARCHY_FUNCTION, BuiltIns.HIERARCHY_VARS.indexOf(function.var()));
         writeValue(BuiltIns.getCoreVar("global-hierarchy"));
       } else if (object instanceof MultiFn multimethod) {
         writeMultimethod(multimethod);

@@ -132,7 +132,7 @@ public final class CallEncoder {
   private final class PayloadWriter extends CaptureWriter {
     final List<Object> capturedValues = new ArrayList<>();
     private final List<Object> roots = new ArrayList<>();
-    private @Nullable Map<Object, Integer> rootIndexes;
+    private @Nullable IdentityHashMap<Object, Integer> rootIndexes;
     private boolean hasBuiltInFunction;
 
     PayloadWriter(ValueOutput output) {

@@ -66,7 +66,8 @@ abstract class CaptureWriter extends FunctionWriter {
     } else {
       Optional<String> refusal = REFUSALS.get(type);
       if (refusal.isPresent()) {
-        throw new UnencodableValueException("cannot encode " + type.getName() + ": " + refusal.get());
+        throw new UnencodableValueException(
+            "cannot encode " + type.getName() + ": " + refusal.get());
       }
       if (type.isHidden()) {
         LambdaClasses.registerLambda(value);

@@ -46,7 +46,8 @@ final class ClassFiles {
 
   static byte[] readClassFile(Class<?> type) {
     try {
-      byte[] bytes = type.getClassLoader() instanceof DynamicClassLoader ? null : readResource(type);
+      byte[] bytes =
+          type.getClassLoader() instanceof DynamicClassLoader ? null : readResource(type);
       return bytes != null ? bytes : retransformClass(type);
     } catch (IOException | UnmodifiableClassException e) {
       throw new UnencodableValueException("cannot read the class file of " + type.getName(), e);

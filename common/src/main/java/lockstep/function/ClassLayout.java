@@ -85,7 +85,9 @@ final class ClassLayout {
     if (isClosure) {
       return "captured local " + Compiler.demunge(field.getName());
     }
-    return field.getDeclaringClass().isHidden() ? "a captured variable" : "field " + field.getName();
+    return field.getDeclaringClass().isHidden()
+        ? "a captured variable"
+        : "field " + field.getName();
   }
 
   private static String pad(String digits) {

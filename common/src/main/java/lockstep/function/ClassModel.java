@@ -72,7 +72,8 @@ final class ClassModel {
         || parsed.methods.stream().noneMatch(ClassModel::lacksFrames)) {
       return parsed;
     }
-    // Under -Xverify:none the JVM discards the frames. This computes them as Clojure's compiler does.
+    // Under -Xverify:none the JVM discards the frames. This computes them as Clojure's compiler
+    // does.
     ClassWriter writer =
         new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
           @Override

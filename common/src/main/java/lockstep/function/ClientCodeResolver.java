@@ -39,7 +39,8 @@ final class ClientCodeResolver implements CodeResolver {
   @Override
   public byte[] encodeComparator(Comparator<?> comparator) {
     CapturedCall call = encoder.encode(comparator);
-    return StoredComparator.CODEC.encode(new StoredComparator(call.bundle(), call.call().payload()));
+    return StoredComparator.CODEC.encode(
+        new StoredComparator(call.bundle(), call.call().payload()));
   }
 
   @Override
@@ -83,7 +84,8 @@ final class ClientCodeResolver implements CodeResolver {
         if (!encoder.hasBuiltBundle(key.id())) {
           bundle.classes().forEach(ClientCodeResolver::refuseReflection);
         }
-        linked = LinkedBundle.link(encodedBundle, new BundleLoader(bundle), this, handleResolver);
+        ClassLoader loader = new BundleLoader(bundle, BundleLoader.class.getClassLoader());
+        linked = LinkedBundle.link(encodedBundle, loader, this, handleResolver);
         if (linkedBundles.size() >= MAX_LINKED_BUNDLE_COUNT) {
           linkedBundles.clear();
         }
@@ -107,8 +109,8 @@ final class ClientCodeResolver implements CodeResolver {
   static final class BundleLoader extends ClassLoader {
     private final Map<String, byte[]> classFiles = new HashMap<>();
 
-    BundleLoader(Bundle bundle) {
-      super(BundleLoader.class.getClassLoader());
+    BundleLoader(Bundle bundle, ClassLoader parent) {
+      super(parent);
       bundle.classes().forEach(shipped -> classFiles.put(shipped.name(), shipped.bytes()));
     }
 

@@ -65,7 +65,9 @@ final class ClojureNormalizer {
   /** Makes a protocol call site always miss its cache, and a keyword call site never. */
   private void removeInlineCache(MethodNode method, FieldInsnNode access) {
     boolean isThunk = access.name.startsWith("__thunk__");
-    if (!isThunk && !access.name.startsWith("__site__") && !access.name.startsWith("__cached_class__")) {
+    if (!isThunk
+        && !access.name.startsWith("__site__")
+        && !access.name.startsWith("__cached_class__")) {
       return;
     }
     if (access.getOpcode() == Opcodes.PUTSTATIC) {
@@ -106,7 +108,8 @@ final class ClojureNormalizer {
   /** Adds a static method that replaces a direct link to {@code function}; returns its name. */
   private String addBridge(BuiltIns.BuiltInFunction function, Class<?> target, String descriptor) {
     String name = "link$" + bridgeNames.size();
-    model.node.fields.add(new FieldNode(SYNTHETIC_STATIC, name, FUNCTION.getDescriptor(), null, null));
+    model.node.fields.add(
+        new FieldNode(SYNTHETIC_STATIC, name, FUNCTION.getDescriptor(), null, null));
     model.syntheticConstants.put(
         name, function.readsHierarchy() ? function.var().getRawRoot() : function);
     MethodNode bridge = new MethodNode(SYNTHETIC_STATIC, name, descriptor, null, null);
@@ -120,7 +123,9 @@ final class ClojureNormalizer {
       boxedParameters[index] = OBJECT;
     }
     int lastIndex = parameters.length - 1;
-    if (RestFn.class.isAssignableFrom(target) && lastIndex >= 0 && parameters[lastIndex].equals(SEQ)) {
+    if (RestFn.class.isAssignableFrom(target)
+        && lastIndex >= 0
+        && parameters[lastIndex].equals(SEQ)) {
       for (int index = 0; index < lastIndex; index++) {
         code.invokeStatic(RUNTIME, new Method("cons", SEQ, new Type[] {OBJECT, OBJECT}));
       }

@@ -68,7 +68,8 @@ final class ClosureNormalizer {
     List<Field> fields = Arrays.asList(ClassLayout.of(model.type).fields);
     String descriptor = getConstructorDescriptor(fields);
     MethodNode constructor = new MethodNode(Opcodes.ACC_PUBLIC, "<init>", descriptor, null, null);
-    GeneratorAdapter code = new GeneratorAdapter(constructor, constructor.access, "<init>", descriptor);
+    GeneratorAdapter code =
+        new GeneratorAdapter(constructor, constructor.access, "<init>", descriptor);
     code.loadThis();
     code.visitMethodInsn(Opcodes.INVOKESPECIAL, model.node.superName, "<init>", "()V", false);
     for (int index = 0; index < fields.size(); index++) {
@@ -76,7 +77,8 @@ final class ClosureNormalizer {
       code.loadArg(index);
       // normalizeUses renames the field.
       Field field = fields.get(index);
-      code.putField(Type.getObjectType(model.node.name), field.getName(), Type.getType(field.getType()));
+      code.putField(
+          Type.getObjectType(model.node.name), field.getName(), Type.getType(field.getType()));
     }
     code.returnValue();
     return constructor;

@@ -10,7 +10,6 @@ import clojure.lang.Var;
 import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import lockstep.value.CodeResolver;
 import lockstep.value.StoreMarker;
 import lockstep.value.UnencodableValueException;
@@ -32,7 +31,7 @@ abstract class FunctionWriter extends ValueWriter {
   }
 
   /** The instances with fields written so far, with their back reference numbers. */
-  private @Nullable Map<Object, Integer> instanceNumbers;
+  private @Nullable IdentityHashMap<Object, Integer> instanceNumbers;
 
   FunctionWriter(ValueOutput output, CodeResolver codeResolver) {
     super(output, codeResolver);

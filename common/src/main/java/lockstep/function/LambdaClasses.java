@@ -131,7 +131,9 @@ final class LambdaClasses {
     Type resultType = Type.getReturnType(descriptor);
     if (resultType.getSort() != Type.VOID) {
       convertValue(
-          code, isConstructor ? target.owner() : Type.getReturnType(target.descriptor()), resultType);
+          code,
+          isConstructor ? target.owner() : Type.getReturnType(target.descriptor()),
+          resultType);
     }
     code.returnValue();
     return method;
@@ -141,7 +143,7 @@ final class LambdaClasses {
     return switch (kind) {
       case MethodHandleInfo.REF_invokeStatic -> Opcodes.INVOKESTATIC;
       case MethodHandleInfo.REF_newInvokeSpecial -> Opcodes.INVOKESPECIAL;
-        // REF_invokeSpecial names a private method, which a nestmate calls virtually.
+      // REF_invokeSpecial names a private method, which a nestmate calls virtually.
       default -> isInterface ? Opcodes.INVOKEINTERFACE : Opcodes.INVOKEVIRTUAL;
     };
   }

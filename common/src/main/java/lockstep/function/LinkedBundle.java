@@ -15,9 +15,11 @@ public final class LinkedBundle {
 
   private final LinkedCode code;
   private final ValueCodec valueCodec;
+  private final boolean hasRecordClasses;
 
   private LinkedBundle(LinkedCode code) {
     code.linkData();
+    this.hasRecordClasses = code.hasRecordClasses();
     this.code = code;
     this.valueCodec = new ValueCodec(code.handleResolver, code);
   }
@@ -44,6 +46,13 @@ public final class LinkedBundle {
   /** Returns the codec for state, which decodes records with this bundle's classes. */
   public ValueCodec getValueCodec() {
     return valueCodec;
+  }
+
+  /**
+   * Returns whether {@link #getValueCodec} can decode a value to an instance of a shipped class.
+   */
+  public boolean hasRecordClasses() {
+    return hasRecordClasses;
   }
 
   /** Decodes the payload of a call, or throws {@link MalformedDataException}. */

@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
 import clojure.lang.Symbol;
@@ -41,7 +42,7 @@ final class LinkedCode implements CodeResolver {
   private final List<Bundle.Definition> definitions;
   private final @Nullable Object[] objects;
   private final @Nullable Instantiator[] instantiators;
-  private final Map<Object, Integer> definitionIndexes = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Integer> definitionIndexes = new IdentityHashMap<>();
   private final Map<String, Class<?>> classes = new HashMap<>();
   private final Map<FieldName, byte[]> pendingConstants = new LinkedHashMap<>();
   private final Map<Keyword, Var> builtInVars = new ConcurrentHashMap<>();
@@ -61,7 +62,8 @@ final class LinkedCode implements CodeResolver {
     instantiators = new Instantiator[definitions.size()];
     bundle.classes().forEach(shipped -> classes.put(shipped.name(), loadClass(shipped, loader)));
     for (Bundle.Constant constant : bundle.constants()) {
-      pendingConstants.put(new FieldName(constant.className(), constant.fieldName()), constant.value());
+      pendingConstants.put(
+          new FieldName(constant.className(), constant.fieldName()), constant.value());
     }
   }
 
@@ -175,6 +177,11 @@ final class LinkedCode implements CodeResolver {
       instantiators[index] = instantiator;
     }
     return instantiator;
+  }
+
+  boolean hasRecordClasses() {
+    return classes.values().stream()
+        .anyMatch(type -> IRecord.class.isAssignableFrom(type) || type.isRecord() || type.isEnum());
   }
 
   Var resolveVar(Keyword name) {

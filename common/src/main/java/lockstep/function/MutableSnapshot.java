@@ -30,6 +30,7 @@ final class MutableSnapshot {
     return isModified;
   }
 
+  @SuppressWarnings("JavaUtilDate")
   private static Object copyContent(Object value) {
     if (value instanceof Date date) {
       return date.clone();

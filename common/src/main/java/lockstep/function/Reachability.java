@@ -99,7 +99,9 @@ final class Reachability {
   }
 
   private static String describeClass(Class<?> type, String name) {
-    return ClassLayout.isClosure(type) ? Compiler.demunge(name.replaceFirst("^shipped\\.", "")) : name;
+    return ClassLayout.isClosure(type)
+        ? Compiler.demunge(name.replaceFirst("^shipped\\.", ""))
+        : name;
   }
 
   /** Numbers generated classes in order of discovery, which is the same in every process. */
@@ -114,7 +116,8 @@ final class Reachability {
       }
       return name;
     }
-    String plainName = GENERATED_NUMBER.matcher(EVAL_SEGMENT.matcher(name).replaceAll("")).replaceAll("");
+    String plainName =
+        GENERATED_NUMBER.matcher(EVAL_SEGMENT.matcher(name).replaceAll("")).replaceAll("");
     boolean isNumbered = GENERATED_NUMBER.matcher(name).find();
     // A server has its own classes in Clojure's packages.
     String prefix = name.startsWith("clojure.") ? "shipped." : "";
@@ -143,7 +146,8 @@ final class Reachability {
     for (MethodNode method : reached.model.node.methods) {
       if ((method.access & Opcodes.ACC_STATIC) != 0 || method.name.equals("<init>")) {
         continue;
-      } else if (calledNames.contains(method.name)) {
+      }
+      if (calledNames.contains(method.name)) {
         reachMethod(reached, method);
       } else {
         uncalledMethods
@@ -236,7 +240,8 @@ final class Reachability {
     for (AbstractInsnNode instruction : method.instructions) {
       if (instruction instanceof MethodInsnNode call) {
         usesReflection |= call.owner.equals("clojure/lang/Reflector");
-        reachCall(model, call.getOpcode() == Opcodes.INVOKESTATIC, call.owner, call.name, call.desc);
+        reachCall(
+            model, call.getOpcode() == Opcodes.INVOKESTATIC, call.owner, call.name, call.desc);
       } else if (instruction instanceof FieldInsnNode access) {
         reachFieldAccess(model, access.owner, access.name, access.desc);
       } else if (instruction instanceof TypeInsnNode operation) {
@@ -269,7 +274,8 @@ final class Reachability {
         names.add(name);
       } else if (instruction instanceof LdcInsnNode load && load.cst instanceof Type type) {
         types.add(model.resolveClass(type.getInternalName()));
-      } else if (instruction instanceof MethodInsnNode call && call.name.equals("invokeConstructor")) {
+      } else if (instruction instanceof MethodInsnNode call
+          && call.name.equals("invokeConstructor")) {
         names.add("<init>");
       }
     }
@@ -342,7 +348,8 @@ final class Reachability {
     }
   }
 
-  private void reachFieldAccess(ClassModel model, String ownerName, String name, String descriptor) {
+  private void reachFieldAccess(
+      ClassModel model, String ownerName, String name, String descriptor) {
     if (isBuiltInName(ownerName)) {
       return;
     }

@@ -200,6 +200,16 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
   }
 
   @Override
+  public boolean equals(@Nullable Object other) {
+    return APersistentMap.mapEquals(this, other);
+  }
+
+  @Override
+  public int hashCode() {
+    return APersistentMap.mapHash(this);
+  }
+
+  @Override
   public String toString() {
     return typeName + "@" + Integer.toHexString(hashCode());
   }
