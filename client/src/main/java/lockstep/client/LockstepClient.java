@@ -15,7 +15,6 @@ import lockstep.client.channel.Channels;
 import lockstep.client.core.ClientCore;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
-import lockstep.function.CallEncoder;
 import lockstep.function.CapturedCall;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ErrorType;
@@ -96,7 +95,7 @@ public final class LockstepClient implements Store, Closeable {
    */
   public static LockstepClient connect(String servers, ClientOptions options) {
     List<Address> addresses = Address.parseList(servers);
-    CallEncoder.startWarmUp();
+    Calls.ENCODER.startWarmUp();
     LockstepClient client = new LockstepClient(addresses, options);
     try {
       client.runtime.getCore().connect(client.runtime.getTimeoutNanos()).join();
