@@ -1,5 +1,7 @@
 package lockstep.protocol;
 
+import lockstep.transport.Connection;
+
 /** Bounds that clients and servers must agree on. */
 public final class Limits {
   /** Version of the messages in this package and of the messages between servers. */
@@ -21,7 +23,7 @@ public final class Limits {
 
   public static final int MAX_TRANSACTION_KEYS = 2048;
   public static final int MAX_TRANSACTION_PUTS = 1024;
-  public static final int MAX_FRAME_BYTES = 64 << 20;
+  public static final int MAX_FRAME_BYTES = Connection.MAX_FRAME_BYTES;
 
   /** Requests of one session that are unanswered or whose result the client has not released. */
   public static final int MAX_UNRELEASED_REQUESTS = 16_384;

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * are thread-safe. Frames from one thread keep their order.
  */
 public interface Connection {
+  /** A longer frame is an error for its sender, and closes the connection at its receiver. */
+  int MAX_FRAME_BYTES = 64 << 20;
+
   /** Sends a copy of the first {@code length} bytes of {@code frame}; does nothing once closed. */
   void send(byte[] frame, int length);
 

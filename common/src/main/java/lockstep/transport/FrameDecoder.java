@@ -62,6 +62,11 @@ final class FrameDecoder {
     }
   }
 
+  /** Returns whether the frame length that was refused is {@link Preamble#TLS_MISMATCH}. */
+  boolean isTlsMismatch() {
+    return frameLength == Preamble.TLS_MISMATCH;
+  }
+
   private void deliverFrame(byte[] frame) {
     int length = frameLength;
     headerByteCount = 0;

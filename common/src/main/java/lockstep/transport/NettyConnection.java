@@ -6,11 +6,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import lockstep.protocol.Limits;
+import javax.net.ssl.SSLException;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** The first reason for closing, or null while the connection is usable. */
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
 
+  private volatile @Nullable String peerPrincipal;
   private boolean isOpened;
   private boolean isCloseReported;
 
@@ -36,7 +38,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.channel = channel;
     this.loop = loop;
     this.handler = handler;
-    decoder = new FrameDecoder(Limits.MAX_FRAME_BYTES, loop.getFrameBuffer(), handler::handleFrame);
+    decoder = new FrameDecoder(MAX_FRAME_BYTES, loop.getFrameBuffer(), handler::handleFrame);
   }
 
   /** Sets the options of {@code channel}, before its first read. */
@@ -53,12 +55,26 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 .maxMessagesPerRead(4));
   }
 
+  /** Opens the connection, after a TLS handshake if there are {@code credentials}. */
+  void start(@Nullable TlsCredentials credentials, boolean isAccepted) {
+    if (credentials == null) {
+      open(null);
+    } else {
+      TlsPeerVerifier.startHandshake(channel, this, loop, credentials, isAccepted);
+    }
+  }
+
   /** Tells the handler that the connection is open. Called on the loop. */
-  void open() {
-    if (closeReason.get() == null) {
+  void open(@Nullable String principal) {
+    if (!isClosed()) {
+      peerPrincipal = principal;
       isOpened = true;
       loop.runTask(() -> handler.handleOpen(this));
     }
+  }
+
+  boolean isClosed() {
+    return closeReason.get() != null;
   }
 
   boolean isOpened() {
@@ -67,11 +83,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void send(byte[] frame, int length) {
-    if (length > Limits.MAX_FRAME_BYTES) {
+    if (length > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
-          "frame length " + length + " exceeds the limit of " + Limits.MAX_FRAME_BYTES + " bytes");
+          "frame length " + length + " exceeds the limit of " + MAX_FRAME_BYTES + " bytes");
     }
-    if (closeReason.get() != null || loop.getExecutor().isShutdown()) {
+    if (isClosed() || loop.getExecutor().isShutdown()) {
       return;
     }
     ByteBuf buffer = channel.alloc().directBuffer(FrameDecoder.HEADER_BYTES + length);
@@ -106,7 +122,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public @Nullable String getPeerPrincipal() {
-    return null;
+    return peerPrincipal;
   }
 
   @Override
@@ -134,11 +150,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     try {
-      while (input.isReadable() && closeReason.get() == null) {
+      if (!isOpened) {
+        close("data arrived before the TLS handshake was complete");
+      }
+      while (input.isReadable() && !isClosed()) {
         decoder.decodeNext(input);
       }
     } catch (MalformedDataException malformed) {
-      close("malformed frame: " + malformed.getMessage());
+      close(
+          decoder.isTlsMismatch()
+              ? "the server requires TLS: connect with a credential file"
+              : "malformed frame: " + malformed.getMessage());
     } catch (Throwable failure) {
       close("the frame handler failed: " + failure);
       loop.reportFailure(failure);
@@ -155,7 +177,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    close(describeFailure(cause));
+    close(
+        cause instanceof DecoderException && cause.getCause() instanceof SSLException tlsFailure
+            ? "TLS failed: " + describeFailure(tlsFailure)
+            : describeFailure(cause));
   }
 
   private void reportClose() {

@@ -16,14 +16,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** TCP connections whose handlers run on {@link NettyEventLoop}s. Holds no resource of its own. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the connection's handler.
 public final class NettyNetwork implements Network {
-  /** Covers name resolution and the TCP handshake. */
+  /** Covers name resolution, and the TCP and TLS handshakes. */
   public static final Duration DEFAULT_CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
   /** Runs the blocking name lookups: one daemon thread for each lookup in progress. */
@@ -31,19 +33,31 @@ public final class NettyNetwork implements Network {
       Executors.newCachedThreadPool(new DefaultThreadFactory("lockstep-resolver", true));
 
   private final Duration connectTimeout;
+  private final @Nullable TlsCredentials credentials;
 
+  /** Creates a network without TLS. */
   public NettyNetwork() {
-    this(DEFAULT_CONNECT_TIMEOUT);
+    this(DEFAULT_CONNECT_TIMEOUT, null);
   }
 
-  public NettyNetwork(Duration connectTimeout) {
+  /** With {@code credentials}, every connection in either direction uses mutual TLS. */
+  public NettyNetwork(Duration connectTimeout, @Nullable TlsCredentials credentials) {
     this.connectTimeout = connectTimeout;
+    this.credentials = credentials;
+  }
+
+  /** Uses TLS unless {@code credentialFile} is null. Throws unless the file has {@code role}. */
+  public static NettyNetwork create(@Nullable Path credentialFile, CredentialRole role)
+      throws IOException {
+    return new NettyNetwork(
+        DEFAULT_CONNECT_TIMEOUT,
+        credentialFile == null ? null : TlsCredentials.load(credentialFile, role));
   }
 
   /** {@inheritDoc} {@code loop} must be a {@link NettyEventLoop}. */
   @Override
   public void connect(Address address, int lane, EventLoop loop, ConnectionHandler handler) {
-    Preamble preamble = new Preamble(lane);
+    Preamble preamble = new Preamble(credentials != null, lane);
     NettyEventLoop nettyLoop = (NettyEventLoop) loop;
     loop.execute(() -> startConnecting(address, preamble, nettyLoop, handler));
   }
@@ -103,7 +117,7 @@ public final class NettyNetwork implements Network {
                 connection.close("Connection refused: " + target);
               } else {
                 channel.writeAndFlush(preamble.encode());
-                connection.open();
+                connection.start(credentials, /* isAccepted= */ false);
               }
             });
   }
@@ -131,7 +145,7 @@ public final class NettyNetwork implements Network {
                   @Override
                   protected void initChannel(Channel channel) {
                     NettyConnection.configureChannel(channel);
-                    channel.pipeline().addLast(new PreambleHandler(receiver));
+                    channel.pipeline().addLast(new PreambleHandler(credentials != null, receiver));
                   }
                 })
             .bind(resolved)
@@ -165,7 +179,7 @@ public final class NettyNetwork implements Network {
               new NettyConnection(channel, loop, acceptor.createHandler(preamble.lane()));
           channel.pipeline().addLast(connection);
           channel.config().setAutoRead(true);
-          connection.open();
+          connection.start(credentials, /* isAccepted= */ true);
           channel.pipeline().fireChannelRead(remainder).fireChannelReadComplete();
         });
   }

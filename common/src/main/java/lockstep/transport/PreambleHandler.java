@@ -22,10 +22,12 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     void receiveChannel(Channel channel, Preamble preamble, ByteBuf remainder);
   }
 
+  private final boolean usesTls;
   private final Receiver receiver;
   private byte[] received = {};
 
-  PreambleHandler(Receiver receiver) {
+  PreambleHandler(boolean usesTls, Receiver receiver) {
+    this.usesTls = usesTls;
     this.receiver = receiver;
   }
 
@@ -60,6 +62,10 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     ByteBuf input = Unpooled.wrappedBuffer(received);
     Preamble preamble = Preamble.read(input);
     if (preamble == null) {
+      channel.close();
+    } else if (preamble.usesTls() != usesTls) {
+      // Eight bytes, because a TLS client examines no fewer than five.
+      channel.writeAndFlush(Unpooled.copyInt(Preamble.TLS_MISMATCH, 0));
       channel.close();
     } else {
       channel.deregister().addListener(done -> receiver.receiveChannel(channel, preamble, input));

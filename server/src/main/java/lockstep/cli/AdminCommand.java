@@ -5,10 +5,14 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
+import lockstep.transport.NettyNetwork;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,13 +30,18 @@ abstract class AdminCommand implements Callable<Integer> {
       description = "Addresses of servers.")
   String serverList = "";
 
+  @Option(names = "--tls", paramLabel = "FILE", description = "An administrator's credential file.")
+  @Nullable Path credentialFile;
+
   /** Writes the command's result, and nothing else, to {@code output}. */
   abstract void execute(ClusterAdmin admin, PrintWriter output) throws IOException;
 
   @Override
   public final Integer call() throws IOException {
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
-    try (ClusterAdmin admin = new ClusterAdmin(Address.parseList(serverList))) {
+    List<Address> addresses = Address.parseList(serverList);
+    NettyNetwork network = NettyNetwork.create(credentialFile, CredentialRole.ADMINISTRATOR);
+    try (ClusterAdmin admin = new ClusterAdmin(addresses, network)) {
       execute(admin, output);
     }
     output.flush();

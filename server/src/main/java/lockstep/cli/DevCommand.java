@@ -50,6 +50,11 @@ final class DevCommand implements Callable<Integer> {
   @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Pass to each server's JVM.")
   List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--tls",
+      description = "Use mutual TLS, with credentials in DIRECTORY/certificates.")
+  boolean usesTls;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalClusterOptions options =
@@ -62,6 +67,9 @@ final class DevCommand implements Callable<Integer> {
     }
     if (basePort != null) {
       options.setBasePort(basePort);
+    }
+    if (usesTls) {
+      options.enableTls();
     }
     properties.forEach(options::setProperty);
     // The cluster's shutdown hook stops the servers on SIGTERM or SIGINT.

@@ -22,15 +22,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InitCommand.class,
       StatusCommand.class,
       LocateCommand.class,
+      CertificatesCommand.class,
       NodeCommand.class,
     },
     footer = {
-      "  classpath  Print the client's class path; with --testing, also the servers'.",
-      "  repl       Start a Clojure REPL with the client loaded.",
-      "  demo       Run the dispatch job on a local cluster while processes are killed.",
-      "  bench      Measure a workload.",
-      "  verify     Run fault scenarios on real processes and check the history.",
-      "  simulate   Run the seeded simulator.",
+      "  classpath     Print the client's class path.",
+      "  repl          Start a Clojure REPL with the client loaded.",
+      "  demo          Run the dispatch job while a server and a worker are killed.",
+      "  bench         Measure a workload.",
+      "  verify        Run fault scenarios on real processes and check the history.",
+      "  simulate      Run the seeded simulator.",
       "",
       "Run 'lockstep COMMAND --help' for a command's options."
     })

@@ -48,6 +48,7 @@ final class ServerCommand implements Callable<Integer> {
     }
     ServerConfiguration configuration = ServerConfiguration.parse(file);
     if (isCheckOnly) {
+      configuration.createNetwork();
       return ExitCode.OK;
     }
     Server server = Server.start(configuration, ServerCommand::haltProcess);

@@ -3,16 +3,20 @@ package lockstep.local;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import lockstep.security.CertificateAuthority;
 import lockstep.server.ConfigurationFile;
 import lockstep.server.Server;
 import lockstep.server.ServerConfiguration;
 import lockstep.server.Setting;
 import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a local cluster: {@code node-i}, and its properties, log and pid files. */
 record ClusterDirectory(Path path) {
@@ -30,6 +34,29 @@ record ClusterDirectory(Path path) {
 
   Path getConfigurationFile(int nodeId) {
     return path.resolve("node-" + nodeId + ".properties");
+  }
+
+  private Path getCertificateDirectory() {
+    return path.resolve("certificates");
+  }
+
+  private Path getCredentialFile(CredentialRole role) {
+    return CertificateAuthority.getCredentialPath(
+        getCertificateDirectory(), role, CertificateAuthority.DEFAULT_HOLDER_NAME);
+  }
+
+  /** Returns null if the cluster does not use TLS. */
+  @Nullable Path findCredentialFile(CredentialRole role) {
+    return Files.exists(getCredentialFile(role)) ? getCredentialFile(role) : null;
+  }
+
+  private void issueCredentials() throws IOException {
+    CertificateAuthority authority = CertificateAuthority.openOrCreate(getCertificateDirectory());
+    Duration validity = Duration.ofDays(CertificateAuthority.DEFAULT_VALIDITY_DAYS);
+    for (CredentialRole role : CredentialRole.values()) {
+      authority.issueCredential(
+          role, CertificateAuthority.DEFAULT_HOLDER_NAME, validity, List.of());
+    }
   }
 
   Path getLogFile(int nodeId) {
@@ -54,6 +81,12 @@ record ClusterDirectory(Path path) {
       for (Map.Entry<String, String> property : options.properties.entrySet()) {
         needsWrite |= file.setValue(property.getKey(), property.getValue());
       }
+      if (options.usesTls) {
+        needsWrite |=
+            file.setValue(
+                Setting.TLS_CREDENTIAL_FILE.getKey(),
+                formatRelative(getCredentialFile(CredentialRole.NODE)));
+      }
       addresses.add(ServerConfiguration.parse(file).nodeOptions().listenAddress());
     }
     int basePort = addresses.get(0).port();
@@ -65,6 +98,9 @@ record ClusterDirectory(Path path) {
     }
     if (needsWrite) {
       writeFiles(files);
+    }
+    if (options.usesTls) {
+      issueCredentials();
     }
     return List.copyOf(addresses);
   }

@@ -13,6 +13,8 @@ import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
 import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
+import lockstep.transport.NettyNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +40,12 @@ public class LocalCluster implements Closeable {
     this.options = options;
     directory = new ClusterDirectory(options.directory);
     addresses = directory.prepareServers(options);
-    admin = new ClusterAdmin(addresses);
+    admin =
+        new ClusterAdmin(
+            addresses,
+            NettyNetwork.create(
+                directory.findCredentialFile(CredentialRole.ADMINISTRATOR),
+                CredentialRole.ADMINISTRATOR));
   }
 
   /** Creates or reopens a cluster, and returns once every shard has a leader. */
@@ -141,6 +148,11 @@ public class LocalCluster implements Closeable {
 
   public final Path getDataDirectory(int nodeId) {
     return directory.getDataDirectory(nodeId);
+  }
+
+  /** Returns a credential of this cluster, or null if it does not use TLS. */
+  public final @Nullable Path getCredentialFile(CredentialRole role) {
+    return directory.findCredentialFile(role);
   }
 
   public final Path getConfigurationFile(int nodeId) {

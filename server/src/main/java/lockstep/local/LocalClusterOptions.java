@@ -23,6 +23,7 @@ public final class LocalClusterOptions {
   @Nullable Integer basePort;
   @Nullable Integer defaultBasePort;
   boolean isInProcess;
+  boolean usesTls;
 
   /** {@code directory} holds each server's configuration, data, log and process id. */
   public LocalClusterOptions(Path directory) {
@@ -84,6 +85,12 @@ public final class LocalClusterOptions {
   /** Sets a key in every server's configuration file. */
   public LocalClusterOptions setProperty(String key, String value) {
     properties.put(key, value);
+    return this;
+  }
+
+  /** Turns on mutual TLS for good; see {@link LocalCluster#getCredentialFile}. */
+  public LocalClusterOptions enableTls() {
+    usesTls = true;
     return this;
   }
 

@@ -18,7 +18,7 @@ import lockstep.sandbox.SandboxEvaluator;
 import lockstep.shard.ShardStateMachineFactory;
 import lockstep.storage.FileDisk;
 import lockstep.transport.Address;
-import lockstep.transport.NettyNetwork;
+import lockstep.transport.Network;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +30,7 @@ public final class Server implements Closeable {
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerConfiguration configuration;
+  private final Network network;
   private final FileDisk disk;
   private final Consumer<Throwable> failureHandler;
 
@@ -37,7 +38,11 @@ public final class Server implements Closeable {
   private @Nullable NodeRun currentRun;
 
   private Server(
-      ServerConfiguration configuration, FileDisk disk, Consumer<Throwable> failureHandler) {
+      ServerConfiguration configuration,
+      Network network,
+      FileDisk disk,
+      Consumer<Throwable> failureHandler) {
+    this.network = network;
     this.configuration = configuration;
     this.disk = disk;
     this.failureHandler = failureHandler;
@@ -52,8 +57,9 @@ public final class Server implements Closeable {
   public static Server start(ServerConfiguration configuration, Consumer<Throwable> failureHandler)
       throws IOException {
     CompletableFuture<?> sandboxInitialization = SandboxEvaluator.startInitialization();
+    Network network = configuration.createNetwork();
     FileDisk disk = FileDisk.open(configuration.dataDirectory());
-    Server server = new Server(configuration, disk, failureHandler);
+    Server server = new Server(configuration, network, disk, failureHandler);
     try {
       requireFreePort(configuration.nodeOptions().listenAddress());
       writePidFile(configuration);
@@ -166,7 +172,7 @@ public final class Server implements Closeable {
               threads.getShardLoops(),
               threads.getWalExecutor(),
               threads.getBackgroundExecutor(),
-              new NettyNetwork(),
+              network,
               disk,
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),

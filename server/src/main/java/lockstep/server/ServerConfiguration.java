@@ -5,6 +5,7 @@ import static lockstep.server.ValueParsers.createLongParser;
 import static lockstep.server.ValueParsers.createMillisParser;
 import static lockstep.server.ValueParsers.createSizeParser;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -12,12 +13,15 @@ import lockstep.node.NodeOptions;
 import lockstep.sandbox.SandboxLimits;
 import lockstep.shard.ShardOptions;
 import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
+import lockstep.transport.NettyNetwork;
 import org.jspecify.annotations.Nullable;
 
 /** The validated settings of one server. docs/configuration.md describes each key. */
 public record ServerConfiguration(
     Path dataDirectory,
     @Nullable Path pidFile,
+    @Nullable Path tlsCredentialFile,
     int eventLoopCount,
     NodeOptions nodeOptions,
     ShardOptions shardOptions,
@@ -34,6 +38,7 @@ public record ServerConfiguration(
     return new ServerConfiguration(
         file.getRequiredValue(Setting.DATA_DIRECTORY, file::resolvePath, "/var/lib/lockstep"),
         file.findValue(Setting.PID_FILE, file::resolvePath),
+        file.findValue(Setting.TLS_CREDENTIAL_FILE, file::resolvePath),
         file.getValue(
             Setting.EVENT_LOOP_COUNT,
             createIntParser(1, 128),
@@ -41,6 +46,11 @@ public record ServerConfiguration(
         parseNodeOptions(file),
         parseShardOptions(file),
         parseSandboxLimits(file));
+  }
+
+  /** Returns the server's network. Throws if the credential file cannot be used. */
+  public NettyNetwork createNetwork() throws IOException {
+    return NettyNetwork.create(tlsCredentialFile, CredentialRole.NODE);
   }
 
   private static NodeOptions parseNodeOptions(ConfigurationFile file)
@@ -77,7 +87,8 @@ public record ServerConfiguration(
     Address address =
         file.getValue(
             Setting.LISTEN_ADDRESS, Address::parse, new Address("127.0.0.1", DEFAULT_PORT));
-    if (file.getValue(Setting.ALLOW_INSECURE_NETWORK, ValueParsers::parseBoolean, false)) {
+    if (file.getValue(Setting.ALLOW_INSECURE_NETWORK, ValueParsers::parseBoolean, false)
+        || file.findValue(Setting.TLS_CREDENTIAL_FILE, file::resolvePath) != null) {
       return address;
     }
     try {
@@ -94,7 +105,7 @@ public record ServerConfiguration(
         "listen-address "
             + address
             + " is not a loopback address, and anyone who can connect to it could change all data:"
-            + " set allow-insecure-network=true on a trusted network");
+            + " set tls-credential-file, or allow-insecure-network=true on a trusted network");
   }
 
   private static ShardOptions parseShardOptions(ConfigurationFile file)
