@@ -126,7 +126,9 @@ public final class ReplicaPlanner {
         Comparator.comparing((Integer nodeId) -> getHealth(nodeId) == Health.LEAVING)
             .thenComparingInt(nodeId -> countZonesWithout(nodeIds, nodeId))
             .thenComparing(this::getHealth)
-            .thenComparingInt(this::getCount));
+            .thenComparingInt(this::getCount)
+            // A hand-over reorders the members, which must not change the choice.
+            .thenComparingInt(nodeId -> nodeId));
   }
 
   private int countZonesWithout(List<Integer> nodeIds, int excludedNodeId) {
