@@ -1,5 +1,7 @@
 package lockstep.storage;
 
+import org.jspecify.annotations.Nullable;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +49,7 @@ final class WalSegments implements Closeable {
   private Manifest manifest = new Manifest(0, List.of(), List.of());
   private long nextFileNumber;
   private boolean isUsable = true;
+ private @Nullable IOException manifestFailure;
   private volatile List<Segment> segments = List.of();
 
   WalSegments(Disk disk, FileNames names, int segmentBytes) {
@@ -201,14 +204,19 @@ final class WalSegments implements Closeable {
     requireUsable();
     // If the write fails, either manifest may be the durable one, so nothing may build on either.
     isUsable = false;
-    manifestFile.write(next);
+    try {
+      manifestFile.write(next);
+    } catch (IOException failure) {
+      manifestFailure = failure;
+      throw failure;
+    }
     isUsable = true;
     publish(next);
   }
 
   private void requireUsable() throws IOException {
     if (!isUsable) {
-      throw new IOException("the WAL is closed, or an earlier write of its manifest failed");
+      throw manifestFailure != null ? manifestFailure : new IOException("the WAL is closed");
     }
   }
 
