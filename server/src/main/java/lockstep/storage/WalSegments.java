@@ -1,7 +1,5 @@
 package lockstep.storage;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the WAL's positions to fully allocated files. A manifest records the mapping before any page
@@ -49,7 +48,7 @@ final class WalSegments implements Closeable {
   private Manifest manifest = new Manifest(0, List.of(), List.of());
   private long nextFileNumber;
   private boolean isUsable = true;
- private @Nullable IOException manifestFailure;
+  private @Nullable IOException manifestFailure;
   private volatile List<Segment> segments = List.of();
 
   WalSegments(Disk disk, FileNames names, int segmentBytes) {

@@ -31,6 +31,7 @@ public final class SimulatedCluster {
   private final List<Address> addresses;
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final AdminClient admin;
+  private long lastNodeVersion;
 
   /** Creates stopped servers. Each wait of this class fails after {@code progressTimeout}. */
   public SimulatedCluster(
@@ -111,6 +112,30 @@ public final class SimulatedCluster {
         server.getOptions().listenAddress(),
         new AdminRequest.TransferLeadership(shard, target.getOptions().nodeId()),
         reply -> {});
+  }
+
+  /** Sets the state of {@code server} through random servers, until one of them accepts. */
+  public void setNodeState(SimulatedServer server, ClusterDescriptor.NodeState state) {
+    NodeOptions options = server.getOptions();
+    sendUntilDone(
+        new AdminRequest.UpdateNode(
+            new ClusterDescriptor.NodeDescriptor(
+                options.nodeId(),
+                options.listenAddress(),
+                options.zone(),
+                state,
+                ++lastNodeVersion)));
+  }
+
+  private void sendUntilDone(AdminRequest request) {
+    admin.sendRequest(
+        scheduler.drawElement(addresses),
+        request,
+        reply -> {
+          if (!(reply instanceof AdminReply.Done)) {
+            scheduler.schedule(MAX_POLL_INTERVAL, () -> sendUntilDone(request));
+          }
+        });
   }
 
   /** Asks every server for its status, and calls {@code onStatus} once all have had their time. */

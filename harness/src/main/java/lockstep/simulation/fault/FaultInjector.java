@@ -38,6 +38,7 @@ public final class FaultInjector {
             processFaults::interruptRecovery,
             processFaults::pauseServer,
             processFaults::transferLeadership,
+            processFaults::drainServer,
             processFaults::jumpClock,
             processFaults::driftClock,
             processFaults::replaceClient,

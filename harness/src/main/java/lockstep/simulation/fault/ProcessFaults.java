@@ -6,6 +6,7 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -90,6 +91,17 @@ final class ProcessFaults {
     SimulatedServer target = scheduler.drawElement(context.cluster.getServers());
     context.recordServerFault(0, "transfer of shard", shard, leader, target);
     context.cluster.transferLeadership(leader, shard, target);
+  }
+
+  /**
+   * Moves a server's replicas to the others, as far as there is room, and then allows them back.
+   */
+  void drainServer() {
+    SimulatedServer server = context.selectServer();
+    long duration = SECOND + context.drawDuration();
+    context.recordServerFault(duration, "drain", server);
+    context.cluster.setNodeState(server, NodeState.DRAINING);
+    context.scheduleUndo(duration, () -> context.cluster.setNodeState(server, NodeState.ACTIVE));
   }
 
   void jumpClock() {
