@@ -43,5 +43,8 @@ public final class Limits {
   /** Largest sum of one session's demand and unacknowledged deliveries on a shard. */
   public static final int MAX_HELD_DELIVERIES = 1 << 20;
 
+  /** Watches of one session on a shard. */
+  public static final int MAX_WATCHES = 65_536;
+
   private Limits() {}
 }

@@ -1,10 +1,106 @@
 package lockstep.shard;
 
+import java.util.List;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ServerMessage.KeyLoad;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.channel.Reservation;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.LinkCommand;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
-/** A message from the leader of one shard to the leader of another. */
+/**
+ * A message from the leader of one shard to the leader of another. Only {@link Deliver} is logged
+ * and applied exactly once; the others describe current state, and their requester repeats them.
+ */
 public sealed interface LinkMessage {
-  /** The sender has applied every link command below {@code nextSequence}. */
+  /** A message that also acknowledges the first {@code receivedCount} commands of the link. */
+  sealed interface Acknowledgement extends LinkMessage {
+    long receivedCount();
+  }
+
+  /** A participant's report on an attempt, as of {@code receivedCount} commands. */
+  sealed interface Report extends Acknowledgement {
+    long attemptId();
+  }
+
+  /** Command number {@code sequence} of the sender's outbox, counted from 0. */
   @Tag(0)
-  record Acknowledge(long nextSequence) implements LinkMessage {}
+  record Deliver(long sequence, LinkCommand command) implements LinkMessage {}
+
+  /** An acknowledgement that no other message carried. */
+  @Tag(1)
+  record Acknowledge(long receivedCount) implements Acknowledgement {}
+
+  /** The sender saw a gap, and needs every command from {@code receivedCount} again. */
+  @Tag(2)
+  record Resend(long receivedCount) implements Acknowledgement {}
+
+  /** Asks for a {@link Report}. */
+  @Tag(3)
+  record Query(long attemptId) implements LinkMessage {}
+
+  /**
+   * The participant holds the attempt at {@code timestamp}.
+   *
+   * @param values present if the attempt is released
+   */
+  @Tag(4)
+  record Status(
+      long receivedCount,
+      long attemptId,
+      long timestamp,
+      @Nullable ReleasedValues values,
+      List<KeyLoad> busyKeys)
+      implements Report {}
+
+  /** The participant does not hold the attempt. */
+  @Tag(5)
+  record Refused(long receivedCount, long attemptId) implements Report {}
+
+  /** The released values exceed {@link Limits#MAX_TRANSACTION_BYTES}. */
+  @Tag(6)
+  record Oversized(long receivedCount, long attemptId) implements Report {}
+
+  /**
+   * Asks for a {@link ProbeReply} once no key of {@code footprint} is stuck and {@code fullChannel}
+   * has room.
+   */
+  @Tag(7)
+  record Probe(long transactionId, Footprint footprint, @Nullable ObjectName fullChannel)
+      implements LinkMessage {}
+
+  /** A parked transaction may begin again; {@code canOverflow} is for its next proposal. */
+  @Tag(8)
+  record ProbeReply(long transactionId, boolean canOverflow) implements LinkMessage {}
+
+  /** Asks for the code of a validator that a {@link Status} carried. */
+  @Tag(9)
+  record FetchBundle(BundleId id) implements LinkMessage {}
+
+  /** Answers {@link FetchBundle}. */
+  @Tag(10)
+  record BundleContent(BundleId id, byte[] content) implements LinkMessage {}
+
+  /** What an attempt may read on a participant. It stays true until the attempt ends. */
+  record ReleasedValues(
+      List<KeyState> objects, List<DeliveryId> revokedDeliveries, List<Reservation> reservations) {
+    long countBytes() {
+      long byteCount = 0;
+      for (KeyState key : objects) {
+        byteCount += key.countBytes();
+      }
+      return byteCount;
+    }
+  }
+
+  /** The object called {@code name}, or null if none exists. */
+  record KeyState(ObjectName name, @Nullable StoredObject object) {
+    int countBytes() {
+      return object == null ? 0 : object.countBytes();
+    }
+  }
 }

@@ -3,17 +3,20 @@ package lockstep.shard;
 import java.io.IOException;
 import java.io.InputStream;
 import lockstep.evaluation.Evaluator;
+import lockstep.shard.state.ShardState;
 
 /** Creates the production state machines. */
 public record ShardStateMachineFactory(ShardOptions options, Evaluator evaluator)
     implements StateMachineFactory {
   @Override
   public StateMachine createEmpty(int shard, int shardCount) {
-    throw new UnsupportedOperationException("the state machine is not implemented yet");
+    return new ShardStateMachine(new ShardState(shard, shardCount), options, evaluator);
   }
 
   @Override
   public StateMachine restore(int shard, int shardCount, InputStream snapshot) throws IOException {
-    throw new UnsupportedOperationException("the state machine is not implemented yet");
+    ShardState state = new ShardState(shard, shardCount);
+    state.restoreSnapshot(snapshot);
+    return new ShardStateMachine(state, options, evaluator);
   }
 }

@@ -1,0 +1,191 @@
+package lockstep.shard;
+
+import lockstep.evaluation.Evaluator;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ServerMessage;
+import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.Claim;
+import lockstep.shard.transaction.ClaimTable;
+
+/** Routes the inputs of one term to the components that handle them. */
+final class Leader implements ShardLeader {
+  private final LeaderLog log;
+  private final SessionGateway gateway;
+  private final BundleManager bundles;
+  private final ReleaseWaiters releaseWaiters;
+  private final WatchStreams watches;
+  private final LinkTransport transport;
+  private final ProbeResponder probeResponder;
+  private final ParticipantLeader participant;
+  private final CoordinatorLeader coordinator;
+  private final WithheldResults withheldResults;
+  private final RequestAdmission admission;
+  private boolean isStarted;
+
+  Leader(ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
+    log = new LeaderLog(state, context);
+    gateway = new SessionGateway(log, options);
+    bundles = new BundleManager(log, evaluator);
+    releaseWaiters = new ReleaseWaiters(log);
+    watches = new WatchStreams(log, gateway);
+    transport = new LinkTransport(log);
+    probeResponder = new ProbeResponder(log, this::sendProbeReply);
+    participant = new ParticipantLeader(log, transport);
+    withheldResults = new WithheldResults(log, transport);
+    coordinator =
+        new CoordinatorLeader(log, evaluator, bundles, transport, probeResponder, withheldResults);
+    admission = new RequestAdmission(log, gateway, bundles, releaseWaiters, watches, coordinator);
+
+    state.sessions.setListener(gateway::sendResult);
+    state.watches.setListener(watches::sendWrite);
+    state.links.setListener(transport::sendNewCommand);
+    state.channels.setListener(new ChannelEvents(gateway, probeResponder, state.shard));
+    state.claims.setListener(new ClaimEvents());
+    log.executeInput(this::startTerm);
+  }
+
+  /** Takes over what the previous term left. It precedes the first input of any kind. */
+  private void startTerm() {
+    if (!isStarted) {
+      isStarted = true;
+      transport.start();
+      coordinator.cancelInheritedAttempts();
+      withheldResults.start();
+      participant.start();
+    }
+  }
+
+  @Override
+  public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
+    startTerm();
+    if (message instanceof ClientMessage.Read read) {
+      releaseWaiters.handleRead(client, read);
+    } else if (message instanceof ClientMessage.Attach attach) {
+      LeaderSession session = gateway.attachSession(client, attach);
+      if (session != null) {
+        log.state.channels.replayEvents(session.getId(), attach.lastDeliveryNumber());
+        watches.resumeWatches(session, attach.watches());
+      }
+    } else {
+      admission.handleMessage(client, message);
+    }
+    log.finishInput();
+  }
+
+  @Override
+  public void handleLinkMessage(int sourceShard, LinkMessage message) {
+    startTerm();
+    if (message instanceof LinkMessage.Deliver deliver) {
+      participant.handleDeliver(sourceShard, deliver);
+    } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
+      transport.handleAcknowledgement(sourceShard, acknowledgement);
+      withheldResults.revealResults(sourceShard);
+      if (message instanceof LinkMessage.Report report) {
+        coordinator.handleReport(sourceShard, report);
+      }
+    } else if (message instanceof LinkMessage.Query query) {
+      participant.sendReport(sourceShard, query.attemptId());
+    } else if (message instanceof LinkMessage.Probe probe) {
+      probeResponder.handleProbe(sourceShard, probe);
+    } else if (message instanceof LinkMessage.ProbeReply reply) {
+      coordinator.handleProbeReply(sourceShard, reply);
+    } else if (message instanceof LinkMessage.FetchBundle fetch) {
+      bundles.handleFetch(sourceShard, fetch.id());
+    } else {
+      bundles.handleContent((LinkMessage.BundleContent) message);
+    }
+    log.finishInput();
+  }
+
+  @Override
+  public void handleLinkReset(int shard) {
+    startTerm();
+    if (shard != log.state.shard) {
+      transport.handleReset(shard);
+      participant.sendReports(shard);
+      coordinator.handleReset(shard);
+    }
+    log.finishInput();
+  }
+
+  @Override
+  public void handleTick() {
+    startTerm();
+    gateway.handleTick();
+    watches.handleTick();
+    bundles.handleTick();
+    transport.handleTick();
+    participant.handleTick();
+    coordinator.handleTick();
+    log.finishInput();
+  }
+
+  @Override
+  public int getEntryBytes() {
+    return log.getEntryBytes();
+  }
+
+  @Override
+  public byte[] takeEntry() {
+    return log.takeEntry();
+  }
+
+  @Override
+  public void stop() {
+    log.stop();
+    log.state.removeListeners();
+  }
+
+  private void sendProbeReply(int shard, LinkMessage.ProbeReply reply) {
+    if (shard == log.state.shard) {
+      log.scheduleTask(() -> coordinator.handleProbeReply(shard, reply));
+    } else {
+      log.context.sendToShard(shard, reply);
+    }
+  }
+
+  private final class ClaimEvents implements ClaimTable.Listener {
+    @Override
+    public void onUnblocked(Claim claim) {
+      coordinator.handleUnblocked(claim);
+    }
+
+    @Override
+    public void onReleased(Claim claim) {
+      participant.sendReport(claim.getCoordinator(), claim.getAttemptId());
+    }
+
+    @Override
+    public void onReleaseEnded(Claim claim) {
+      releaseWaiters.resumeWaiters(claim);
+    }
+  }
+
+  private record ChannelEvents(SessionGateway gateway, ProbeResponder probeResponder, int shard)
+      implements ChannelListener {
+    @Override
+    public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
+      gateway.sendMessage(
+          sessionId, new ServerMessage.Delivered(shard, sessionId, deliveryNumber, delivery));
+    }
+
+    @Override
+    public void onDrained(long sessionId, ObjectName channel) {
+      gateway.sendMessage(sessionId, new ServerMessage.ChannelDrained(shard, sessionId, channel));
+    }
+
+    @Override
+    public void onTakerExpired(long sessionId, long takerEpoch) {
+      gateway.sendMessage(sessionId, new ServerMessage.TakerExpired(shard, sessionId, takerEpoch));
+    }
+
+    @Override
+    public void onSettled(Channel channel) {
+      probeResponder.offerRoom(channel);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package lockstep.shard;
+
+import java.util.ArrayDeque;
+import lockstep.shard.state.Command;
+import lockstep.shard.state.ShardState;
+import lockstep.wire.WireWriter;
+
+/** The open log entry of a term, and the work that its commands make possible. */
+final class LeaderLog {
+  /** Bounds the size of an entry and the time that one input keeps the loop. */
+  private static final int MAX_ENTRY_BYTES = 4 << 20;
+
+  private static final int MAX_TASKS_PER_INPUT = 1024;
+
+  final ShardState state;
+  final LeaderContext context;
+  private final WireWriter entry = new WireWriter();
+  private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private boolean isContinuationScheduled;
+  private boolean isStopped;
+
+  LeaderLog(ShardState state, LeaderContext context) {
+    this.state = state;
+    this.context = context;
+  }
+
+  /** Logs and applies {@code command}. A listener must not call this; it schedules a task. */
+  void appendCommand(Command command) {
+    Command.CODEC.write(entry, command);
+    command.applyTo(state);
+  }
+
+  /** Returns a log index that covers every command applied so far. */
+  long getStateIndex() {
+    return entry.size() > 0 ? context.getOpenEntryIndex() : context.getLastIndex();
+  }
+
+  int getEntryBytes() {
+    return entry.size();
+  }
+
+  byte[] takeEntry() {
+    byte[] bytes = entry.toByteArray();
+    entry.clear();
+    return bytes;
+  }
+
+  /** Runs {@code task} before the current input ends. */
+  void scheduleUrgently(Runnable task) {
+    urgentTasks.addLast(task);
+  }
+
+  /** Runs {@code task} when the current input ends, or in a later input if much work is due. */
+  void scheduleTask(Runnable task) {
+    tasks.addLast(task);
+  }
+
+  /** Runs {@code task} as an input of its own. Thread-safe. */
+  void executeInput(Runnable task) {
+    context.execute(
+        () -> {
+          if (!isStopped) {
+            task.run();
+            finishInput();
+          }
+        });
+  }
+
+  /** Runs the scheduled tasks. Every input ends with this call. */
+  void finishInput() {
+    for (int taskCount = 0; ; taskCount++) {
+      while (!urgentTasks.isEmpty()) {
+        urgentTasks.removeFirst().run();
+      }
+      if (tasks.isEmpty()) {
+        return;
+      }
+      if (taskCount > 0 && (taskCount >= MAX_TASKS_PER_INPUT || entry.size() >= MAX_ENTRY_BYTES)) {
+        scheduleContinuation();
+        return;
+      }
+      tasks.removeFirst().run();
+    }
+  }
+
+  private void scheduleContinuation() {
+    if (!isContinuationScheduled) {
+      isContinuationScheduled = true;
+      executeInput(() -> isContinuationScheduled = false);
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+}

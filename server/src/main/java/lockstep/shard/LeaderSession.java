@@ -1,0 +1,100 @@
+package lockstep.shard;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.session.PendingRequest;
+import lockstep.shard.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows of a session beyond its replicated state. */
+final class LeaderSession {
+  final Session session;
+
+  /** The connection of the last attach, whose activity keeps the session alive. */
+  @Nullable ClientEndpoint client;
+
+  long attachId = Long.MIN_VALUE;
+
+  /** Whether messages from {@link #client} are handled, and outputs are sent to it. */
+  boolean isAttached;
+
+  /** The last activity on connections that are no longer this session's, or its creation. */
+  long lastActivityNanos;
+
+  /** The requests and abandons that wait, in order, for capacity or a bundle. */
+  final ArrayDeque<ClientMessage.ShardMessage> waitingMessages = new ArrayDeque<>(0);
+
+  /** The sequence numbers of the abandons in {@link #waitingMessages}. */
+  final LongOpenHashSet abandonedSequences = new LongOpenHashSet(0);
+
+  long waitingBytes;
+  boolean isRetryScheduled;
+  @Nullable BundleId awaitedBundle;
+
+  /** The last bundle that was over the size limit. */
+  @Nullable BundleId oversizedBundle;
+
+  /** The version of the last event sent for each watch. */
+  final Map<ObjectName, Long> watchVersions = new LinkedHashMap<>();
+
+  private final Long2ObjectLinkedOpenHashMap<RunningRequest> runningRequests =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+  private long runningBytes;
+
+  LeaderSession(Session session, long nowNanos) {
+    this.session = session;
+    this.lastActivityNanos = nowNanos;
+  }
+
+  long getId() {
+    return session.getId();
+  }
+
+  long getRunningBytes() {
+    return runningBytes;
+  }
+
+  /**
+   * Returns whether request {@code sequence} was admitted in an earlier term and awaits its copy.
+   */
+  boolean needsCopy(long sequence) {
+    return PendingRequest.DEFERRED.equals(session.findPendingRequest(sequence))
+        && !runningRequests.containsKey(sequence);
+  }
+
+  void addRunningRequest(long sequence, RunningRequest request) {
+    runningRequests.put(sequence, request);
+    runningBytes += request.getBytes();
+  }
+
+  /** Stops and returns request {@code sequence}, if it is running. */
+  @Nullable RunningRequest stopRequest(long sequence) {
+    RunningRequest request = runningRequests.isEmpty() ? null : runningRequests.remove(sequence);
+    if (request != null) {
+      runningBytes -= request.getBytes();
+      request.stop();
+    }
+    return request;
+  }
+
+  void stopAllRequests() {
+    while (!runningRequests.isEmpty()) {
+      stopRequest(runningRequests.firstLongKey());
+    }
+  }
+
+  /** Drops everything that the client sends again after its next attach. */
+  void detach() {
+    isAttached = false;
+    waitingMessages.clear();
+    abandonedSequences.clear();
+    waitingBytes = 0;
+    watchVersions.clear();
+  }
+}

@@ -1,0 +1,184 @@
+package lockstep.shard;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.shard.link.Link;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.link.LinkPosition;
+import lockstep.shard.state.Command;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries outbox commands to other shards exactly once and in order. The receiver acknowledges
+ * cumulatively and reports gaps. A sender in doubt repeats only its last command, which yields
+ * either an acknowledgement or a gap.
+ */
+final class LinkTransport {
+  /** Outbox size at which new attempts for the link are parked. */
+  static final int MAX_OUTBOX_COMMANDS = 32_768;
+
+  static final long MAX_OUTBOX_BYTES = 64 << 20;
+
+  private static final int MAX_UNREPORTED_COMMANDS = 256;
+  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long RETRANSMIT_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long NO_GAP = -1;
+
+  private static final class Peer {
+    final Link link;
+    long acknowledgedCount;
+    long lastProgressNanos;
+
+    /** The received count that the other shard was last told. */
+    long reportedCount;
+
+    long firstUnreportedNanos;
+
+    /** The received count at which a gap was last reported. */
+    long gapCount = NO_GAP;
+
+    long gapNanos;
+
+    Peer(Link link) {
+      this.link = link;
+      acknowledgedCount = link.getFirstOutboxSequence();
+      reportedCount = link.getReceivedCount();
+    }
+  }
+
+  private final LeaderLog log;
+  private final @Nullable Peer[] peers;
+
+  LinkTransport(LeaderLog log) {
+    this.log = log;
+    peers = new Peer[log.state.shardCount];
+  }
+
+  private Peer getPeer(int shard) {
+    Peer peer = peers[shard];
+    if (peer == null) {
+      peer = new Peer(log.state.links.getLink(shard));
+      peers[shard] = peer;
+    }
+    return peer;
+  }
+
+  void start() {
+    log.state.links.findUsedLinks().forEach(link -> repeatLastCommand(getPeer(link.getShard())));
+  }
+
+  boolean isAcknowledged(LinkPosition position) {
+    return getPeer(position.shard()).acknowledgedCount >= position.commandCount();
+  }
+
+  boolean isCongested(int shard) {
+    Link link = getPeer(shard).link;
+    return link.getSentCount() - link.getFirstOutboxSequence() >= MAX_OUTBOX_COMMANDS
+        || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
+  }
+
+  void sendNewCommand(Link link, LinkCommand command) {
+    Peer peer = getPeer(link.getShard());
+    long sequence = link.getSentCount() - 1;
+    if (peer.acknowledgedCount == sequence) {
+      peer.lastProgressNanos = log.context.nanoTime();
+    }
+    log.context.sendToShard(link.getShard(), new LinkMessage.Deliver(sequence, command));
+  }
+
+  void handleAcknowledgement(int source, LinkMessage.Acknowledgement message) {
+    Peer peer = getPeer(source);
+    // A deposed leader can be told of commands that only its successor sent.
+    long count = Math.min(message.receivedCount(), peer.link.getSentCount());
+    if (count > peer.acknowledgedCount) {
+      peer.acknowledgedCount = count;
+      peer.lastProgressNanos = log.context.nanoTime();
+    }
+    if (message instanceof LinkMessage.Resend && count == peer.acknowledgedCount) {
+      long sequence = peer.link.getFirstOutboxSequence();
+      for (LinkCommand command : peer.link.getOutbox()) {
+        if (sequence >= count) {
+          log.context.sendToShard(source, new LinkMessage.Deliver(sequence, command));
+        }
+        sequence++;
+      }
+    }
+  }
+
+  /** Returns whether command {@code sequence} of {@code source} is next; otherwise answers it. */
+  boolean acceptSequence(int source, long sequence) {
+    Peer peer = getPeer(source);
+    long receivedCount = peer.link.getReceivedCount();
+    long nowNanos = log.context.nanoTime();
+    if (sequence == receivedCount && peer.reportedCount == receivedCount) {
+      peer.firstUnreportedNanos = nowNanos;
+    } else if (sequence == receivedCount - 1) {
+      sendAcknowledgement(source);
+    } else if (sequence > receivedCount
+        && (peer.gapCount != receivedCount
+            || nowNanos - peer.gapNanos > ACKNOWLEDGEMENT_DELAY_NANOS)) {
+      peer.gapCount = receivedCount;
+      peer.gapNanos = nowNanos;
+      log.context.sendToShard(source, new LinkMessage.Resend(reportReceivedCount(source)));
+    }
+    return sequence == receivedCount;
+  }
+
+  /** Returns the received count for a message that the caller is about to send to {@code shard}. */
+  long reportReceivedCount(int shard) {
+    Peer peer = getPeer(shard);
+    peer.reportedCount = peer.link.getReceivedCount();
+    return peer.reportedCount;
+  }
+
+  boolean isAcknowledgementDue(int shard) {
+    Peer peer = getPeer(shard);
+    return peer.link.getReceivedCount() - peer.reportedCount >= MAX_UNREPORTED_COMMANDS;
+  }
+
+  void sendAcknowledgement(int shard) {
+    log.context.sendToShard(shard, new LinkMessage.Acknowledge(reportReceivedCount(shard)));
+  }
+
+  void handleReset(int shard) {
+    Peer peer = peers[shard];
+    if (peer != null) {
+      peer.gapCount = NO_GAP;
+      repeatLastCommand(peer);
+    }
+  }
+
+  void handleTick() {
+    long nowNanos = log.context.nanoTime();
+    List<LinkPosition> trimPositions = new ArrayList<>();
+    for (Peer peer : peers) {
+      if (peer == null) {
+        continue;
+      }
+      Link link = peer.link;
+      if (peer.reportedCount < link.getReceivedCount()
+          && nowNanos - peer.firstUnreportedNanos >= ACKNOWLEDGEMENT_DELAY_NANOS) {
+        sendAcknowledgement(link.getShard());
+      }
+      if (nowNanos - peer.lastProgressNanos >= RETRANSMIT_TIMEOUT_NANOS) {
+        repeatLastCommand(peer);
+      }
+      if (peer.acknowledgedCount > link.getFirstOutboxSequence()) {
+        trimPositions.add(new LinkPosition(link.getShard(), peer.acknowledgedCount));
+      }
+    }
+    if (!trimPositions.isEmpty()) {
+      log.appendCommand(new Command.TrimOutboxes(trimPositions));
+    }
+  }
+
+  private void repeatLastCommand(Peer peer) {
+    Link link = peer.link;
+    peer.lastProgressNanos = log.context.nanoTime();
+    if (peer.acknowledgedCount < link.getSentCount()) {
+      log.context.sendToShard(
+          link.getShard(), new LinkMessage.Deliver(link.getSentCount() - 1, link.getLastCommand()));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package lockstep.shard;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import lockstep.evaluation.Evaluation;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Limits;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.link.Effects;
+import lockstep.shard.object.ObjectWrite;
+import lockstep.shard.state.Command;
+import lockstep.shard.transaction.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what a call returned into the smallest form that followers can apply. */
+final class Outcomes {
+  private Outcomes() {}
+
+  /** Returns why {@code completed} cannot commit, or null if it can. */
+  static Result.@Nullable Failed findViolation(
+      Evaluation.Completed completed, Call call, TransactionView view) {
+    long totalBytes = 0;
+    int largestBytes = completed.result().length;
+    for (Evaluation.Write write : completed.writes()) {
+      StoredObject object = write.object();
+      if (object == null) {
+        continue;
+      }
+      totalBytes += object.countBytes();
+      largestBytes = Math.max(largestBytes, object.value().length);
+      BundleId bundleId = findNewValidatorBundle(write, view);
+      if (bundleId != null && !bundleId.equals(call.bundleId())) {
+        return new Result.Failed(
+            FailureKind.FUNCTION_REJECTED,
+            "the validator for "
+                + write.name()
+                + " comes from another call; pass the function itself");
+      }
+    }
+    for (Evaluation.Put put : completed.puts()) {
+      totalBytes += put.value().length;
+      largestBytes = Math.max(largestBytes, put.value().length);
+    }
+    if (largestBytes > Limits.MAX_VALUE_BYTES) {
+      return OperationChecks.createLimitFailure(
+          "a value", largestBytes, "bytes", Limits.MAX_VALUE_BYTES);
+    } else if (totalBytes > Limits.MAX_TRANSACTION_BYTES) {
+      return OperationChecks.createLimitFailure(
+          "the transaction", totalBytes, "bytes of writes", Limits.MAX_TRANSACTION_BYTES);
+    } else if (completed.writes().size() > Limits.MAX_TRANSACTION_KEYS) {
+      return OperationChecks.createLimitFailure(
+          "the transaction", completed.writes().size(), "keys", Limits.MAX_TRANSACTION_KEYS);
+    } else if (completed.puts().size() > Limits.MAX_TRANSACTION_PUTS) {
+      return OperationChecks.createLimitFailure(
+          "the transaction", completed.puts().size(), "puts", Limits.MAX_TRANSACTION_PUTS);
+    }
+    return null;
+  }
+
+  static Outcome createOutcome(Evaluation.Completed completed, TransactionView view) {
+    List<ObjectWrite> writes = new ArrayList<>(completed.writes().size());
+    byte[] result = completed.result();
+    BundleId validatorBundle = null;
+    for (Evaluation.Write write : completed.writes()) {
+      ObjectWrite encoded = encodeWrite(write, view.getObject(write.name()));
+      if (result != null && Arrays.equals(result, encoded.findValue())) {
+        result = null;
+        writes.add(0, encoded);
+      } else {
+        writes.add(encoded);
+      }
+      validatorBundle =
+          validatorBundle != null ? validatorBundle : findNewValidatorBundle(write, view);
+    }
+    return new Outcome(
+        new Effects(writes, findAcknowledgements(completed, view), findPuts(completed)),
+        result,
+        validatorBundle);
+  }
+
+  /** Returns the command for a transaction that ran without an attempt. */
+  static Command createCommit(long sessionId, long sequence, Outcome outcome) {
+    Effects effects = outcome.effects();
+    if (outcome.result() == null
+        && effects.writes().size() == 1
+        && effects.writes().get(0) instanceof ObjectWrite.SetValue write
+        && effects.acknowledgements().isEmpty()
+        && effects.puts().isEmpty()) {
+      return new Command.Swap(sessionId, sequence, write.name(), write.value());
+    }
+    return new Command.Commit(sessionId, sequence, outcome);
+  }
+
+  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous) {
+    StoredObject object = write.object();
+    if (object == null) {
+      return new ObjectWrite.Delete(write.name());
+    }
+    return write.isValueChanged() && previous != null && haveEqualAttributes(previous, object)
+        ? new ObjectWrite.SetValue(write.name(), object.value())
+        : new ObjectWrite.Replace(write.name(), object, write.isValueChanged());
+  }
+
+  private static boolean haveEqualAttributes(StoredObject first, StoredObject second) {
+    return first.kind() == second.kind()
+        && Arrays.equals(first.metadata(), second.metadata())
+        && Objects.equals(first.findValidatorBundle(), second.findValidatorBundle())
+        && Arrays.equals(findValidatorPayload(first), findValidatorPayload(second));
+  }
+
+  private static byte @Nullable [] findValidatorPayload(StoredObject object) {
+    return object.validator() == null ? null : object.validator().payload();
+  }
+
+  /** Returns the bundle of the written validator, unless the object already refers to it. */
+  private static @Nullable BundleId findNewValidatorBundle(
+      Evaluation.Write write, TransactionView view) {
+    BundleId id = write.object() == null ? null : write.object().findValidatorBundle();
+    StoredObject previous = id == null ? null : view.getObject(write.name());
+    return previous != null && Objects.equals(id, previous.findValidatorBundle()) ? null : id;
+  }
+
+  private static List<DeliveryId> findAcknowledgements(
+      Evaluation.Completed completed, TransactionView view) {
+    if (completed.acknowledgedDeliveries().isEmpty()) {
+      return List.of();
+    }
+    List<DeliveryId> deliveries = new ArrayList<>(completed.acknowledgedDeliveries().size());
+    for (int index : completed.acknowledgedDeliveries()) {
+      if (view.isDeliveryRevoked(index)) {
+        throw new IllegalStateException(
+            "the evaluator acknowledged revoked delivery " + view.getDeliveries().get(index));
+      }
+      deliveries.add(view.getDeliveries().get(index));
+    }
+    return deliveries;
+  }
+
+  private static List<Effects.Put> findPuts(Evaluation.Completed completed) {
+    if (completed.puts().isEmpty()) {
+      return List.of();
+    }
+    List<Effects.Put> puts = new ArrayList<>(completed.puts().size());
+    for (Evaluation.Put put : completed.puts()) {
+      puts.add(new Effects.Put(put.channel(), put.value()));
+    }
+    return puts;
+  }
+}

@@ -1,0 +1,92 @@
+package lockstep.shard;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Duration;
+import java.util.function.Predicate;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.link.Footprint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions that wait outside all queues, until a probe succeeds on each of their shards.
+ */
+final class ParkedTransactions {
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final LeaderLog log;
+  private final ProbeResponder localResponder;
+  private final Predicate<RunningTransaction> canBegin;
+
+  /** Ordered by the time of the last probe. */
+  private final Long2ObjectLinkedOpenHashMap<RunningTransaction> transactions =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  private boolean areAllProbesDue;
+
+  ParkedTransactions(
+      LeaderLog log, ProbeResponder localResponder, Predicate<RunningTransaction> canBegin) {
+    this.log = log;
+    this.localResponder = localResponder;
+    this.canBegin = canBegin;
+  }
+
+  void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
+    transaction.fullChannel = fullChannel;
+    transaction.canOverflow = false;
+    transaction.unansweredShards.clear();
+    transaction.unansweredShards.addAll(transaction.getFootprintsByShard().keySet());
+    transactions.put(transaction.id, transaction);
+    sendProbes(transaction);
+  }
+
+  void removeTransaction(RunningTransaction transaction) {
+    transactions.remove(transaction.id);
+  }
+
+  /** Returns the transaction that {@code reply} unparks, if any. */
+  @Nullable RunningTransaction handleReply(int source, LinkMessage.ProbeReply reply) {
+    RunningTransaction transaction = transactions.get(reply.transactionId());
+    if (transaction == null || !transaction.unansweredShards.remove(source)) {
+      return null;
+    }
+    transaction.canOverflow |= reply.canOverflow();
+    return transaction.unansweredShards.isEmpty() ? transactions.remove(transaction.id) : null;
+  }
+
+  /** Probes for every transaction at the next tick, because a shard may have come back. */
+  void expediteProbes() {
+    areAllProbesDue = true;
+  }
+
+  void handleTick() {
+    long nowNanos = log.context.nanoTime();
+    for (int count = transactions.size(); count > 0; count--) {
+      long id = transactions.firstLongKey();
+      if (!areAllProbesDue
+          && nowNanos - transactions.get(id).lastCheckNanos < PROBE_INTERVAL_NANOS) {
+        break;
+      }
+      sendProbes(transactions.getAndMoveToLast(id));
+    }
+    areAllProbesDue = false;
+  }
+
+  private void sendProbes(RunningTransaction transaction) {
+    transaction.lastCheckNanos = log.context.nanoTime();
+    if (!canBegin.test(transaction)) {
+      return;
+    }
+    for (int shard : transaction.unansweredShards.toIntArray()) {
+      Footprint footprint = transaction.getFootprintsByShard().get(shard);
+      ObjectName channel = transaction.fullChannel;
+      boolean hasChannel = channel != null && channel.getShard(log.state.shardCount) == shard;
+      LinkMessage.Probe probe =
+          new LinkMessage.Probe(transaction.id, footprint, hasChannel ? channel : null);
+      if (shard == log.state.shard) {
+        localResponder.handleProbe(shard, probe);
+      } else {
+        log.context.sendToShard(shard, probe);
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package lockstep.shard;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.state.Command;
+import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.Claim;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the commands of other coordinators, reports on their attempts, and withdraws blocked ones.
+ */
+final class ParticipantLeader {
+  private static final long WITHDRAWAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final LeaderLog log;
+  private final LinkTransport transport;
+  private final ShardState state;
+  private long lastWithdrawalNanos;
+
+  ParticipantLeader(LeaderLog log, LinkTransport transport) {
+    this.log = log;
+    this.transport = transport;
+    state = log.state;
+    lastWithdrawalNanos = log.context.nanoTime();
+  }
+
+  /** Returns whether a key of {@code footprint} is released to a shard that is unreachable. */
+  static boolean hasStuckKey(LeaderLog log, Footprint footprint) {
+    return log.state.claims.hasHead(
+        footprint,
+        head -> head.isReleased() && !log.context.isShardReachable(head.getCoordinator()));
+  }
+
+  void start() {
+    for (int coordinator : state.claims.findRemoteCoordinators()) {
+      sendReports(coordinator);
+    }
+  }
+
+  void handleDeliver(int source, LinkMessage.Deliver deliver) {
+    LinkCommand command = deliver.command();
+    if (!transport.acceptSequence(source, deliver.sequence())
+        || !state.participant.canApply(source, command)) {
+      return;
+    }
+    if (command instanceof LinkCommand.Apply apply) {
+      log.appendCommand(new Command.Receive(source, removeInstalledBundle(apply)));
+      if (!apply.effects().puts().isEmpty() || transport.isAcknowledgementDue(source)) {
+        transport.sendAcknowledgement(source);
+      }
+      return;
+    }
+    boolean isRefused =
+        command instanceof LinkCommand.Propose propose && hasStuckKey(log, propose.footprint());
+    log.appendCommand(new Command.Receive(source, isRefused ? null : command));
+    // A sequenced claim is reported when it is released.
+    if (!(command instanceof LinkCommand.Sequence)
+        || state.claims.findClaim(source, command.attemptId()) == null) {
+      sendReport(source, command.attemptId());
+    }
+  }
+
+  private LinkCommand.Apply removeInstalledBundle(LinkCommand.Apply apply) {
+    LinkCommand.Bundle bundle = apply.bundle();
+    return bundle == null || state.bundles.findContent(bundle.id()) == null
+        ? apply
+        : new LinkCommand.Apply(apply.attemptId(), apply.effects(), null);
+  }
+
+  void sendReports(int coordinator) {
+    state
+        .claims
+        .getClaims(coordinator)
+        .forEach(claim -> sendReport(coordinator, claim.getAttemptId()));
+  }
+
+  /** Tells {@code coordinator} the current state of an attempt. */
+  void sendReport(int coordinator, long attemptId) {
+    long receivedCount = transport.reportReceivedCount(coordinator);
+    Claim claim = state.claims.findClaim(coordinator, attemptId);
+    LinkMessage.ReleasedValues values =
+        claim != null && claim.isReleased() ? readValues(claim) : null;
+    LinkMessage report;
+    if (claim == null) {
+      report = new LinkMessage.Refused(receivedCount, attemptId);
+    } else if (claim.isReleased() && values == null) {
+      report = new LinkMessage.Oversized(receivedCount, attemptId);
+    } else {
+      report =
+          new LinkMessage.Status(
+              receivedCount, attemptId, claim.getTimestamp(), values, claim.findBusyKeys());
+    }
+    log.context.sendToShard(coordinator, report);
+  }
+
+  /** Returns the values of a released claim, or null if they are too large. */
+  private LinkMessage.@Nullable ReleasedValues readValues(Claim claim) {
+    Footprint footprint = claim.getFootprint();
+    List<LinkMessage.KeyState> objects = new ArrayList<>(footprint.keys().size());
+    long byteCount = 0;
+    for (ObjectName name : footprint.keys()) {
+      LinkMessage.KeyState key = new LinkMessage.KeyState(name, state.objects.findObject(name));
+      objects.add(key);
+      byteCount += key.countBytes();
+      if (byteCount > Limits.MAX_TRANSACTION_BYTES) {
+        return null;
+      }
+    }
+    List<DeliveryId> revokedDeliveries = new ArrayList<>(0);
+    for (DeliveryId delivery : footprint.deliveries()) {
+      if (!state.channels.isDeliveryLocked(delivery)) {
+        revokedDeliveries.add(delivery);
+      }
+    }
+    return new LinkMessage.ReleasedValues(
+        objects, revokedDeliveries, List.copyOf(claim.getReservations()));
+  }
+
+  /** Withdraws the unreleased claims of unreachable shards, and those that wait on stuck keys. */
+  void handleTick() {
+    long nowNanos = log.context.nanoTime();
+    if (state.claims.getClaimCount() == 0
+        || nowNanos - lastWithdrawalNanos < WITHDRAWAL_INTERVAL_NANOS) {
+      return;
+    }
+    lastWithdrawalNanos = nowNanos;
+    TreeSet<Claim> blockedClaims = new TreeSet<>(Claim.ORDER);
+    for (int coordinator : state.claims.findRemoteCoordinators()) {
+      if (!log.context.isShardReachable(coordinator)) {
+        for (Claim claim : state.claims.getClaims(coordinator)) {
+          for (Claim blocked : claim.isReleased() ? claim.findWaitingClaims() : List.of(claim)) {
+            if (blocked.getCoordinator() != state.shard) {
+              blockedClaims.add(blocked);
+            }
+          }
+        }
+      }
+    }
+    // Withdrawing a claim can release later ones only, so the latest go first.
+    for (Claim claim : blockedClaims.descendingSet()) {
+      log.appendCommand(new Command.Withdraw(claim.getCoordinator(), claim.getAttemptId()));
+      sendReport(claim.getCoordinator(), claim.getAttemptId());
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package lockstep.shard;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.channel.Channel;
+
+/** Answers the probes of parked transactions, and remembers those that wait for a full channel. */
+final class ProbeResponder {
+  /** Beyond this count a probe is not remembered, and relies on its repetition. */
+  private static final int MAX_WAITING_PROBES = 65_536;
+
+  interface ReplySender {
+    void sendReply(int shard, LinkMessage.ProbeReply reply);
+  }
+
+  private record Prober(int shard, long transactionId) {}
+
+  private static final class ProbeQueue {
+    /** The match count of the channel at which each prober has waited as long as a put would. */
+    final Map<Prober, Long> turns = new LinkedHashMap<>();
+
+    long lastRoom;
+  }
+
+  private final LeaderLog log;
+  private final ReplySender sender;
+  private final Map<ObjectName, ProbeQueue> queues = new HashMap<>();
+  private int waitingCount;
+
+  ProbeResponder(LeaderLog log, ReplySender sender) {
+    this.log = log;
+    this.sender = sender;
+  }
+
+  void handleProbe(int source, LinkMessage.Probe probe) {
+    if (ParticipantLeader.hasStuckKey(log, probe.footprint())) {
+      return;
+    }
+    Channel channel =
+        probe.fullChannel() == null ? null : log.state.channels.findChannel(probe.fullChannel());
+    if (channel == null || channel.countTransactionRoom(false) > 0) {
+      sender.sendReply(source, new LinkMessage.ProbeReply(probe.transactionId(), false));
+    } else if (waitingCount < MAX_WAITING_PROBES) {
+      ProbeQueue queue = queues.computeIfAbsent(channel.getName(), unused -> new ProbeQueue());
+      long turn = channel.getMatchCount() + channel.getParkedWriteCount() + queue.turns.size() + 1;
+      if (queue.turns.putIfAbsent(new Prober(source, probe.transactionId()), turn) == null) {
+        waitingCount++;
+      }
+    }
+  }
+
+  /** Answers one waiting probe per unit of new room, and those whose turn has come. */
+  void offerRoom(Channel channel) {
+    ProbeQueue queue = queues.isEmpty() ? null : queues.get(channel.getName());
+    if (queue == null) {
+      return;
+    }
+    long room = Math.max(channel.countTransactionRoom(false), 0);
+    long newRoom = room - queue.lastRoom;
+    queue.lastRoom = room;
+    for (Iterator<Map.Entry<Prober, Long>> iterator = queue.turns.entrySet().iterator();
+        iterator.hasNext();
+        newRoom--) {
+      Map.Entry<Prober, Long> turn = iterator.next();
+      boolean canOverflow =
+          channel.getParkedWriteCount() > 0 && channel.getMatchCount() >= turn.getValue();
+      if (newRoom <= 0 && !canOverflow) {
+        return;
+      }
+      Prober prober = turn.getKey();
+      iterator.remove();
+      waitingCount--;
+      sender.sendReply(
+          prober.shard(), new LinkMessage.ProbeReply(prober.transactionId(), canOverflow));
+    }
+    queues.remove(channel.getName());
+  }
+}

@@ -1,0 +1,101 @@
+package lockstep.shard;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.transaction.Claim;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the reads, watches and acknowledgements of a key that is released to another shard, which
+ * may already have committed a write to it.
+ *
+ * <p>A waiter runs in the input that ends the release. The next claim may be released by then, but
+ * its values have not left this shard, so it cannot have committed.
+ */
+final class ReleaseWaiters {
+  /** Further reads of released keys are dropped, and time out at their clients. */
+  static final int MAX_WAITING_READS = 262_144;
+
+  private static final class Waiter implements RunningRequest, Runnable {
+    final Set<Waiter> queue;
+    final Runnable task;
+
+    Waiter(Set<Waiter> queue, Runnable task) {
+      this.queue = queue;
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (queue.remove(this)) {
+        task.run();
+      }
+    }
+
+    @Override
+    public int getBytes() {
+      return 0;
+    }
+
+    @Override
+    public void stop() {
+      queue.remove(this);
+    }
+  }
+
+  private final LeaderLog log;
+  private final Map<Claim, Set<Waiter>> waitersByClaim = new HashMap<>();
+  private int waitingReadCount;
+
+  ReleaseWaiters(LeaderLog log) {
+    this.log = log;
+  }
+
+  /** Returns the released claim on an {@link ObjectName} or a {@link DeliveryId}, if any. */
+  @Nullable Claim findReleasedClaim(Object key) {
+    Claim head = log.state.claims.findHead(key);
+    return head != null && head.isReleased() ? head : null;
+  }
+
+  /** Runs {@code task} when the release of {@code claim} ends, unless the result is stopped. */
+  RunningRequest addWaiter(Claim claim, Runnable task) {
+    Waiter waiter =
+        new Waiter(waitersByClaim.computeIfAbsent(claim, unused -> new LinkedHashSet<>()), task);
+    waiter.queue.add(waiter);
+    return waiter;
+  }
+
+  void resumeWaiters(Claim claim) {
+    Set<Waiter> waiters = waitersByClaim.isEmpty() ? null : waitersByClaim.remove(claim);
+    if (waiters != null) {
+      waiters.forEach(log::scheduleUrgently);
+    }
+  }
+
+  void handleRead(ClientEndpoint client, ClientMessage.Read read) {
+    Claim claim = findReleasedClaim(read.name());
+    if (claim == null) {
+      answerRead(client, read);
+    } else if (waitingReadCount < MAX_WAITING_READS) {
+      waitingReadCount++;
+      addWaiter(
+          claim,
+          () -> {
+            waitingReadCount--;
+            answerRead(client, read);
+          });
+    }
+  }
+
+  private void answerRead(ClientEndpoint client, ClientMessage.Read read) {
+    StoredObject object = log.state.objects.findObject(read.name());
+    log.context.sendToClient(
+        client,
+        new ServerMessage.ReadReply(log.state.shard, read.readId(), log.getStateIndex(), object));
+  }
+}

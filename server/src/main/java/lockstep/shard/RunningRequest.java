@@ -1,0 +1,17 @@
+package lockstep.shard;
+
+import java.util.List;
+import lockstep.protocol.ServerMessage.KeyLoad;
+
+/** A pending request whose operation is in the leader's memory. */
+interface RunningRequest {
+  /** Returns the size of the operation. */
+  int getBytes();
+
+  /** Forgets the request, which has completed or whose session has ended. Appends nothing. */
+  void stop();
+
+  default List<KeyLoad> getBusyKeys() {
+    return List.of();
+  }
+}

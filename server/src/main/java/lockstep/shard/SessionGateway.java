@@ -1,0 +1,212 @@
+package lockstep.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ServerMessage.KeyLoad;
+import lockstep.shard.channel.Taker;
+import lockstep.shard.session.Session;
+import lockstep.shard.state.Command;
+import org.jspecify.annotations.Nullable;
+
+/** Binds sessions to connections, sends their outputs, and expires the silent ones. */
+final class SessionGateway {
+  static final int MAX_SESSIONS = 65_536;
+
+  /** The number of ticks in which every session is checked once. */
+  private static final int SWEEP_TICK_COUNT = 32;
+
+  /** A longer gap between ticks means that this process, not its clients, was paused. */
+  private static final long MAX_TICK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final LeaderLog log;
+  private final ShardOptions options;
+  private final Long2ObjectLinkedOpenHashMap<LeaderSession> sessions =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final IdentityHashMap<ClientEndpoint, LeaderSession> sessionsByClient =
+      new IdentityHashMap<>();
+
+  /** The connections without a session that have been told so. */
+  private final Set<ClientEndpoint> notifiedClients = new LinkedHashSet<>();
+
+  private long graceStartNanos;
+  private long lastTickNanos;
+
+  SessionGateway(LeaderLog log, ShardOptions options) {
+    this.log = log;
+    this.options = options;
+    graceStartNanos = log.context.nanoTime();
+    lastTickNanos = graceStartNanos;
+    for (Session session : log.state.sessions.getSessions()) {
+      sessions.put(session.getId(), new LeaderSession(session, graceStartNanos));
+    }
+  }
+
+  @Nullable LeaderSession findSession(long sessionId) {
+    return sessions.get(sessionId);
+  }
+
+  /**
+   * Returns the session attached to {@code client}, or null after telling it that there is none.
+   */
+  @Nullable LeaderSession findAttachedSession(ClientEndpoint client) {
+    LeaderSession session = sessionsByClient.get(client);
+    if (session == null && notifiedClients.add(client)) {
+      log.context.sendToClient(client, new ServerMessage.Detached(log.state.shard, 0, null));
+    }
+    return session != null && session.isAttached ? session : null;
+  }
+
+  /** Returns the session that {@code attach} has bound, or null if it was refused. */
+  @Nullable LeaderSession attachSession(ClientEndpoint client, ClientMessage.Attach attach) {
+    Session existing = log.state.sessions.findSession(attach.nonce());
+    int shard = log.state.shard;
+    if (attach.sessionId() != 0 && (existing == null || existing.getId() != attach.sessionId())) {
+      refuseAttach(client, new ServerMessage.SessionExpired(shard, attach.sessionId()));
+      return null;
+    }
+    if (existing == null && sessions.size() >= MAX_SESSIONS) {
+      refuseAttach(client, new ServerMessage.Detached(shard, attach.attachId(), null));
+      return null;
+    }
+    LeaderSession session =
+        existing == null ? openSession(attach.nonce()) : sessions.get(existing.getId());
+    if (attach.attachId() < session.attachId) {
+      notifiedClients.add(client);
+      return null;
+    }
+    unbindClient(session.client);
+    unbindClient(client);
+    notifiedClients.remove(client);
+    sessionsByClient.put(client, session);
+    session.client = client;
+    session.attachId = attach.attachId();
+    session.isAttached = true;
+    long takerEpoch = log.state.channels.getTakerEpoch(session.getId());
+    sendMessage(
+        session, new ServerMessage.Attached(shard, attach.attachId(), session.getId(), takerEpoch));
+    return session;
+  }
+
+  private void refuseAttach(ClientEndpoint client, ServerMessage reply) {
+    notifiedClients.add(client);
+    log.context.sendToClient(client, reply);
+  }
+
+  private LeaderSession openSession(SessionNonce nonce) {
+    log.appendCommand(new Command.OpenSession(nonce));
+    Session session = requireNonNull(log.state.sessions.findSession(nonce));
+    LeaderSession opened = new LeaderSession(session, log.context.nanoTime());
+    sessions.put(session.getId(), opened);
+    return opened;
+  }
+
+  private void unbindClient(@Nullable ClientEndpoint client) {
+    LeaderSession session = client == null ? null : sessionsByClient.remove(client);
+    if (client != null && session != null) {
+      session.detach();
+      session.client = null;
+      session.lastActivityNanos = client.getLastActivityNanos();
+      notifiedClients.add(client);
+    }
+  }
+
+  /** Drops the messages of {@code session} until it attaches again. */
+  void detachSession(LeaderSession session, @Nullable BundleId missingBundle) {
+    sendMessage(
+        session, new ServerMessage.Detached(log.state.shard, session.attachId, missingBundle));
+    session.detach();
+  }
+
+  void closeSession(LeaderSession session) {
+    sendMessage(session, new ServerMessage.SessionExpired(log.state.shard, session.getId()));
+    unbindClient(session.client);
+    session.stopAllRequests();
+    sessions.remove(session.getId());
+    log.appendCommand(new Command.CloseSession(session.getId()));
+  }
+
+  void sendResult(Session session, long sequence, Result result) {
+    LeaderSession target = sessions.get(session.getId());
+    if (target != null) {
+      RunningRequest request = target.stopRequest(sequence);
+      List<KeyLoad> busyKeys = request == null ? List.of() : request.getBusyKeys();
+      sendMessage(
+          target,
+          new ServerMessage.Reply(
+              log.state.shard, session.getId(), sequence, log.getStateIndex(), result, busyKeys));
+    }
+  }
+
+  void sendMessage(long sessionId, ServerMessage message) {
+    LeaderSession session = sessions.get(sessionId);
+    if (session != null) {
+      sendMessage(session, message);
+    }
+  }
+
+  void sendMessage(LeaderSession session, ServerMessage message) {
+    if (session.isAttached) {
+      log.context.sendToClient(requireNonNull(session.client), message);
+    }
+  }
+
+  void handleTick() {
+    long nowNanos = log.context.nanoTime();
+    if (nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS) {
+      graceStartNanos = nowNanos;
+    }
+    lastTickNanos = nowNanos;
+    expireTakers(nowNanos);
+    for (int count = countSweptPerTick(sessions.size()); count > 0; count--) {
+      LeaderSession session = sessions.getAndMoveToLast(sessions.firstLongKey());
+      if (measureSilence(session, nowNanos) > options.sessionTimeout().toNanos()) {
+        closeSession(session);
+      }
+    }
+    for (int count = countSweptPerTick(notifiedClients.size()); count > 0; count--) {
+      ClientEndpoint client = notifiedClients.iterator().next();
+      notifiedClients.remove(client);
+      if (client.isOpen()) {
+        notifiedClients.add(client);
+      }
+    }
+  }
+
+  private static int countSweptPerTick(int size) {
+    return (size + SWEEP_TICK_COUNT - 1) / SWEEP_TICK_COUNT;
+  }
+
+  private void expireTakers(long nowNanos) {
+    LongList expiredIds = new LongArrayList();
+    for (Taker taker : log.state.channels.getTakers()) {
+      LeaderSession session = sessions.get(taker.getSessionId());
+      boolean isClosed = session.client != null && !session.client.isOpen();
+      Duration timeout = isClosed ? options.reconnectTimeout() : options.takerTimeout();
+      if (measureSilence(session, nowNanos) > timeout.toNanos() && taker.hasExpirableState()) {
+        expiredIds.add(taker.getSessionId());
+      }
+    }
+    for (long sessionId : expiredIds.toLongArray()) {
+      log.appendCommand(new Command.ExpireTaker(sessionId));
+    }
+  }
+
+  private long measureSilence(LeaderSession session, long nowNanos) {
+    long activityNanos =
+        session.client == null ? session.lastActivityNanos : session.client.getLastActivityNanos();
+    return Math.min(nowNanos - activityNanos, nowNanos - graceStartNanos);
+  }
+}

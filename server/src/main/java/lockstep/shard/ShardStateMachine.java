@@ -1,0 +1,65 @@
+package lockstep.shard;
+
+import java.util.List;
+import lockstep.evaluation.Evaluator;
+import lockstep.protocol.BundleId;
+import lockstep.shard.link.Link;
+import lockstep.shard.state.Command;
+import lockstep.shard.state.ShardState;
+import lockstep.wire.WireReader;
+
+/** Applies log entries to a {@link ShardState}, or lends it to a {@link Leader}. */
+record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evaluator)
+    implements StateMachine {
+  @Override
+  public void applyEntry(long index, byte[] entry) {
+    WireReader reader = new WireReader(entry);
+    while (reader.hasRemaining()) {
+      Command.CODEC.read(reader).applyTo(state);
+    }
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return state.captureSnapshot()::writeTo;
+  }
+
+  @Override
+  public ShardLeader startLeading(LeaderContext context) {
+    return new Leader(state, context, options, evaluator);
+  }
+
+  @Override
+  public void preloadBundles() {
+    for (BundleId id : state.bundles.getIds()) {
+      if (!evaluator.isBundleLoaded(id)) {
+        evaluator.loadBundle(id, state.bundles.getContent(id), () -> {});
+      }
+    }
+  }
+
+  @Override
+  public ShardStatistics getStatistics() {
+    List<Link> links = state.links.findUsedLinks();
+    long stateBytes =
+        state.objects.getByteCount()
+            + state.bundles.getByteCount()
+            + state.watches.getByteCount()
+            + state.sessions.countBytes()
+            + state.channels.countBytes()
+            + links.stream().mapToLong(Link::getOutboxBytes).sum();
+    return new ShardStatistics(
+        state.objects.getObjectCount(),
+        stateBytes,
+        state.sessions.getSessions().size(),
+        state.sessions.countRetainedResults(),
+        state.channels.getChannelCount(),
+        state.channels.countBufferedValues(),
+        state.channels.countHeldDeliveries(),
+        state.claims.getClaimCount()
+            + state.coordinator.getWithheldResults().size()
+            + state.sessions.countDeferredRequests(),
+        links.stream().mapToLong(link -> link.getOutbox().size()).sum(),
+        state.bundles.getIds().size());
+  }
+}

@@ -1,0 +1,186 @@
+package lockstep.shard.channel;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
+import java.util.Set;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
+
+/** The values of one channel, and the requests and takers that wait on it. */
+public final class Channel {
+  final ObjectName name;
+
+  /** Distinguishes this channel from earlier and later ones with the same name. */
+  final long id;
+
+  final ChannelBuffer buffer;
+  final ArrayDeque<BufferedValue> values = new ArrayDeque<>(0);
+
+  /** Values that a taker gave back. They precede {@link #values}, and are never dropped. */
+  final PriorityQueue<BufferedValue> returnedValues =
+      new PriorityQueue<>(1, Comparator.comparingLong(BufferedValue::id));
+
+  final Long2ObjectLinkedOpenHashMap<HeldDelivery> deliveries =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+  final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  /** The subscriptions with demand, in the order of their turns. */
+  final Long2ObjectLinkedOpenHashMap<Subscription> demandQueue =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  /** Puts and reservations that wait for room. */
+  final Set<ParkedRequest> parkedWrites = new LinkedHashSet<>();
+
+  final Set<ParkedRequest> parkedAwaits = new LinkedHashSet<>();
+  final Set<ParkedRequest> parkedCloses = new LinkedHashSet<>();
+
+  boolean isClosed;
+
+  /** The value of {@link #isDrained} when the channel last settled. */
+  boolean wasDrained;
+
+  long totalDemand;
+  long matchCount;
+
+  /** The size of the buffered and held values. */
+  long byteCount;
+
+  int parkedPutCount;
+  int idleHolderCount;
+
+  /** Locked deliveries whose taker has expired. */
+  int orphanCount;
+
+  int sessionReservationCount;
+  int transactionReservationCount;
+
+  Channel(ObjectName name, long id, ChannelBuffer buffer) {
+    this.name = name;
+    this.id = id;
+    this.buffer = buffer;
+  }
+
+  public ObjectName getName() {
+    return name;
+  }
+
+  /** Returns how many times a value was handed to a taker. */
+  public long getMatchCount() {
+    return matchCount;
+  }
+
+  public int getParkedWriteCount() {
+    return parkedWrites.size();
+  }
+
+  /**
+   * Returns how many transactions could reserve room now, or would learn that the channel is
+   * closed.
+   *
+   * @param canOverflow whether to allow twice the buffer size, for a transaction that has waited
+   *     its turn among parked puts, which otherwise take all room as it appears
+   */
+  public long countTransactionRoom(boolean canOverflow) {
+    if (isClosed || !isBlocking()) {
+      return Long.MAX_VALUE;
+    }
+    long capacity = Math.max(buffer.size(), 1) * (canOverflow ? 2L : 1L) + totalDemand;
+    return capacity - countValues() - sessionReservationCount - transactionReservationCount;
+  }
+
+  /**
+   * Returns whether a session's put or reservation fits.
+   *
+   * @param countsAwaits whether a parked wait for a value counts as demand on an unbuffered channel
+   */
+  boolean hasRoom(boolean countsAwaits) {
+    long usedCount = (long) countValues() + sessionReservationCount;
+    return switch (buffer.kind()) {
+      case UNBUFFERED -> usedCount < totalDemand + (countsAwaits ? parkedAwaits.size() : 0);
+      case FIXED -> usedCount + transactionReservationCount < buffer.size() + totalDemand;
+      case DROPPING, SLIDING, PROMISE -> true;
+    };
+  }
+
+  boolean isPromise() {
+    return buffer.kind() == ChannelBuffer.Kind.PROMISE;
+  }
+
+  private boolean isBlocking() {
+    return buffer.kind() == ChannelBuffer.Kind.FIXED
+        || buffer.kind() == ChannelBuffer.Kind.UNBUFFERED;
+  }
+
+  int countValues() {
+    return values.size() + returnedValues.size();
+  }
+
+  /** Returns whether a poll would get a value. */
+  boolean hasValue() {
+    return countValues() > 0 || parkedPutCount > 0;
+  }
+
+  /** Returns whether only a taker that gives a value back can add one. */
+  boolean isExhausted() {
+    return isClosed
+        && countValues() == 0
+        && parkedWrites.isEmpty()
+        && sessionReservationCount == 0
+        && transactionReservationCount == 0
+        && orphanCount == 0;
+  }
+
+  /** Returns whether the sessions that wait on a take are told that the channel has ended. */
+  boolean isDrained() {
+    return isExhausted() && idleHolderCount == 0;
+  }
+
+  @Nullable HeldDelivery findDelivery(DeliveryId deliveryId) {
+    HeldDelivery held = deliveries.get(deliveryId.valueId());
+    return held != null && held.delivery.id().attempt() == deliveryId.attempt() ? held : null;
+  }
+
+  /** Adds a new value, or drops one as the buffer kind demands. */
+  void appendValue(long valueId, byte[] value) {
+    if (!isBlocking() && values.size() >= buffer.size()) {
+      if (buffer.kind() != ChannelBuffer.Kind.SLIDING) {
+        return;
+      }
+      byteCount -= values.removeFirst().value().length;
+    }
+    values.addLast(new BufferedValue(valueId, 0, 0, value));
+    byteCount += value.length;
+  }
+
+  /** Ends {@code held} and discards its value. */
+  void acknowledgeDelivery(HeldDelivery held) {
+    removeDelivery(held);
+    byteCount -= held.delivery.value().length;
+  }
+
+  /** Ends {@code held} and puts its value back in its original position. */
+  void returnDelivery(HeldDelivery held, boolean isFailure) {
+    removeDelivery(held);
+    DeliveredValue delivery = held.delivery;
+    int failureCount = delivery.deliveryCount() - (isFailure ? 0 : 1);
+    returnedValues.add(
+        new BufferedValue(
+            held.getValueId(), delivery.id().attempt(), failureCount, delivery.value()));
+  }
+
+  private void removeDelivery(HeldDelivery held) {
+    deliveries.remove(held.getValueId());
+    if (held.holder == null) {
+      orphanCount--;
+    } else {
+      held.holder.removeDelivery(held);
+    }
+  }
+}

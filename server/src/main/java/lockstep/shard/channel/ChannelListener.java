@@ -1,0 +1,18 @@
+package lockstep.shard.channel;
+
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
+
+/** Observes the channels of a shard. It must not change the state. */
+public interface ChannelListener {
+  ChannelListener NONE = new ChannelListener() {};
+
+  default void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {}
+
+  default void onDrained(long sessionId, ObjectName channel) {}
+
+  default void onTakerExpired(long sessionId, long takerEpoch) {}
+
+  /** Reports that {@code channel} may have more or less room, or was closed or deleted. */
+  default void onSettled(Channel channel) {}
+}

@@ -1,0 +1,128 @@
+package lockstep.shard.channel;
+
+import java.util.Set;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+
+/** Matches values to demand, and parked requests to room and values. */
+final class ChannelMatcher {
+  static final Result DONE = new Result.Done();
+  static final Result CLOSED = new Result.Closed();
+
+  private final ChannelTable table;
+
+  ChannelMatcher(ChannelTable table) {
+    this.table = table;
+  }
+
+  /** Makes every match that is possible. Each change to a channel ends with this call. */
+  void settleChannel(Channel channel) {
+    admitParkedWrites(channel);
+    while (channel.totalDemand > 0 && channel.countValues() > 0) {
+      serveDemand(channel);
+      admitParkedWrites(channel);
+    }
+    if (channel.hasValue()) {
+      completeAll(channel.parkedAwaits, DONE);
+    }
+    if (channel.isClosed) {
+      settleClosedChannel(channel);
+    }
+    table.listener.onSettled(channel);
+  }
+
+  private void settleClosedChannel(Channel channel) {
+    if (channel.transactionReservationCount == 0) {
+      completeAll(channel.parkedCloses, DONE);
+    }
+    if (channel.isDrained()) {
+      if (!channel.wasDrained) {
+        for (Subscription subscription : channel.demandQueue.values()) {
+          table.listener.onDrained(subscription.taker.sessionId, channel.name);
+        }
+      }
+      completeAll(channel.parkedAwaits, CLOSED);
+    }
+    channel.wasDrained = channel.isDrained();
+  }
+
+  static void completeAll(Set<ParkedRequest> requests, Result result) {
+    while (!requests.isEmpty()) {
+      requests.iterator().next().complete(result);
+    }
+  }
+
+  private void admitParkedWrites(Channel channel) {
+    while (!channel.parkedWrites.isEmpty()) {
+      ParkedRequest request = channel.parkedWrites.iterator().next();
+      if (!channel.hasRoom(request.operation instanceof Operation.Reserve)) {
+        return;
+      }
+      admitParkedWrite(channel, request);
+    }
+  }
+
+  private void admitParkedWrite(Channel channel, ParkedRequest request) {
+    if (request.operation instanceof Operation.Put put) {
+      table.appendValue(channel, put.value());
+    } else {
+      table.getTaker(request.session.getId()).subscribe(channel).addReservation(request.sequence);
+    }
+    request.complete(DONE);
+  }
+
+  private void serveDemand(Channel channel) {
+    Subscription subscription =
+        channel.demandQueue.getAndMoveToLast(channel.demandQueue.firstLongKey());
+    Taker taker = subscription.taker;
+    long number = ++taker.lastDeliveryNumber;
+    DeliveredValue delivery = handOverValue(channel, taker, number);
+    if (channel.isPromise()) {
+      taker.promiseCopies.addLast(new Taker.PromiseCopy(number, channel.name));
+      if (taker.promiseCopies.size() > Taker.MAX_PROMISE_COPIES) {
+        taker.promiseCopies.removeFirst();
+      }
+    }
+    subscription.addDemand(-1);
+    table.listener.onDelivered(taker.sessionId, number, delivery);
+  }
+
+  /** Hands the next value to {@code taker}. Requires {@link Channel#hasValue}. */
+  DeliveredValue pollValue(Channel channel, Taker taker) {
+    if (channel.countValues() == 0) {
+      admitParkedWrite(
+          channel,
+          channel.parkedWrites.stream()
+              .filter(request -> request.operation instanceof Operation.Put)
+              .findFirst()
+              .orElseThrow());
+    }
+    return handOverValue(channel, taker, 0);
+  }
+
+  private static DeliveredValue handOverValue(Channel channel, Taker taker, long number) {
+    if (channel.isPromise()) {
+      return copyPromisedValue(channel, taker);
+    }
+    BufferedValue next =
+        channel.returnedValues.isEmpty()
+            ? channel.values.removeFirst()
+            : channel.returnedValues.remove();
+    DeliveryId id = new DeliveryId(channel.name, next.id(), next.attempt() + 1);
+    HeldDelivery held =
+        new HeldDelivery(
+            new DeliveredValue(id, taker.epoch, next.failureCount() + 1, next.value()), number);
+    channel.deliveries.put(next.id(), held);
+    channel.matchCount++;
+    taker.subscribe(channel).addDelivery(held);
+    return held.delivery;
+  }
+
+  static DeliveredValue copyPromisedValue(Channel channel, Taker taker) {
+    BufferedValue value = channel.values.getFirst();
+    DeliveryId id = new DeliveryId(channel.name, value.id(), ChannelTable.PROMISE_ATTEMPT);
+    return new DeliveredValue(id, taker.epoch, 1, value.value());
+  }
+}

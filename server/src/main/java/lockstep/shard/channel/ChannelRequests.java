@@ -1,0 +1,253 @@
+package lockstep.shard.channel;
+
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.shard.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the channel operations of sessions. */
+public final class ChannelRequests {
+  private static final Result DONE = ChannelMatcher.DONE;
+  private static final Result CLOSED = ChannelMatcher.CLOSED;
+  private static final Result WOULD_BLOCK = new Result.WouldBlock();
+
+  private final ChannelTable table;
+
+  public ChannelRequests(ChannelTable table) {
+    this.table = table;
+  }
+
+  /** Completes or parks request {@code sequence}. An acknowledged delivery must not be locked. */
+  public void applyRequest(Session session, long sequence, Operation.ChannelOperation operation) {
+    Channel channel = table.channels.get(operation.channel());
+    if (channel == null) {
+      table.sessions.completeRequest(session, sequence, applyToAbsentChannel(session, operation));
+    } else if (operation instanceof Operation.DeleteChannel) {
+      deleteChannel(channel);
+      table.sessions.completeRequest(session, sequence, DONE);
+    } else {
+      Result result = applyToChannel(channel, session, sequence, operation);
+      if (result != null) {
+        table.sessions.completeRequest(session, sequence, result);
+      }
+      table.matcher.settleChannel(channel);
+    }
+  }
+
+  private Result applyToAbsentChannel(Session session, Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.CreateChannel create) {
+      table.channels.put(
+          create.channel(), new Channel(create.channel(), ++table.lastId, create.buffer()));
+      return new Result.ChannelOpened(create.buffer());
+    } else if (operation instanceof Operation.CancelDemand) {
+      return cancelDemand(session, operation.channel());
+    }
+    return createNotFound(operation.channel());
+  }
+
+  /** Returns the result, or null if the request has parked. */
+  private @Nullable Result applyToChannel(
+      Channel channel, Session session, long sequence, Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.Put put) {
+      return putValue(channel, session, sequence, put);
+    } else if (operation instanceof Operation.Ack ack) {
+      return endDelivery(channel, session, ack.delivery(), null);
+    } else if (operation instanceof Operation.AddDemand demand) {
+      return addDemand(channel, session, demand);
+    } else if (operation instanceof Operation.Nack nack) {
+      return endDelivery(channel, session, nack.delivery(), nack);
+    } else if (operation instanceof Operation.CancelDemand) {
+      return cancelDemand(session, channel.name);
+    } else if (operation instanceof Operation.Poll) {
+      return pollValue(channel, session);
+    } else if (operation instanceof Operation.AwaitValue) {
+      return parkRequest(channel, session, sequence, operation);
+    } else if (operation instanceof Operation.Offer offer) {
+      return offerValue(channel, offer.value(), true);
+    } else if (operation instanceof Operation.Reserve reserve) {
+      return reserveRoom(channel, session, sequence, reserve);
+    } else if (operation instanceof Operation.PutReserved put) {
+      if (!endReservation(channel, session, put.reservationSequence())) {
+        return putValue(channel, session, sequence, new Operation.Put(put.channel(), put.value()));
+      }
+      table.appendValue(channel, put.value());
+      return DONE;
+    } else if (operation instanceof Operation.CancelReservation cancel) {
+      endReservation(channel, session, cancel.reservationSequence());
+      return DONE;
+    } else if (operation instanceof Operation.CloseChannel) {
+      channel.isClosed = true;
+      ParkedRequest.parkRequest(table, channel, session, sequence, operation);
+      return null;
+    } else if (operation instanceof Operation.CreateChannel) {
+      return new Result.ChannelOpened(channel.buffer);
+    }
+    throw new IllegalStateException("unknown operation " + operation.getClass().getSimpleName());
+  }
+
+  private @Nullable Result putValue(
+      Channel channel, Session session, long sequence, Operation.Put put) {
+    Result result = offerValue(channel, put.value(), false);
+    return result instanceof Result.WouldBlock
+        ? parkRequest(channel, session, sequence, put)
+        : result;
+  }
+
+  private Result offerValue(Channel channel, byte[] value, boolean countsAwaits) {
+    if (channel.isClosed) {
+      return CLOSED;
+    } else if (!channel.parkedWrites.isEmpty() || !channel.hasRoom(countsAwaits)) {
+      return WOULD_BLOCK;
+    }
+    table.appendValue(channel, value);
+    return DONE;
+  }
+
+  private @Nullable Result reserveRoom(
+      Channel channel, Session session, long sequence, Operation.Reserve reserve) {
+    if (channel.isClosed) {
+      return CLOSED;
+    } else if (!channel.parkedWrites.isEmpty() || !channel.hasRoom(true)) {
+      return reserve.canPark() ? parkRequest(channel, session, sequence, reserve) : WOULD_BLOCK;
+    }
+    table.getTaker(session.getId()).subscribe(channel).addReservation(sequence);
+    return DONE;
+  }
+
+  private static boolean endReservation(
+      Channel channel, Session session, long reservationSequence) {
+    Subscription subscription = channel.subscriptions.get(session.getId());
+    return subscription != null && subscription.removeReservation(reservationSequence);
+  }
+
+  private @Nullable Result parkRequest(
+      Channel channel, Session session, long sequence, Operation.ChannelOperation operation) {
+    if (session.getParkedCount() >= Limits.MAX_PARKED_REQUESTS
+        || session.getParkedBytes() > 2L * Limits.MAX_UNANSWERED_REQUEST_BYTES) {
+      return new Result.Failed(
+          FailureKind.LIMIT_EXCEEDED,
+          "cannot wait on channel "
+              + channel.name
+              + ": the session already has "
+              + session.getParkedCount()
+              + " parked requests of "
+              + session.getParkedBytes()
+              + " bytes; wait for their results");
+    }
+    ParkedRequest.parkRequest(table, channel, session, sequence, operation);
+    return null;
+  }
+
+  private Result addDemand(Channel channel, Session session, Operation.AddDemand demand) {
+    Taker taker = table.getTaker(session.getId());
+    if (demand.takerEpoch() != taker.epoch || demand.count() == 0) {
+      return DONE;
+    }
+    int limit = channel.isPromise() ? Taker.MAX_PROMISE_COPIES : Limits.MAX_HELD_DELIVERIES;
+    if (demand.count() < 0 || demand.count() > limit) {
+      return new Result.Failed(
+          FailureKind.LIMIT_EXCEEDED,
+          "demand on channel "
+              + channel.name
+              + " must be 0 to "
+              + limit
+              + ", not "
+              + demand.count());
+    } else if (demand.count() > Limits.MAX_HELD_DELIVERIES - taker.outstandingCount) {
+      return createHeldLimitFailure(channel);
+    }
+    taker.deletedChannels.remove(channel.name);
+    taker.subscribe(channel).addDemand(demand.count());
+    if (channel.wasDrained) {
+      table.listener.onDrained(session.getId(), channel.name);
+    }
+    return DONE;
+  }
+
+  private Result cancelDemand(Session session, ObjectName name) {
+    Taker taker = table.takers.get(session.getId());
+    if (taker != null) {
+      taker.deletedChannels.remove(name);
+      Subscription subscription = taker.subscriptions.get(name);
+      if (subscription != null) {
+        subscription.addDemand(-subscription.getDemand());
+      }
+    }
+    return DONE;
+  }
+
+  private Result pollValue(Channel channel, Session session) {
+    if (channel.hasValue()) {
+      Taker taker = table.getTaker(session.getId());
+      return taker.outstandingCount >= Limits.MAX_HELD_DELIVERIES
+          ? createHeldLimitFailure(channel)
+          : new Result.Taken(table.matcher.pollValue(channel, taker));
+    }
+    Subscription subscription = channel.subscriptions.get(session.getId());
+    int ownIdleCount = subscription != null && subscription.isIdleHolder() ? 1 : 0;
+    return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;
+  }
+
+  /** Acknowledges delivery {@code id}, or gives it back if {@code nack} is present. */
+  private static Result endDelivery(
+      Channel channel, Session session, DeliveryId id, Operation.@Nullable Nack nack) {
+    if (channel.isPromise()) {
+      return DONE;
+    }
+    HeldDelivery held = channel.findDelivery(id);
+    if (held == null || held.holder == null || held.holder.taker.sessionId != session.getId()) {
+      return new Result.Failed(
+          FailureKind.DELIVERY_REVOKED,
+          "value "
+              + id.valueId()
+              + " of channel "
+              + channel.name
+              + " was already acknowledged, or went back to the channel; do not process it further");
+    } else if (held.isLocked) {
+      throw new IllegalStateException("delivery " + id + " is locked by a transaction");
+    }
+    if (nack == null) {
+      channel.acknowledgeDelivery(held);
+    } else {
+      channel.returnDelivery(held, nack.isFailure());
+    }
+    return DONE;
+  }
+
+  private void deleteChannel(Channel channel) {
+    channel.isClosed = true;
+    ChannelMatcher.completeAll(channel.parkedWrites, createNotFound(channel.name));
+    ChannelMatcher.completeAll(channel.parkedAwaits, DONE);
+    ChannelMatcher.completeAll(channel.parkedCloses, DONE);
+    for (Subscription subscription : channel.subscriptions.values()) {
+      Taker taker = subscription.taker;
+      taker.subscriptions.remove(channel.name);
+      taker.outstandingCount -= subscription.getDemand() + subscription.deliveries.size();
+      if (subscription.getDemand() > 0) {
+        taker.deletedChannels.add(channel.name);
+        table.listener.onDrained(taker.sessionId, channel.name);
+      }
+    }
+    table.channels.remove(channel.name);
+    table.listener.onSettled(channel);
+  }
+
+  private static Result createNotFound(ObjectName channel) {
+    return new Result.Failed(
+        FailureKind.NOT_FOUND, "channel " + channel + " does not exist; create it first");
+  }
+
+  private static Result createHeldLimitFailure(Channel channel) {
+    return new Result.Failed(
+        FailureKind.LIMIT_EXCEEDED,
+        "cannot take from channel "
+            + channel.name
+            + ": a session may hold or demand at most "
+            + Limits.MAX_HELD_DELIVERIES
+            + " values; acknowledge the values that it has taken");
+  }
+}

@@ -1,0 +1,180 @@
+package lockstep.shard.channel;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.shard.session.Session;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and reads a {@link ChannelTable}, keeping every order that affects later matches. */
+public final class ChannelSnapshots {
+  private record ChannelImage(
+      ObjectName name,
+      long id,
+      ChannelBuffer buffer,
+      boolean isClosed,
+      long matchCount,
+      int transactionReservationCount) {}
+
+  private record TakerImage(
+      long sessionId,
+      long epoch,
+      long lastDeliveryNumber,
+      List<SubscriptionImage> subscriptions,
+      List<ObjectName> deletedChannels,
+      List<Taker.PromiseCopy> promiseCopies) {}
+
+  private record SubscriptionImage(ObjectName channel, List<Long> reservations) {}
+
+  private record DemandImage(long sessionId, int demand) {}
+
+  /** {@code sessionId} is null for a delivery whose taker has expired. */
+  private record DeliveryImage(
+      @Nullable Long sessionId, DeliveredValue delivery, long number, boolean isLocked) {}
+
+  private record RequestImage(
+      long sessionId, long sequence, Operation.ChannelOperation operation) {}
+
+  private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
+  private static final Codec<ChannelImage> CHANNEL_CODEC = Codec.of(ChannelImage.class);
+  private static final Codec<TakerImage> TAKER_CODEC = Codec.of(TakerImage.class);
+  private static final Codec<BufferedValue> VALUE_CODEC = Codec.of(BufferedValue.class);
+  private static final Codec<DemandImage> DEMAND_CODEC = Codec.of(DemandImage.class);
+  private static final Codec<DeliveryImage> DELIVERY_CODEC = Codec.of(DeliveryImage.class);
+  private static final Codec<RequestImage> REQUEST_CODEC = Codec.of(RequestImage.class);
+
+  private ChannelSnapshots() {}
+
+  public static void capture(ChannelTable table, SnapshotWriter snapshot) {
+    snapshot.add(ID_CODEC, table.lastId);
+    snapshot.addAll(
+        CHANNEL_CODEC,
+        table.channels.values().stream().map(ChannelSnapshots::createImage).toList());
+    snapshot.addAll(
+        TAKER_CODEC, table.takers.values().stream().map(ChannelSnapshots::createImage).toList());
+    for (Channel channel : table.channels.values()) {
+      captureContent(channel, snapshot);
+    }
+  }
+
+  private static ChannelImage createImage(Channel channel) {
+    return new ChannelImage(
+        channel.name,
+        channel.id,
+        channel.buffer,
+        channel.isClosed,
+        channel.matchCount,
+        channel.transactionReservationCount);
+  }
+
+  private static TakerImage createImage(Taker taker) {
+    List<SubscriptionImage> subscriptions = new ArrayList<>();
+    taker.subscriptions.forEach(
+        (name, subscription) ->
+            subscriptions.add(
+                new SubscriptionImage(name, new LongArrayList(subscription.reservations))));
+    return new TakerImage(
+        taker.sessionId,
+        taker.epoch,
+        taker.lastDeliveryNumber,
+        subscriptions,
+        List.copyOf(taker.deletedChannels),
+        List.copyOf(taker.promiseCopies));
+  }
+
+  private static void captureContent(Channel channel, SnapshotWriter snapshot) {
+    snapshot.addAll(VALUE_CODEC, new ArrayList<>(channel.values));
+    List<BufferedValue> returnedValues = new ArrayList<>(channel.returnedValues);
+    snapshot.addLazily(
+        VALUE_CODEC,
+        () -> returnedValues.stream().sorted(Comparator.comparingLong(BufferedValue::id)).toList());
+    List<DemandImage> demands = new ArrayList<>();
+    for (Subscription subscription : channel.demandQueue.values()) {
+      demands.add(new DemandImage(subscription.taker.sessionId, subscription.getDemand()));
+    }
+    snapshot.addAll(DEMAND_CODEC, demands);
+    List<DeliveryImage> deliveries = new ArrayList<>();
+    for (HeldDelivery held : channel.deliveries.values()) {
+      Long sessionId = held.holder == null ? null : held.holder.taker.sessionId;
+      deliveries.add(new DeliveryImage(sessionId, held.delivery, held.number, held.isLocked));
+    }
+    snapshot.addAll(DELIVERY_CODEC, deliveries);
+    List<RequestImage> requests = new ArrayList<>();
+    for (Set<ParkedRequest> queue :
+        List.of(channel.parkedWrites, channel.parkedAwaits, channel.parkedCloses)) {
+      for (ParkedRequest request : queue) {
+        requests.add(
+            new RequestImage(request.session.getId(), request.sequence, request.operation));
+      }
+    }
+    snapshot.addAll(REQUEST_CODEC, requests);
+  }
+
+  /** Fills the empty {@code table}, whose sessions have been restored. */
+  public static void restore(ChannelTable table, SnapshotReader snapshot) throws IOException {
+    table.lastId = snapshot.read(ID_CODEC);
+    for (ChannelImage image : snapshot.readAll(CHANNEL_CODEC)) {
+      Channel channel = new Channel(image.name(), image.id(), image.buffer());
+      channel.isClosed = image.isClosed();
+      channel.matchCount = image.matchCount();
+      channel.transactionReservationCount = image.transactionReservationCount();
+      table.channels.put(image.name(), channel);
+    }
+    for (TakerImage image : snapshot.readAll(TAKER_CODEC)) {
+      Taker taker = table.getTaker(image.sessionId());
+      taker.epoch = image.epoch();
+      taker.lastDeliveryNumber = image.lastDeliveryNumber();
+      taker.deletedChannels.addAll(image.deletedChannels());
+      taker.promiseCopies.addAll(image.promiseCopies());
+      for (SubscriptionImage subscription : image.subscriptions()) {
+        Channel channel = requireNonNull(table.channels.get(subscription.channel()));
+        subscription.reservations().forEach(taker.subscribe(channel)::addReservation);
+      }
+    }
+    for (Channel channel : table.channels.values()) {
+      restoreContent(table, channel, snapshot);
+    }
+  }
+
+  private static void restoreContent(ChannelTable table, Channel channel, SnapshotReader snapshot)
+      throws IOException {
+    for (Collection<BufferedValue> values : List.of(channel.values, channel.returnedValues)) {
+      for (BufferedValue value : snapshot.readAll(VALUE_CODEC)) {
+        values.add(value);
+        channel.byteCount += value.value().length;
+      }
+    }
+    for (DemandImage image : snapshot.readAll(DEMAND_CODEC)) {
+      channel.subscriptions.get(image.sessionId()).addDemand(image.demand());
+    }
+    for (DeliveryImage image : snapshot.readAll(DELIVERY_CODEC)) {
+      HeldDelivery held = new HeldDelivery(image.delivery(), image.number());
+      held.isLocked = image.isLocked();
+      channel.deliveries.put(held.getValueId(), held);
+      channel.byteCount += image.delivery().value().length;
+      if (image.sessionId() == null) {
+        channel.orphanCount++;
+      } else {
+        channel.subscriptions.get(image.sessionId().longValue()).addDelivery(held);
+      }
+    }
+    for (RequestImage image : snapshot.readAll(REQUEST_CODEC)) {
+      Session session = table.sessions.getSession(image.sessionId());
+      ParkedRequest.parkRequest(table, channel, session, image.sequence(), image.operation());
+    }
+    channel.wasDrained = channel.isDrained();
+  }
+}

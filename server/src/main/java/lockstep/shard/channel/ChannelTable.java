@@ -1,0 +1,232 @@
+package lockstep.shard.channel;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import lockstep.evaluation.TransactionInput.PutAccess;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.session.SessionTable;
+import org.jspecify.annotations.Nullable;
+
+/** The channels and takers of a shard, and the part that they play in transactions. */
+public final class ChannelTable {
+  static final long FIRST_TAKER_EPOCH = 1;
+  static final int PROMISE_ATTEMPT = 0;
+
+  final SessionTable sessions;
+  final ChannelMatcher matcher = new ChannelMatcher(this);
+  final Map<ObjectName, Channel> channels = new LinkedHashMap<>();
+  final Long2ObjectLinkedOpenHashMap<Taker> takers = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The last id of a channel or a value. */
+  long lastId;
+
+  ChannelListener listener = ChannelListener.NONE;
+
+  public ChannelTable(SessionTable sessions) {
+    this.sessions = sessions;
+  }
+
+  public void setListener(ChannelListener listener) {
+    this.listener = listener;
+  }
+
+  public @Nullable Channel findChannel(ObjectName name) {
+    return channels.get(name);
+  }
+
+  public Collection<Taker> getTakers() {
+    return takers.values();
+  }
+
+  public long getTakerEpoch(long sessionId) {
+    Taker taker = takers.get(sessionId);
+    return taker == null ? FIRST_TAKER_EPOCH : taker.epoch;
+  }
+
+  Taker getTaker(long sessionId) {
+    return takers.computeIfAbsent(sessionId, (long id) -> new Taker(id));
+  }
+
+  void appendValue(Channel channel, byte[] value) {
+    channel.appendValue(++lastId, value);
+  }
+
+  /** Ends the taker epoch of a session: its demand, reservations and deliveries. */
+  public void expireTaker(long sessionId) {
+    Taker taker = getTaker(sessionId);
+    taker.epoch++;
+    taker.deletedChannels.clear();
+    taker.promiseCopies.clear();
+    listener.onTakerExpired(sessionId, taker.epoch);
+    for (Subscription subscription : List.copyOf(taker.subscriptions.values())) {
+      Channel channel = subscription.channel;
+      subscription.addDemand(-subscription.getDemand());
+      for (long sequence : subscription.reservations.toLongArray()) {
+        subscription.removeReservation(sequence);
+      }
+      for (HeldDelivery held : List.copyOf(subscription.deliveries.values())) {
+        if (held.isLocked) {
+          subscription.removeDelivery(held);
+          channel.orphanCount++;
+        } else {
+          channel.returnDelivery(held, true);
+        }
+      }
+      matcher.settleChannel(channel);
+    }
+  }
+
+  /** Removes the taker of a session whose requests have been cancelled. */
+  public void removeSession(long sessionId) {
+    if (takers.containsKey(sessionId)) {
+      expireTaker(sessionId);
+      takers.remove(sessionId);
+    }
+  }
+
+  /** Reports again the deliveries after {@code lastDeliveryNumber}, and the drained channels. */
+  public void replayEvents(long sessionId, long lastDeliveryNumber) {
+    Taker taker = takers.get(sessionId);
+    if (taker == null) {
+      return;
+    }
+    long firstNumber = Math.max(lastDeliveryNumber, 0);
+    Map<Long, DeliveredValue> deliveries = new TreeMap<>();
+    for (Subscription subscription : taker.subscriptions.values()) {
+      for (HeldDelivery held : subscription.deliveries.values()) {
+        if (held.number > firstNumber) {
+          deliveries.put(held.number, held.delivery);
+        }
+      }
+    }
+    for (Taker.PromiseCopy copy : taker.promiseCopies) {
+      if (copy.number() > firstNumber) {
+        Channel channel = channels.get(copy.channel());
+        if (channel != null && channel.isPromise() && channel.hasValue()) {
+          deliveries.put(copy.number(), ChannelMatcher.copyPromisedValue(channel, taker));
+        }
+      }
+    }
+    deliveries.forEach((number, delivery) -> listener.onDelivered(sessionId, number, delivery));
+    for (Subscription subscription : taker.subscriptions.values()) {
+      if (subscription.getDemand() > 0 && subscription.channel.isDrained()) {
+        listener.onDrained(sessionId, subscription.channel.name);
+      }
+    }
+    taker.deletedChannels.forEach(name -> listener.onDrained(sessionId, name));
+  }
+
+  /** Returns whether a taker holds delivery {@code id}. */
+  public boolean isDeliveryValid(DeliveryId id) {
+    HeldDelivery held = findDelivery(id);
+    return id.attempt() == PROMISE_ATTEMPT || (held != null && held.holder != null);
+  }
+
+  /** Returns whether delivery {@code id} was valid when {@link #lockDelivery} was called. */
+  public boolean isDeliveryLocked(DeliveryId id) {
+    HeldDelivery held = findDelivery(id);
+    return id.attempt() == PROMISE_ATTEMPT || (held != null && held.isLocked);
+  }
+
+  /** Keeps a valid delivery from returning to its channel until {@link #unlockDelivery}. */
+  public void lockDelivery(DeliveryId id) {
+    HeldDelivery held = findDelivery(id);
+    if (held != null) {
+      held.isLocked = true;
+    }
+  }
+
+  public void unlockDelivery(DeliveryId id) {
+    HeldDelivery held = findDelivery(id);
+    if (held == null) {
+      return;
+    }
+    held.isLocked = false;
+    if (held.holder == null) {
+      Channel channel = requireNonNull(channels.get(id.channel()));
+      channel.returnDelivery(held, true);
+      matcher.settleChannel(channel);
+    }
+  }
+
+  /** Acknowledges delivery {@code id} for a transaction, unless its channel was deleted. */
+  public void acknowledgeDelivery(DeliveryId id) {
+    Channel channel = channels.get(id.channel());
+    HeldDelivery held = channel == null ? null : channel.findDelivery(id);
+    if (channel != null && held != null) {
+      channel.acknowledgeDelivery(held);
+      matcher.settleChannel(channel);
+    }
+  }
+
+  private @Nullable HeldDelivery findDelivery(DeliveryId id) {
+    Channel channel = channels.get(id.channel());
+    return channel == null ? null : channel.findDelivery(id);
+  }
+
+  /** Returns what {@link #reserveRoom} would grant. */
+  public PutAccess getPutAccess(ObjectName name, boolean canOverflow) {
+    Channel channel = channels.get(name);
+    if (channel == null) {
+      return PutAccess.NOT_FOUND;
+    } else if (channel.isClosed) {
+      return PutAccess.CLOSED;
+    }
+    return channel.countTransactionRoom(canOverflow) > 0 ? PutAccess.OPEN : PutAccess.NOT_RESERVED;
+  }
+
+  public Reservation reserveRoom(ObjectName name, boolean canOverflow) {
+    PutAccess access = getPutAccess(name, canOverflow);
+    if (access != PutAccess.OPEN) {
+      return new Reservation(name, 0, access);
+    }
+    Channel channel = requireNonNull(channels.get(name));
+    channel.transactionReservationCount++;
+    listener.onSettled(channel);
+    return new Reservation(name, channel.id, access);
+  }
+
+  public void endReservation(Reservation reservation) {
+    Channel channel = channels.get(reservation.channel());
+    if (channel != null && channel.id == reservation.channelId()) {
+      channel.transactionReservationCount--;
+      matcher.settleChannel(channel);
+    }
+  }
+
+  /**
+   * Appends the value of a committed transaction, even if the channel is full or closed. If the
+   * channel of {@code reservation} was deleted, the put precedes the deletion and leaves nothing.
+   */
+  public void putValue(ObjectName name, byte[] value, @Nullable Reservation reservation) {
+    Channel channel = channels.get(name);
+    if (channel != null && (reservation == null || reservation.channelId() == channel.id)) {
+      appendValue(channel, value);
+      matcher.settleChannel(channel);
+    }
+  }
+
+  public int getChannelCount() {
+    return channels.size();
+  }
+
+  public long countBufferedValues() {
+    return channels.values().stream().mapToLong(Channel::countValues).sum();
+  }
+
+  public long countHeldDeliveries() {
+    return channels.values().stream().mapToLong(channel -> channel.deliveries.size()).sum();
+  }
+
+  public long countBytes() {
+    return channels.values().stream().mapToLong(channel -> channel.byteCount).sum();
+  }
+}

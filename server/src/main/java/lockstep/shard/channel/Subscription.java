@@ -1,0 +1,95 @@
+package lockstep.shard.channel;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+
+/** What one session has outstanding on one channel. It exists only while that is something. */
+final class Subscription {
+  final Taker taker;
+  final Channel channel;
+  final Long2ObjectLinkedOpenHashMap<HeldDelivery> deliveries =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The sequence numbers of the requests that reserved room. */
+  final LongLinkedOpenHashSet reservations = new LongLinkedOpenHashSet(0);
+
+  private int demand;
+  private int awaitCount;
+  private boolean isIdleHolder;
+
+  Subscription(Taker taker, Channel channel) {
+    this.taker = taker;
+    this.channel = channel;
+  }
+
+  int getDemand() {
+    return demand;
+  }
+
+  /** Returns whether the session holds a value without waiting on a take. */
+  boolean isIdleHolder() {
+    return isIdleHolder;
+  }
+
+  boolean hasExpirableState() {
+    return demand > 0 || !deliveries.isEmpty() || !reservations.isEmpty();
+  }
+
+  void addDemand(int delta) {
+    if (demand == 0 && delta > 0) {
+      channel.demandQueue.put(taker.sessionId, this);
+    }
+    demand += delta;
+    channel.totalDemand += delta;
+    taker.outstandingCount += delta;
+    if (demand == 0) {
+      channel.demandQueue.remove(taker.sessionId);
+    }
+    updateRegistration();
+  }
+
+  void addAwaitCount(int delta) {
+    awaitCount += delta;
+    updateRegistration();
+  }
+
+  void addDelivery(HeldDelivery held) {
+    held.holder = this;
+    deliveries.put(held.getValueId(), held);
+    taker.outstandingCount++;
+    updateRegistration();
+  }
+
+  void removeDelivery(HeldDelivery held) {
+    held.holder = null;
+    deliveries.remove(held.getValueId());
+    taker.outstandingCount--;
+    updateRegistration();
+  }
+
+  void addReservation(long sequence) {
+    reservations.add(sequence);
+    channel.sessionReservationCount++;
+  }
+
+  boolean removeReservation(long sequence) {
+    if (!reservations.remove(sequence)) {
+      return false;
+    }
+    channel.sessionReservationCount--;
+    updateRegistration();
+    return true;
+  }
+
+  private void updateRegistration() {
+    boolean wasIdleHolder = isIdleHolder;
+    isIdleHolder = demand == 0 && awaitCount == 0 && !deliveries.isEmpty();
+    if (isIdleHolder != wasIdleHolder) {
+      channel.idleHolderCount += isIdleHolder ? 1 : -1;
+    }
+    if (awaitCount == 0 && !hasExpirableState()) {
+      taker.subscriptions.remove(channel.name);
+      channel.subscriptions.remove(taker.sessionId);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package lockstep.shard.link;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+
+/** The permanent, ordered connection between this shard and one other, in both directions. */
+public final class Link {
+  private static final int COMMAND_OVERHEAD_BYTES = 64;
+
+  private final int shard;
+
+  /** The commands that the other shard may not have applied. */
+  final ArrayDeque<LinkCommand> outbox = new ArrayDeque<>();
+
+  long firstOutboxSequence;
+  long receivedCount;
+  private long outboxBytes;
+
+  Link(int shard) {
+    this.shard = shard;
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  public Collection<LinkCommand> getOutbox() {
+    return Collections.unmodifiableCollection(outbox);
+  }
+
+  public LinkCommand getLastCommand() {
+    return outbox.getLast();
+  }
+
+  public long getOutboxBytes() {
+    return outboxBytes;
+  }
+
+  public long getFirstOutboxSequence() {
+    return firstOutboxSequence;
+  }
+
+  /** Returns the number of commands ever sent, which is also the sequence number of the next. */
+  public long getSentCount() {
+    return firstOutboxSequence + outbox.size();
+  }
+
+  /** Returns the number of commands that were applied from the other shard. */
+  public long getReceivedCount() {
+    return receivedCount;
+  }
+
+  public void countReceivedCommand() {
+    receivedCount++;
+  }
+
+  /** Drops the commands below {@code sequence}, which the other shard has applied. */
+  public void trimOutbox(long sequence) {
+    for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
+      outboxBytes -= estimateBytes(outbox.removeFirst());
+    }
+  }
+
+  void addCommand(LinkCommand command) {
+    outbox.addLast(command);
+    outboxBytes += estimateBytes(command);
+  }
+
+  private static long estimateBytes(LinkCommand command) {
+    if (command instanceof LinkCommand.Apply apply) {
+      LinkCommand.Bundle bundle = apply.bundle();
+      return COMMAND_OVERHEAD_BYTES
+          + apply.effects().countBytes()
+          + (bundle == null ? 0 : bundle.content().length);
+    } else if (command instanceof LinkCommand.Propose propose) {
+      return COMMAND_OVERHEAD_BYTES * (1L + propose.footprint().keys().size());
+    }
+    return COMMAND_OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,82 @@
+package lockstep.shard.link;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** The links of a shard. */
+public final class LinkTable {
+  /** Observes new outbox commands. It must not change the state. */
+  public interface Listener {
+    Listener NONE = (link, command) -> {};
+
+    void onCommandAdded(Link link, LinkCommand command);
+  }
+
+  private record LinkImage(int shard, long firstOutboxSequence, long receivedCount) {}
+
+  private static final Codec<LinkImage> LINK_CODEC = Codec.of(LinkImage.class);
+  private static final Codec<LinkCommand> COMMAND_CODEC = Codec.of(LinkCommand.class);
+
+  private final @Nullable Link[] links;
+  private Listener listener = Listener.NONE;
+
+  public LinkTable(int shardCount) {
+    links = new Link[shardCount];
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  public Link getLink(int shard) {
+    Link link = links[shard];
+    if (link == null) {
+      link = new Link(shard);
+      links[shard] = link;
+    }
+    return link;
+  }
+
+  /** Returns the links that have carried a command, in shard order. */
+  public List<Link> findUsedLinks() {
+    List<Link> usedLinks = new ArrayList<>();
+    for (Link link : links) {
+      if (link != null && link.getSentCount() + link.receivedCount > 0) {
+        usedLinks.add(link);
+      }
+    }
+    return usedLinks;
+  }
+
+  public void sendCommand(int shard, LinkCommand command) {
+    Link link = getLink(shard);
+    link.addCommand(command);
+    listener.onCommandAdded(link, command);
+  }
+
+  public void capture(SnapshotWriter snapshot) {
+    List<Link> usedLinks = findUsedLinks();
+    snapshot.addAll(
+        LINK_CODEC,
+        usedLinks.stream()
+            .map(
+                link ->
+                    new LinkImage(link.getShard(), link.firstOutboxSequence, link.receivedCount))
+            .toList());
+    usedLinks.forEach(link -> snapshot.addAll(COMMAND_CODEC, new ArrayList<>(link.outbox)));
+  }
+
+  public void restore(SnapshotReader snapshot) throws IOException {
+    for (LinkImage image : snapshot.readAll(LINK_CODEC)) {
+      Link link = getLink(image.shard());
+      link.firstOutboxSequence = image.firstOutboxSequence();
+      link.receivedCount = image.receivedCount();
+      snapshot.readAll(COMMAND_CODEC).forEach(link::addCommand);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package lockstep.shard.object;
+
+import java.io.IOException;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** The atoms and refs of a shard. */
+public final class ObjectTable {
+  private static final Codec<byte[]> RECORD_CODEC = Codec.of(byte[].class);
+
+  private final RecordTable records = new RecordTable();
+  private final BundleStore bundles;
+  private final WatchTable watches;
+
+  public ObjectTable(BundleStore bundles, WatchTable watches) {
+    this.bundles = bundles;
+    this.watches = watches;
+  }
+
+  public int getObjectCount() {
+    return records.getSize();
+  }
+
+  public long getByteCount() {
+    return records.getByteCount();
+  }
+
+  public boolean containsObject(ObjectName name) {
+    return records.getRecord(records.findSlot(name)) != null;
+  }
+
+  public @Nullable StoredObject findObject(ObjectName name) {
+    byte[] record = records.getRecord(records.findSlot(name));
+    return record == null ? null : ObjectRecords.decodeObject(record);
+  }
+
+  public void setValue(ObjectName name, byte[] value) {
+    int slot = records.findSlot(name);
+    byte[] record = records.getRecord(slot);
+    if (record == null) {
+      throw new IllegalStateException("cannot set the value of absent object " + name);
+    }
+    records.replaceRecord(slot, ObjectRecords.replaceValue(record, value));
+    watches.recordWrite(name, value);
+  }
+
+  public void applyWrite(ObjectWrite write) {
+    if (write instanceof ObjectWrite.SetValue setValue) {
+      setValue(write.name(), setValue.value());
+      return;
+    }
+    int slot = records.findSlot(write.name());
+    byte[] previous = records.getRecord(slot);
+    if (previous != null) {
+      bundles.countReference(ObjectRecords.decodeValidator(previous), -1);
+    }
+    if (write instanceof ObjectWrite.Replace replace) {
+      bundles.countReference(replace.object().validator(), 1);
+      byte[] record = ObjectRecords.createRecord(write.name(), replace.object());
+      if (previous == null) {
+        records.insertRecord(record);
+      } else {
+        records.replaceRecord(slot, record);
+      }
+      if (replace.isValueChanged()) {
+        watches.recordWrite(write.name(), replace.object().value());
+      }
+    } else if (previous != null) {
+      records.removeRecord(slot);
+      watches.recordWrite(write.name(), null);
+    }
+  }
+
+  public void capture(SnapshotWriter snapshot) {
+    snapshot.addLazily(RECORD_CODEC, records.captureRecords());
+  }
+
+  public void restore(SnapshotReader snapshot) throws IOException {
+    for (byte[] record : snapshot.readAll(RECORD_CODEC)) {
+      records.insertRecord(record);
+      bundles.countReference(ObjectRecords.decodeValidator(record), 1);
+    }
+  }
+}

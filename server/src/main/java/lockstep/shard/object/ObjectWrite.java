@@ -1,0 +1,32 @@
+package lockstep.shard.object;
+
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** A change to one atom or ref. */
+public sealed interface ObjectWrite {
+  ObjectName name();
+
+  /** Sets the value of an existing object, and keeps its kind, validator and metadata. */
+  @Tag(0)
+  record SetValue(ObjectName name, byte[] value) implements ObjectWrite {}
+
+  /** Creates or overwrites the object. Watches see the write only if {@code isValueChanged}. */
+  @Tag(1)
+  record Replace(ObjectName name, StoredObject object, boolean isValueChanged)
+      implements ObjectWrite {}
+
+  /** Removes the object if it exists. */
+  @Tag(2)
+  record Delete(ObjectName name) implements ObjectWrite {}
+
+  /** Returns the value that this write stores, or null for a deletion. */
+  default byte @Nullable [] findValue() {
+    if (this instanceof SetValue write) {
+      return write.value();
+    }
+    return this instanceof Replace write ? write.object().value() : null;
+  }
+}

@@ -1,0 +1,201 @@
+package lockstep.shard.object;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** The watches of a shard, and the latest writes to watched objects, from which a watch resumes. */
+public final class WatchTable {
+  public static final int MAX_BUFFERED_EVENTS = 16_384;
+  public static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+  /**
+   * A write to a watched object.
+   *
+   * @param previousVersion the version that this write replaced
+   * @param value null for a deletion
+   */
+  public record Event(
+      ObjectName name, long previousVersion, long version, byte @Nullable [] value) {
+    private int estimateBytes() {
+      return name.getBytes().length + (value == null ? 0 : value.length);
+    }
+  }
+
+  /** Observes writes to watched objects. It must not change the state. */
+  public interface Listener {
+    Listener NONE = (event, sessionIds) -> {};
+
+    void onWrite(Event event, LongSet sessionIds);
+  }
+
+  private static final class WatchedObject {
+    final LongLinkedOpenHashSet sessionIds = new LongLinkedOpenHashSet(1);
+    long version;
+
+    WatchedObject(long version) {
+      this.version = version;
+    }
+  }
+
+  private record WatchImage(ObjectName name, long version, List<Long> sessionIds) {}
+
+  private static final Codec<Long> VERSION_CODEC = Codec.of(Long.class);
+  private static final Codec<WatchImage> WATCH_CODEC = Codec.of(WatchImage.class);
+  private static final Codec<Event> EVENT_CODEC = Codec.of(Event.class);
+
+  private final Map<ObjectName, WatchedObject> watchedObjects = new LinkedHashMap<>();
+  private final Long2ObjectOpenHashMap<Set<ObjectName>> namesBySession =
+      new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<Event> events = new ArrayDeque<>();
+  private long bufferedBytes;
+  private long lastVersion;
+  private Listener listener = Listener.NONE;
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  public long getByteCount() {
+    return bufferedBytes;
+  }
+
+  public int countWatches(long sessionId) {
+    return namesBySession.getOrDefault(sessionId, Set.of()).size();
+  }
+
+  /** Returns the current version of {@code name} if the session watches it, and otherwise 0. */
+  public long getVersion(long sessionId, ObjectName name) {
+    WatchedObject watched = watchedObjects.get(name);
+    return watched != null && watched.sessionIds.contains(sessionId) ? watched.version : 0;
+  }
+
+  public void addWatch(long sessionId, ObjectName name) {
+    watchedObjects
+        .computeIfAbsent(name, unused -> new WatchedObject(++lastVersion))
+        .sessionIds
+        .add(sessionId);
+    namesBySession.computeIfAbsent(sessionId, unused -> new HashSet<>()).add(name);
+  }
+
+  public void removeWatch(long sessionId, ObjectName name) {
+    WatchedObject watched = watchedObjects.get(name);
+    if (watched == null || !watched.sessionIds.remove(sessionId)) {
+      return;
+    }
+    Set<ObjectName> names = namesBySession.get(sessionId);
+    names.remove(name);
+    if (names.isEmpty()) {
+      namesBySession.remove(sessionId);
+    }
+    if (watched.sessionIds.isEmpty()) {
+      watchedObjects.remove(name);
+    }
+  }
+
+  public void removeSession(long sessionId) {
+    for (ObjectName name : List.copyOf(namesBySession.getOrDefault(sessionId, Set.of()))) {
+      removeWatch(sessionId, name);
+    }
+  }
+
+  void recordWrite(ObjectName name, byte @Nullable [] value) {
+    WatchedObject watched = watchedObjects.isEmpty() ? null : watchedObjects.get(name);
+    if (watched == null) {
+      return;
+    }
+    Event event = new Event(name, watched.version, ++lastVersion, value);
+    watched.version = event.version();
+    bufferEvent(event);
+    listener.onWrite(event, watched.sessionIds);
+    if (value == null) {
+      for (long sessionId : watched.sessionIds.toLongArray()) {
+        removeWatch(sessionId, name);
+      }
+    }
+  }
+
+  private void bufferEvent(Event event) {
+    events.addLast(event);
+    bufferedBytes += event.estimateBytes();
+    while (events.size() > MAX_BUFFERED_EVENTS || bufferedBytes > MAX_BUFFERED_BYTES) {
+      bufferedBytes -= events.removeFirst().estimateBytes();
+    }
+  }
+
+  /**
+   * Returns the events that bring a session from {@code versions} up to date. A watch whose next
+   * event has left the buffer gets one event with the current value, or a deletion if it has ended.
+   */
+  public List<Event> findEventsAfter(
+      long sessionId, Map<ObjectName, Long> versions, ObjectTable objects) {
+    Map<ObjectName, Long> staleVersions = new LinkedHashMap<>();
+    versions.forEach(
+        (name, version) -> {
+          if (version == 0 || version != getVersion(sessionId, name)) {
+            staleVersions.put(name, version);
+          }
+        });
+    List<Event> found = new ArrayList<>();
+    for (Iterator<Event> iterator = events.iterator();
+        !staleVersions.isEmpty() && iterator.hasNext(); ) {
+      Event event = iterator.next();
+      if (staleVersions.replace(event.name(), event.previousVersion(), event.version())) {
+        found.add(event);
+        if (event.value() == null || event.version() == getVersion(sessionId, event.name())) {
+          staleVersions.remove(event.name());
+        }
+      }
+    }
+    staleVersions.forEach(
+        (name, version) -> {
+          long currentVersion = getVersion(sessionId, name);
+          found.add(
+              currentVersion == 0
+                  ? new Event(name, version, Math.max(lastVersion, version + 1), null)
+                  : new Event(
+                      name,
+                      version,
+                      currentVersion,
+                      requireNonNull(objects.findObject(name)).value()));
+        });
+    return found;
+  }
+
+  public void capture(SnapshotWriter snapshot) {
+    List<WatchImage> images = new ArrayList<>();
+    watchedObjects.forEach(
+        (name, watched) ->
+            images.add(
+                new WatchImage(name, watched.version, new LongArrayList(watched.sessionIds))));
+    snapshot.add(VERSION_CODEC, lastVersion);
+    snapshot.addAll(WATCH_CODEC, images);
+    snapshot.addAll(EVENT_CODEC, new ArrayList<>(events));
+  }
+
+  public void restore(SnapshotReader snapshot) throws IOException {
+    lastVersion = snapshot.read(VERSION_CODEC);
+    for (WatchImage image : snapshot.readAll(WATCH_CODEC)) {
+      watchedObjects.put(image.name(), new WatchedObject(image.version()));
+      image.sessionIds().forEach(sessionId -> addWatch(sessionId, image.name()));
+    }
+    snapshot.readAll(EVENT_CODEC).forEach(this::bufferEvent);
+  }
+}

@@ -1,0 +1,160 @@
+package lockstep.shard.session;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.Result;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of a shard. */
+public final class SessionTable {
+  /** Observes results as they are produced. It must not change the state. */
+  public interface Listener {
+    Listener NONE = (session, sequence, result) -> {};
+
+    void onCompleted(Session session, long sequence, Result result);
+  }
+
+  private record SessionImage(
+      long id, SessionNonce nonce, long nextSequence, long releasedBelow, List<Long> pending) {}
+
+  private record ResultImage(long sequence, Result result) {}
+
+  private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
+  private static final Codec<SessionImage> SESSION_CODEC = Codec.of(SessionImage.class);
+  private static final Codec<ResultImage> RESULT_CODEC = Codec.of(ResultImage.class);
+
+  private final Long2ObjectLinkedOpenHashMap<Session> sessions =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<SessionNonce, Session> sessionsByNonce = new HashMap<>();
+  private long lastSessionId;
+  private Listener listener = Listener.NONE;
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  public Collection<Session> getSessions() {
+    return sessions.values();
+  }
+
+  public @Nullable Session findSession(SessionNonce nonce) {
+    return sessionsByNonce.get(nonce);
+  }
+
+  public Session getSession(long id) {
+    Session session = sessions.get(id);
+    if (session == null) {
+      throw new IllegalStateException("session " + id + " does not exist");
+    }
+    return session;
+  }
+
+  public void openSession(SessionNonce nonce) {
+    addSession(new Session(++lastSessionId, nonce));
+  }
+
+  private void addSession(Session session) {
+    sessions.put(session.getId(), session);
+    sessionsByNonce.put(session.getNonce(), session);
+  }
+
+  /** Cancels the pending requests of {@code session} and removes it. */
+  public void closeSession(Session session) {
+    for (long sequence : sortSequences(session.pendingRequests)) {
+      // Cancelling one request can complete a later one.
+      PendingRequest request = session.findPendingRequest(sequence);
+      if (request != null) {
+        request.cancel();
+      }
+    }
+    sessions.remove(session.getId());
+    sessionsByNonce.remove(session.getNonce());
+  }
+
+  /** Sets the result of request {@code sequence}, which is pending or the next one. */
+  public void completeRequest(Session session, long sequence, Result result) {
+    session.claimSequence(sequence);
+    session.retainResult(sequence, result);
+    listener.onCompleted(session, sequence, result);
+  }
+
+  /** Cancels request {@code sequence} if it is pending, and sets its result. */
+  public void rejectRequest(Session session, long sequence, Result result) {
+    PendingRequest request = session.findPendingRequest(sequence);
+    if (request != null) {
+      request.cancel();
+    }
+    completeRequest(session, sequence, result);
+  }
+
+  public long countRetainedResults() {
+    return sessions.values().stream().mapToLong(session -> session.results.size()).sum();
+  }
+
+  public int countDeferredRequests() {
+    return sessions.values().stream().mapToInt(Session::getDeferredCount).sum();
+  }
+
+  public long countBytes() {
+    return sessions.values().stream()
+        .mapToLong(session -> session.getRetainedBytes() + session.getParkedBytes())
+        .sum();
+  }
+
+  public void capture(SnapshotWriter snapshot) {
+    snapshot.add(ID_CODEC, lastSessionId);
+    List<SessionImage> images = new ArrayList<>();
+    for (Session session : sessions.values()) {
+      images.add(
+          new SessionImage(
+              session.getId(),
+              session.getNonce(),
+              session.nextSequence,
+              session.releasedBelow,
+              LongArrayList.wrap(sortSequences(session.pendingRequests))));
+    }
+    snapshot.addAll(SESSION_CODEC, images);
+    for (Session session : sessions.values()) {
+      List<ResultImage> results = new ArrayList<>();
+      for (long sequence : sortSequences(session.results)) {
+        results.add(new ResultImage(sequence, session.results.get(sequence)));
+      }
+      snapshot.addAll(RESULT_CODEC, results);
+    }
+  }
+
+  /** Restores every pending request as deferred; the tables that own one replace it. */
+  public void restore(SnapshotReader snapshot) throws IOException {
+    lastSessionId = snapshot.read(ID_CODEC);
+    for (SessionImage image : snapshot.readAll(SESSION_CODEC)) {
+      Session session = new Session(image.id(), image.nonce());
+      session.nextSequence = image.nextSequence();
+      session.releasedBelow = image.releasedBelow();
+      for (long sequence : image.pending()) {
+        session.addPending(sequence, PendingRequest.DEFERRED);
+      }
+      for (ResultImage result : snapshot.readAll(RESULT_CODEC)) {
+        session.retainResult(result.sequence(), result.result());
+      }
+      addSession(session);
+    }
+  }
+
+  private static long[] sortSequences(Long2ObjectOpenHashMap<?> requests) {
+    long[] sequences = requests.keySet().toLongArray();
+    Arrays.sort(sequences);
+    return sequences;
+  }
+}

@@ -1,0 +1,263 @@
+package lockstep.shard.state;
+
+import java.util.List;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ClientMessage.SequenceRange;
+import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.link.LinkPosition;
+import lockstep.shard.session.PendingRequest;
+import lockstep.shard.transaction.Outcome;
+import lockstep.wire.Codec;
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One deterministic change to a {@link ShardState}. A log entry is a series of encoded commands.
+ *
+ * <p>A command with a {@code sequence} either admits that request of the session, or continues it
+ * if it is pending.
+ */
+public sealed interface Command {
+  Codec<Command> CODEC = Codec.of(Command.class);
+
+  void applyTo(ShardState state);
+
+  /** Opens a session with the next id. */
+  @Tag(0)
+  record OpenSession(SessionNonce nonce) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.openSession(nonce);
+    }
+  }
+
+  /** Ends a session with its pending requests, deliveries and watches. Outboxes are unaffected. */
+  @Tag(1)
+  record CloseSession(long sessionId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.closeSession(state.sessions.getSession(sessionId));
+      state.channels.removeSession(sessionId);
+      state.watches.removeSession(sessionId);
+    }
+  }
+
+  /** Frees the results below {@code sequence}. */
+  @Tag(2)
+  record ReleaseBelow(long sessionId, long sequence) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.getSession(sessionId).releaseBelow(sequence);
+    }
+  }
+
+  /** Frees the results in {@code range}. */
+  @Tag(3)
+  record ReleaseRange(long sessionId, SequenceRange range) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.getSession(sessionId).releaseRange(range);
+    }
+  }
+
+  /** Admits a request that has to wait before it can have any effect. */
+  @Tag(4)
+  record Defer(long sessionId, long sequence) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.getSession(sessionId).setPending(sequence, PendingRequest.DEFERRED);
+    }
+  }
+
+  /** Ends a request that failed or was abandoned, with no effect. */
+  @Tag(5)
+  record Reject(long sessionId, long sequence, Result result) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.rejectRequest(state.sessions.getSession(sessionId), sequence, result);
+    }
+  }
+
+  /** Stores code, unless it is present. */
+  @Tag(6)
+  record InstallBundle(BundleId id, byte[] content) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.bundles.installBundle(id, content);
+    }
+  }
+
+  /** Removes code that no validator uses. */
+  @Tag(7)
+  record EvictBundle(BundleId id) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.bundles.evictBundle(id);
+    }
+  }
+
+  /** Subscribes a session to the writes of an object. */
+  @Tag(8)
+  record Watch(long sessionId, long sequence, ObjectName name) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      StoredObject object = state.objects.findObject(name);
+      Result result;
+      if (object == null) {
+        result =
+            new Result.Failed(
+                FailureKind.NOT_FOUND,
+                "cannot watch " + name + ": it does not exist; create it first");
+      } else {
+        state.watches.addWatch(sessionId, name);
+        result = new Result.Watching(state.watches.getVersion(sessionId, name), object.value());
+      }
+      state.sessions.completeRequest(state.sessions.getSession(sessionId), sequence, result);
+    }
+  }
+
+  /** Ends a watch. */
+  @Tag(9)
+  record Unwatch(long sessionId, long sequence, ObjectName name) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.watches.removeWatch(sessionId, name);
+      state.sessions.completeRequest(
+          state.sessions.getSession(sessionId), sequence, new Result.Done());
+    }
+  }
+
+  /** Runs a channel operation. */
+  @Tag(10)
+  record UseChannel(long sessionId, long sequence, Operation.ChannelOperation operation)
+      implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channelRequests.applyRequest(state.sessions.getSession(sessionId), sequence, operation);
+    }
+  }
+
+  /** Revokes the demand, reservations and deliveries of a session. */
+  @Tag(11)
+  record ExpireTaker(long sessionId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.expireTaker(sessionId);
+    }
+  }
+
+  /** The short form of a {@link Commit} that sets one value and returns it. */
+  @Tag(20)
+  record Swap(long sessionId, long sequence, ObjectName name, byte[] value) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.objects.setValue(name, value);
+      state.sessions.completeRequest(
+          state.sessions.getSession(sessionId), sequence, new Result.Returned(value));
+    }
+  }
+
+  /** A whole transaction that used only free keys of this shard. */
+  @Tag(21)
+  record Commit(long sessionId, long sequence, Outcome outcome) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.coordinator.commitLocally(state.sessions.getSession(sessionId), sequence, outcome);
+    }
+  }
+
+  /** Starts an attempt with the next id: enqueues it here and proposes it to the other shards. */
+  @Tag(22)
+  record Begin(long sessionId, long sequence, Footprint footprint, boolean canOverflow)
+      implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.coordinator.beginAttempt(
+          state.sessions.getSession(sessionId), sequence, footprint, canOverflow);
+    }
+  }
+
+  /** Fixes the timestamp of an attempt that left the fast path. */
+  @Tag(23)
+  record Sequence(long attemptId, long timestamp) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.coordinator.sequenceAttempt(attemptId, timestamp);
+    }
+  }
+
+  /** Adds keys that a run of the call discovered. */
+  @Tag(24)
+  record Extend(long attemptId, Footprint footprint) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.coordinator.extendAttempt(attemptId, footprint);
+    }
+  }
+
+  /** Commits an attempt. */
+  @Tag(25)
+  record Execute(long attemptId, Outcome outcome) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.coordinator.executeAttempt(attemptId, outcome);
+    }
+  }
+
+  /** Ends an attempt with no effect; its request stays pending. */
+  @Tag(26)
+  record Cancel(long attemptId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.coordinator.cancelAttempt(attemptId);
+    }
+  }
+
+  /** Completes the request of an attempt whose puts on other shards have committed. */
+  @Tag(27)
+  record Reveal(long attemptId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.coordinator.revealResult(attemptId);
+    }
+  }
+
+  /** Consumes the next command of the link from {@code source}; null if it was refused. */
+  @Tag(30)
+  record Receive(int source, @Nullable LinkCommand command) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.links.getLink(source).countReceivedCommand();
+      if (command != null) {
+        state.participant.applyCommand(source, command);
+      }
+    }
+  }
+
+  /** Drops another shard's claim that is not released. */
+  @Tag(31)
+  record Withdraw(int coordinator, long attemptId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.participant.withdrawClaim(coordinator, attemptId);
+    }
+  }
+
+  /** Drops acknowledged commands from outboxes. */
+  @Tag(32)
+  record TrimOutboxes(List<LinkPosition> positions) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      for (LinkPosition position : positions) {
+        state.links.getLink(position.shard()).trimOutbox(position.commandCount());
+      }
+    }
+  }
+}

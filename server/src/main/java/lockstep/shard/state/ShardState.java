@@ -1,0 +1,94 @@
+package lockstep.shard.state;
+
+import java.io.IOException;
+import java.io.InputStream;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.channel.ChannelRequests;
+import lockstep.shard.channel.ChannelSnapshots;
+import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.link.LinkTable;
+import lockstep.shard.object.BundleStore;
+import lockstep.shard.object.ObjectTable;
+import lockstep.shard.object.WatchTable;
+import lockstep.shard.session.SessionTable;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.shard.transaction.ClaimTable;
+import lockstep.shard.transaction.Coordinator;
+import lockstep.shard.transaction.Participant;
+import lockstep.wire.Codec;
+
+/** All replicated state of one shard. Only a {@link Command} changes it. */
+public final class ShardState {
+  private record Header(int formatVersion, int shard, int shardCount) {}
+
+  private static final int FORMAT_VERSION = 1;
+  private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
+
+  public final int shard;
+  public final int shardCount;
+  public final SessionTable sessions = new SessionTable();
+  public final BundleStore bundles = new BundleStore();
+  public final WatchTable watches = new WatchTable();
+  public final ObjectTable objects = new ObjectTable(bundles, watches);
+  public final ChannelTable channels = new ChannelTable(sessions);
+  public final LinkTable links;
+  public final ClaimTable claims;
+  public final Coordinator coordinator;
+  public final Participant participant;
+  final ChannelRequests channelRequests = new ChannelRequests(channels);
+
+  public ShardState(int shard, int shardCount) {
+    this.shard = shard;
+    this.shardCount = shardCount;
+    links = new LinkTable(shardCount);
+    claims = new ClaimTable(shard, objects, channels);
+    coordinator = new Coordinator(shard, shardCount, sessions, claims, links, bundles);
+    participant = new Participant(claims, objects, bundles);
+  }
+
+  public boolean isLocal(ObjectName name) {
+    return name.getShard(shardCount) == shard;
+  }
+
+  public void removeListeners() {
+    sessions.setListener(SessionTable.Listener.NONE);
+    watches.setListener(WatchTable.Listener.NONE);
+    channels.setListener(ChannelListener.NONE);
+    links.setListener(LinkTable.Listener.NONE);
+    claims.setListener(ClaimTable.Listener.NONE);
+  }
+
+  public SnapshotWriter captureSnapshot() {
+    SnapshotWriter snapshot = new SnapshotWriter();
+    snapshot.add(HEADER_CODEC, new Header(FORMAT_VERSION, shard, shardCount));
+    sessions.capture(snapshot);
+    bundles.capture(snapshot);
+    objects.capture(snapshot);
+    watches.capture(snapshot);
+    ChannelSnapshots.capture(channels, snapshot);
+    links.capture(snapshot);
+    claims.capture(snapshot);
+    coordinator.capture(snapshot);
+    return snapshot;
+  }
+
+  /** Fills this empty state from what {@link #captureSnapshot} wrote. */
+  public void restoreSnapshot(InputStream input) throws IOException {
+    SnapshotReader snapshot = new SnapshotReader(input);
+    Header header = snapshot.read(HEADER_CODEC);
+    Header expectedHeader = new Header(FORMAT_VERSION, shard, shardCount);
+    if (!header.equals(expectedHeader)) {
+      throw new IOException("expected a snapshot with " + expectedHeader + ", found " + header);
+    }
+    sessions.restore(snapshot);
+    bundles.restore(snapshot);
+    objects.restore(snapshot);
+    watches.restore(snapshot);
+    ChannelSnapshots.restore(channels, snapshot);
+    links.restore(snapshot);
+    claims.restore(snapshot);
+    coordinator.restore(snapshot);
+  }
+}
