@@ -65,7 +65,9 @@ public final class ReplicaPlanner {
             .filter(member -> !member.isVoter())
             .findFirst()
             .orElse(null);
-    if (learner != null && getHealth(learner.nodeId()) == Health.LEAVING && (nodeIds.size() > replicaCount || findBestMove(nodeIds) != null)) {
+    if (learner != null
+        && getHealth(learner.nodeId()) == Health.LEAVING
+        && (nodeIds.size() > replicaCount || findBestMove(nodeIds) != null)) {
       addChange(route, Kind.REMOVE_REPLICA, learner.nodeId());
       addToCount(learner.nodeId(), -1);
     } else if (nodeIds.size() > replicaCount) {

@@ -15,6 +15,12 @@ final class WalCompactor {
   /** A shard is checkpointed early at this fraction of the minimum, to bound its reload time. */
   private static final int BUSY_SHARD_DIVISOR = 8;
 
+  /**
+   * Budgets up to which the log is kept for a live follower. One that fetches a snapshot needs the
+   * entries after it, or it would have to fetch the next snapshot too, and so on.
+   */
+  private static final int FOLLOWER_BUDGET_COUNT = 4;
+
   private final WriteAheadLog wal;
   private final ShardLoops loops;
   private final long minWalBytes;
@@ -28,6 +34,7 @@ final class WalCompactor {
 
   void handleTick() {
     long pinnedPosition = Long.MAX_VALUE;
+    long followerPosition = Long.MAX_VALUE;
     long stateBytes = 0;
     int activeCount = 0;
     int checkpointCount = 0;
@@ -36,6 +43,7 @@ final class WalCompactor {
     for (ShardHost host : loops.getHosts()) {
       Usage usage = host.getUsage();
       pinnedPosition = Math.min(pinnedPosition, usage.pinnedPosition());
+      followerPosition = Math.min(followerPosition, usage.followerPosition());
       stateBytes += usage.stateBytes();
       activeCount += usage.logBytes() > 0 ? 1 : 0;
       if (usage.isCheckpointing()) {
@@ -47,8 +55,12 @@ final class WalCompactor {
         oldest = host;
       }
     }
-    if (pinnedPosition > wal.getStartPosition()) {
-      wal.deleteBefore(pinnedPosition);
+    long budgetBytes = Math.max(minWalBytes, 2 * stateBytes);
+    long lowestFollowerPosition = wal.getEndPosition() - FOLLOWER_BUDGET_COUNT * budgetBytes;
+    long retainedPosition =
+        Math.min(pinnedPosition, Math.max(followerPosition, lowestFollowerPosition));
+    if (retainedPosition > wal.getStartPosition()) {
+      wal.deleteBefore(retainedPosition);
     }
     if (checkpointCount >= MAX_CONCURRENT_CHECKPOINTS) {
       return;
@@ -56,8 +68,7 @@ final class WalCompactor {
     if (busiest != null) {
       startCheckpoint(busiest);
     }
-    if (oldest != null
-        && isDue(oldest.getUsage(), Math.max(minWalBytes, 2 * stateBytes), activeCount)) {
+    if (oldest != null && isDue(oldest.getUsage(), budgetBytes, activeCount)) {
       lastCheckpointPosition = wal.getEndPosition();
       startCheckpoint(oldest);
     }

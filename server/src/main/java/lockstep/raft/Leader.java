@@ -108,6 +108,17 @@ public final class Leader implements Role {
     return index;
   }
 
+  /** Returns the lowest index that a reachable replica still needs; above the log if none does. */
+  public long getFirstNeededIndex() {
+    long index = log.getLastIndex() + 1;
+    for (Replicator replicator : replicators) {
+      if (state.host.isNodeAlive(replicator.getTarget().nodeId())) {
+        index = Math.min(index, replicator.getFirstNeededIndex());
+      }
+    }
+    return index;
+  }
+
   void handleReply(ReplicaAddress source, RaftMessage reply) {
     Replicator replicator = findReplicator(source.replicaId());
     if (replicator == null) {

@@ -88,8 +88,17 @@ final class Replicator {
     isStopped = true;
   }
 
+  /** Returns the first index that the replica will need, after a snapshot if it must fetch one. */
+  long getFirstNeededIndex() {
+    return Math.max(syncedIndex, log.getBaseIndex()) + 1;
+  }
+
   void handleTick() {
-    if (state.host.nanoTime() - lastSendNanos >= state.timeouts.getHeartbeatNanos()) {
+    // A replica that has fetched a snapshot says so only in reply, while the log moves on.
+    boolean needsSnapshot =
+        nextIndex <= log.getBaseIndex() && state.host.isNodeAlive(target.nodeId());
+    if (needsSnapshot
+        || state.host.nanoTime() - lastSendNanos >= state.timeouts.getHeartbeatNanos()) {
       sendHeartbeat();
     }
   }

@@ -95,7 +95,16 @@ final class Replica {
 
   /** Returns the position of the first entry that the snapshot lacks, or Long.MAX_VALUE. */
   long getFirstNeededPosition() {
-    long index = checkpointer.getSnapshotIndex() + 1;
+    return findPosition(checkpointer.getSnapshotIndex() + 1);
+  }
+
+  /** Returns the position of the first entry that a live follower needs, or Long.MAX_VALUE. */
+  long getFollowerPosition() {
+    Leader leader = raft.getLeader();
+    return leader == null ? Long.MAX_VALUE : findPosition(leader.getFirstNeededIndex());
+  }
+
+  private long findPosition(long index) {
     return index <= log.getLastIndex() ? log.getPosition(index) : Long.MAX_VALUE;
   }
 

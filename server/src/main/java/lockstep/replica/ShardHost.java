@@ -34,12 +34,14 @@ public final class ShardHost {
    * What a shard costs the node.
    *
    * @param pinnedPosition the lowest write-ahead log position that it needs
+   * @param followerPosition the lowest position that its live followers need
    * @param logBytes size of its entries since its last snapshot
    * @param inputCount messages that it has handled as leader since the node started
    * @param isSettled whether it has no replica, or one that serves as a voter
    */
   public record Usage(
       long pinnedPosition,
+      long followerPosition,
       long stateBytes,
       long logBytes,
       long inputCount,
@@ -62,7 +64,7 @@ public final class ShardHost {
   private boolean hasStaleSnapshot;
 
   private boolean isDeletingSnapshot;
-  private volatile Usage usage = new Usage(0, 0, 0, 0, false, false);
+  private volatile Usage usage = new Usage(0, 0, 0, 0, 0, false, false);
 
   public ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -324,6 +326,7 @@ public final class ShardHost {
     usage =
         new Usage(
             pinnedPosition,
+            replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
             machine == null ? 0 : machine.getStatistics().stateBytes(),
             logBytes,
             inputCount,

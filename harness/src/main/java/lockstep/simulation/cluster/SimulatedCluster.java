@@ -114,26 +114,29 @@ public final class SimulatedCluster {
         reply -> {});
   }
 
-  /** Sets the state of {@code server} through random servers, until one of them accepts. */
+  /**
+   * Sets the state of {@code server} on every server, so that a lost disk cannot lose the change.
+   */
   public void setNodeState(SimulatedServer server, ClusterDescriptor.NodeState state) {
     NodeOptions options = server.getOptions();
-    sendUntilDone(
+    AdminRequest request =
         new AdminRequest.UpdateNode(
             new ClusterDescriptor.NodeDescriptor(
                 options.nodeId(),
                 options.listenAddress(),
                 options.zone(),
                 state,
-                ++lastNodeVersion)));
+                ++lastNodeVersion));
+    addresses.forEach(address -> sendUntilDone(address, request));
   }
 
-  private void sendUntilDone(AdminRequest request) {
+  private void sendUntilDone(Address address, AdminRequest request) {
     admin.sendRequest(
-        scheduler.drawElement(addresses),
+        address,
         request,
         reply -> {
           if (!(reply instanceof AdminReply.Done)) {
-            scheduler.schedule(MAX_POLL_INTERVAL, () -> sendUntilDone(request));
+            scheduler.schedule(MAX_POLL_INTERVAL, () -> sendUntilDone(address, request));
           }
         });
   }
