@@ -3,7 +3,6 @@ package lockstep.function;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
-import java.util.List;
 import lockstep.function.verifier.BundleVerifier;
 import lockstep.value.TestHandles;
 
@@ -27,15 +26,13 @@ public final class TestServer implements LinkPolicy {
   private TestServer() {}
 
   public static LinkedBundle linkCall(CapturedCall call) {
-    return call.bundle() == null
-        ? LinkedBundle.createEmpty(INSTANCE, TestHandles.INSTANCE)
-        : INSTANCE.loadBundle(call.bundle());
+    return linkBundle(call.bundle());
   }
 
-  public static List<String> listClassNames(CapturedCall call) {
-    return Bundle.CODEC.decode(call.bundle()).classes().stream()
-        .map(Bundle.ShippedClass::name)
-        .toList();
+  static LinkedBundle linkBundle(byte[] bundle) {
+    return bundle == null
+        ? LinkedBundle.createEmpty(INSTANCE, TestHandles.INSTANCE)
+        : INSTANCE.loadBundle(bundle);
   }
 
   @Override
