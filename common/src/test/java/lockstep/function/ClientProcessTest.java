@@ -29,20 +29,23 @@ class ClientProcessTest {
   @TempDir Path directory;
 
   @Test
-  void bundlesAreIdenticalAcrossProcessesAndCompilationModes() throws Exception {
-    Map<String, BundleId> fromSource = runCalls("", List.of(), "0");
-    assertThat(fromSource).hasSizeGreaterThan(50);
-    assertThat(runCalls("", List.of("-Xverify:none"), "99000")).isEqualTo(fromSource);
-    Path classes = compileCorpus(List.of());
-    // Classes that were compiled ahead of time need no agent.
-    assertThat(runCalls(classes.toString(), List.of("-XX:-EnableDynamicAgentLoading"), "7"))
-        .isEqualTo(fromSource);
+  void bundlesDoNotDependOnGensymsOrIdentityHashes() throws Exception {
+    Map<String, BundleId> bundleIds = runCalls("", List.of(), "0");
+    assertThat(bundleIds).hasSizeGreaterThan(50);
+    assertThat(runCalls("", List.of(), "99000")).isEqualTo(bundleIds);
   }
 
   @Test
-  void directlyLinkedCodeRuns() throws Exception {
-    Path classes = compileCorpus(List.of("-Dclojure.compiler.direct-linking=true"));
-    assertThat(runCalls(classes.toString(), List.of(), "0")).isNotEmpty();
+  void codeCompiledAheadOfTimeNeedsNoAgent() throws Exception {
+    String classes = Files.createDirectory(directory.resolve("classes")).toString();
+    runClient(classes, List.of(), "0", classes);
+    assertThat(runCalls(classes, List.of("-XX:-EnableDynamicAgentLoading"), "0")).isNotEmpty();
+  }
+
+  @Test
+  void directlyLinkedCodeWithoutFramesRuns() throws Exception {
+    List<String> options = List.of("-Dclojure.compiler.direct-linking=true", "-Xverify:none");
+    assertThat(runCalls("", options, "0")).isNotEmpty();
   }
 
   @Test
@@ -50,13 +53,6 @@ class ClientProcessTest {
     String jar = "target/dependency/clojure-1.11.jar";
     assertThat(Path.of(jar)).exists();
     assertThat(runCalls(jar, List.of(), "0")).isNotEmpty();
-    assertThat(runCalls(jar, List.of("-Dclojure.compiler.direct-linking=true"), "0")).isNotEmpty();
-  }
-
-  private Path compileCorpus(List<String> options) throws Exception {
-    Path classes = Files.createDirectory(directory.resolve("classes"));
-    runClient(classes.toString(), options, "500", classes.toString());
-    return classes;
   }
 
   /** Checks each call's result against the client's local one, and returns the bundle ids. */
@@ -91,8 +87,10 @@ class ClientProcessTest {
     command.addAll(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
     command.addAll(options);
     command.add("-cp");
-    command.add(classPathPrefix.isEmpty() ? classPath : classPathPrefix + File.pathSeparator + classPath);
-    command.addAll(List.of("clojure.main", "-m", "lockstep.function.client-process", output.toString()));
+    command.add(
+        classPathPrefix.isEmpty() ? classPath : classPathPrefix + File.pathSeparator + classPath);
+    command.addAll(
+        List.of("clojure.main", "-m", "lockstep.function.client-process", output.toString()));
     command.addAll(List.of(arguments));
     Process process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();

@@ -113,7 +113,8 @@ class JavaLambdaTest {
     LinkedBundle linked = TestServer.linkCall(call);
     var shipped = (UpdateFunction<Object>) linked.decodeCall(call.call().payload()).values()[0];
     ValueCodec serverCodec = linked.getValueCodec();
-    return (T) CODEC.decode(serverCodec.encode(shipped.apply(serverCodec.decode(CODEC.encode(state)))));
+    return (T)
+        CODEC.decode(serverCodec.encode(shipped.apply(serverCodec.decode(CODEC.encode(state)))));
   }
 
   private static <T> void assertSameResult(UpdateFunction<T> function, T state) {
@@ -152,22 +153,24 @@ class JavaLambdaTest {
 
   @Test
   void shipsInnerLambdasAndClasses() {
-    assertSameResult(
-        stock -> {
-          Map<String, Long> copy = new HashMap<>(stock);
-          copy.merge("tyre", 2L, Long::sum);
-          copy.replaceAll((item, count) -> addPrice(count));
-          LongUnaryOperator negation =
-              new LongUnaryOperator() {
-                @Override
-                public long applyAsLong(long value) {
-                  return -value * stock.size();
-                }
-              };
-          copy.put("other", negation.applyAsLong(new Multiplier(1, 2).getFactor()));
-          return copy;
-        },
-        Map.of("tyre", 1L));
+    assertSameResult(createRestockFunction(), Map.of("tyre", 1L));
+  }
+
+  private static UpdateFunction<Map<String, Long>> createRestockFunction() {
+    return stock -> {
+      Map<String, Long> copy = new HashMap<>(stock);
+      copy.merge("tyre", 2L, Long::sum);
+      copy.replaceAll((item, count) -> addPrice(count));
+      LongUnaryOperator negation =
+          new LongUnaryOperator() {
+            @Override
+            public long applyAsLong(long value) {
+              return -value * stock.size();
+            }
+          };
+      copy.put("other", negation.applyAsLong(new Multiplier(1, 2).getFactor()));
+      return copy;
+    };
   }
 
   @Test
@@ -183,7 +186,8 @@ class JavaLambdaTest {
               case DELIVERED -> "code " + Status.DELIVERED.code;
             },
         "DELIVERED");
-    JavaLambdaTest.<Object>assertSameResult(shape -> ((Shape) shape).getDoubleArea(), new Square(3));
+    JavaLambdaTest.<Object>assertSameResult(
+        shape -> ((Shape) shape).getDoubleArea(), new Square(3));
   }
 
   @Test
