@@ -14,9 +14,9 @@
 
 (def ^:private notes
   "Texts that spread the encoded size of drivers and parcels from 150 to 600 bytes."
-  (mapv operations/create-text (range 40 400)))
+  (mapv operations/create-text (range 62 505)))
 
-(def ^:private instructions (operations/create-text 130))
+(def ^:private instructions (operations/create-text 170))
 
 (def ^:private items (mapv #(keyword (str "item-" %)) (range 100)))
 
