@@ -15,7 +15,6 @@ import picocli.CommandLine.ScopeType;
       SimulateCommand.class,
       DemoCommand.class,
       BenchCommand.class,
-      CommandLine.HelpCommand.class,
     })
 public final class HarnessMain {
   @Option(
