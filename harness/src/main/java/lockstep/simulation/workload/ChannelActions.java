@@ -38,6 +38,8 @@ final class ChannelActions {
   /** The channels on which a take may use the demand of an earlier, cancelled one. */
   private final Set<Channel> channelsWithCancelledTake = new HashSet<>();
 
+  private boolean isDraining = true;
+
   ChannelActions(ClientContext context) {
     this.context = context;
     this.scheduler = context.scheduler;
@@ -164,9 +166,13 @@ final class ChannelActions {
     }
   }
 
-  /** Takes from {@code channel} again and again, until the client is closed. */
+  /** Takes from {@code channel} again and again, until {@link #stopDraining}. */
   void drainChannel(Channel channel) {
     startTake(channel, true);
+  }
+
+  void stopDraining() {
+    isDraining = false;
   }
 
   private void startTake(Channel channel, boolean isRepeated) {
@@ -275,7 +281,7 @@ final class ChannelActions {
       } else if (!waitingTakes.remove(this)) {
         throw new ViolationException("client", "take " + id + " completed twice");
       }
-      if (isRepeated && !context.isClosing) {
+      if (isRepeated && isDraining) {
         context.loop.schedule(repeatDelay, () -> drainChannel(channel));
       }
     }

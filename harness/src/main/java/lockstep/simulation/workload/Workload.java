@@ -103,6 +103,7 @@ public final class Workload {
 
   /** Reads every key and lets the watches catch up. The shards must have no work left. */
   public void recordFinalState() {
+    clients.forEach(client -> client.channels.stopDraining());
     waitForOperations();
     history.addEvent(new HistoryEvent.Quiesced(scheduler.takeTimestamp()));
     profile.channels.stream()

@@ -1,0 +1,34 @@
+package lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 200;
+
+  @Test
+  void passesTheFirstSeeds() throws InterruptedException {
+    int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
+    SeedRunner runner = new SeedRunner(threadCount, 1, null);
+
+    assertThat(runner.runSeeds(1, SEED_COUNT, line -> {}))
+        .as("failures by seed; replay one with: bin/lockstep simulate --trace --first-seed SEED")
+        .isEmpty();
+  }
+
+  @Test
+  void replaysEachSeedExactly() {
+    List<Long> fingerprints = new ArrayList<>();
+    for (long seed = 1001; seed <= 1010; seed++) {
+      Simulation.Summary summary = Simulation.runSeed(seed, null);
+
+      assertThat(Simulation.runSeed(seed, line -> {})).as("seed %d", seed).isEqualTo(summary);
+      assertThat(summary.committedOperationCount()).isPositive();
+      fingerprints.add(summary.fingerprint());
+    }
+    assertThat(fingerprints).doesNotHaveDuplicates();
+  }
+}
