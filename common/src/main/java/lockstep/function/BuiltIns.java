@@ -100,11 +100,15 @@ final class BuiltIns {
     if (loader == null || loader == ClassLoader.getPlatformClassLoader()) {
       return true;
     } else if (type.getName().startsWith("lockstep.")) {
-      return Objects.equals(
-          type.getProtectionDomain().getCodeSource(),
-          BuiltIns.class.getProtectionDomain().getCodeSource());
+      // On a server neither class has a code source, and only the loaders differ.
+      return loader == BuiltIns.class.getClassLoader()
+          && Objects.equals(
+              type.getProtectionDomain().getCodeSource(),
+              BuiltIns.class.getProtectionDomain().getCodeSource());
     }
-    return CLOJURE_PACKAGES.contains(type.getPackageName()) && !ClassLayout.isClosure(type);
+    return loader == RT.class.getClassLoader()
+        && CLOJURE_PACKAGES.contains(type.getPackageName())
+        && !ClassLayout.isClosure(type);
   }
 
   /** Returns whether {@code var} travels by name: it is public, built in and not redefined. */
