@@ -37,6 +37,13 @@
      (swap! parcel record-step step)
      (dispatch/move-stock! transfer))))
 
+(defn- delete-once! [parcel]
+  (try
+    (ls/delete! parcel)
+    (catch clojure.lang.ExceptionInfo e
+      (when-not (= :lockstep/not-found (:type (ex-data e)))
+        (throw e)))))
+
 (defn dispatch!
   "Applies `task` step by step, then acknowledges it on `tasks`. Returns the driver's new state, or
   nil if a newer task had reached the driver."
@@ -49,7 +56,7 @@
     (when intake
       (ls/create! (:parcel intake) (:value intake)))
     (when delivered
-      (ls/delete! delivered))
+      (delete-once! delivered))
     (lsa/ack! tasks task)
     (when (= id (:last-task driver-state))
       driver-state)))

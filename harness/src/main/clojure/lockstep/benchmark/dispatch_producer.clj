@@ -5,7 +5,8 @@
             [lockstep.benchmark.operations :as operations]
             [lockstep.core :as ls])
   (:import (java.util Optional)
-           (java.util.function BiFunction)
+           (java.util.concurrent CompletableFuture)
+           (java.util.function Function)
            (lockstep.benchmark.dispatch DispatchPlan DispatchProducer DispatchState
                                         DispatchState$Driver DispatchState$Parcel Task)
            (lockstep.value Handle)))
@@ -80,14 +81,18 @@
 (defn- to-driver [{:keys [version parcel]}]
   (DispatchState$Driver. version (if parcel (parse-parcel-index parcel) DispatchState/NO_PARCEL)))
 
-(defn- not-found? [failure]
-  (some #(= :lockstep/not-found (:type (ex-data %))) [failure (ex-cause failure)]))
+(defn- to-parcel [{:keys [serial leg-count charge]}]
+  (Optional/of (DispatchState$Parcel. serial leg-count charge)))
 
-(defn- to-parcel [{:keys [serial leg-count charge]} ^Throwable failure]
-  (cond
-    (nil? failure) (Optional/of (DispatchState$Parcel. serial leg-count charge))
-    (not-found? failure) (Optional/empty)
-    :else (throw failure)))
+(defn- recover-not-found
+  "Returns a future that completes as `result` does, or with `default` if its object is absent."
+  [^CompletableFuture result default]
+  (.exceptionally result
+                  (reify Function
+                    (apply [_ failure]
+                      (if (some #(= :lockstep/not-found (:type (ex-data %))) [failure (ex-cause failure)])
+                        default
+                        (throw failure))))))
 
 (defn create-producer
   "Creates the channels `channel-names` unless they exist, and returns a DispatchProducer."
@@ -99,7 +104,7 @@
       (resetParcel [_ index serial]
         (operations/load-atom! (get-atom client prefix "parcel" index) (create-parcel index serial)))
       (deleteParcel [_ index]
-        (ls/delete-async! (get-atom client prefix "parcel" index)))
+        (recover-not-found (ls/delete-async! (get-atom client prefix "parcel" index)) nil))
       (resetDepot [_ index]
         (operations/load-ref! (get-depot client prefix index) (create-stock index)
                               dispatch/valid-stock?))
@@ -112,9 +117,8 @@
       (readDriver [_ index]
         (operations/read-async (get-atom client prefix "driver" index) to-driver))
       (readParcel [_ index]
-        (.handle (ls/deref-async (get-atom client prefix "parcel" index))
-                 (reify BiFunction
-                   (apply [_ parcel failure] (to-parcel parcel failure)))))
+        (-> (operations/read-async (get-atom client prefix "parcel" index) to-parcel)
+            (recover-not-found (Optional/empty))))
       (readDepot [_ index]
         (operations/read-async (get-depot client prefix index)
                                #(mapv % (subvec items 0 (count %)))))
