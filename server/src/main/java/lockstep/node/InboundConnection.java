@@ -5,6 +5,7 @@ import java.util.Objects;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.PeerHello;
+import lockstep.protocol.Authorization;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
@@ -84,7 +85,11 @@ final class InboundConnection implements ConnectionHandler {
     ClusterNode cluster = node.getCluster();
     long clusterId =
         cluster == null ? 0 : cluster.getServices().directory().getDescriptor().clusterId();
-    if (handshake.clusterId() != 0 && clusterId != 0 && handshake.clusterId() != clusterId) {
+    String roleRefusal =
+        Authorization.findRefusal(getConnection().getPeerPrincipal(), handshake.role());
+    if (roleRefusal != null) {
+      refuse(roleRefusal);
+    } else if (handshake.clusterId() != 0 && clusterId != 0 && handshake.clusterId() != clusterId) {
       refuse(
           "this server belongs to cluster %x, not %x".formatted(clusterId, handshake.clusterId()));
     } else if (handshake.role() == Handshake.Role.NODE) {
