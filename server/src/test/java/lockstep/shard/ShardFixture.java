@@ -1,0 +1,165 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.link.LinkCommand;
+import lockstep.wire.Codec;
+
+/** Shards on an in-memory network, with a manual clock. */
+final class ShardFixture {
+  record Envelope(int source, int target, LinkMessage message) {
+    /** Returns whether this carries a link command of {@code type}. */
+    boolean hasCommand(Class<? extends LinkCommand> type) {
+      return message instanceof LinkMessage.Deliver deliver && type.isInstance(deliver.command());
+    }
+  }
+
+  private static final Codec<LinkMessage> MESSAGE_CODEC = Codec.of(LinkMessage.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  final int shardCount;
+  final ScriptedEvaluator evaluator = new ScriptedEvaluator();
+  final StateMachineFactory factory =
+      new ShardStateMachineFactory(ShardOptions.DEFAULTS, evaluator);
+  final List<TestShard> shards = new ArrayList<>();
+  final ArrayDeque<Envelope> messagesInFlight = new ArrayDeque<>();
+  final List<Envelope> sentMessages = new ArrayList<>();
+  private final List<Envelope> heldMessages = new ArrayList<>();
+  private final List<TestClient> clients = new ArrayList<>();
+  private Predicate<Envelope> holdCondition = envelope -> false;
+  long nowNanos;
+
+  ShardFixture(int shardCount) {
+    this.shardCount = shardCount;
+    for (int index = 0; index < shardCount; index++) {
+      shards.add(new TestShard(this, index));
+    }
+  }
+
+  /** Returns a name that starts with {@code prefix} and belongs to {@code shard}. */
+  ObjectName createName(String prefix, int shard) {
+    return IntStream.iterate(0, suffix -> suffix + 1)
+        .mapToObj(suffix -> ObjectName.of(prefix + "/" + suffix))
+        .filter(name -> name.getShard(shardCount) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns a new client with an open session on {@code shard}. */
+  TestClient connect(int shard) {
+    TestClient client = new TestClient(this, shard, new SessionNonce(1, clients.size()));
+    clients.add(client);
+    client.attach();
+    shards.get(shard).commit();
+    return client;
+  }
+
+  void sendMessage(int source, int target, LinkMessage message) {
+    Envelope envelope =
+        new Envelope(source, target, MESSAGE_CODEC.decode(MESSAGE_CODEC.encode(message)));
+    sentMessages.add(envelope);
+    (holdCondition.test(envelope) ? heldMessages : messagesInFlight).add(envelope);
+  }
+
+  /** Delays the messages that are sent from now on and satisfy {@code condition}. */
+  void holdMessages(Predicate<Envelope> condition) {
+    holdCondition = condition;
+  }
+
+  /** Stops holding messages, and returns the held ones without delivering them. */
+  List<Envelope> takeHeldMessages() {
+    List<Envelope> messages = List.copyOf(heldMessages);
+    heldMessages.clear();
+    holdCondition = envelope -> false;
+    return messages;
+  }
+
+  void releaseMessages() {
+    messagesInFlight.addAll(takeHeldMessages());
+    settle();
+  }
+
+  void deliverMessage(Envelope envelope) {
+    TestShard target = shards.get(envelope.target());
+    if (!target.isDown) {
+      target.leader.handleLinkMessage(envelope.source(), envelope.message());
+    }
+  }
+
+  /** Runs until nothing happens without the passage of time. */
+  void settle() {
+    boolean hasProgress = true;
+    while (hasProgress) {
+      hasProgress = evaluator.finishLoads() || !messagesInFlight.isEmpty();
+      while (!messagesInFlight.isEmpty()) {
+        deliverMessage(messagesInFlight.removeFirst());
+      }
+      for (TestShard shard : shards) {
+        hasProgress |= shard.commit();
+      }
+    }
+  }
+
+  void runTick() {
+    nowNanos += TICK.toNanos();
+    shards.stream().filter(shard -> !shard.isDown).forEach(shard -> shard.leader.handleTick());
+  }
+
+  void advanceTime(Duration duration) {
+    settle();
+    for (long count = duration.dividedBy(TICK); count > 0; count--) {
+      runTick();
+      settle();
+    }
+  }
+
+  /** Gives {@code shard} a new leader, which also ends an outage, and tells the other shards. */
+  void failOver(int shard) {
+    shards.get(shard).isDown = false;
+    shards.get(shard).failOver();
+    shards.stream()
+        .filter(other -> !other.isDown)
+        .forEach(other -> other.leader.handleLinkReset(shard));
+  }
+
+  /** Reads {@code name}, which must not be blocked. */
+  String readValue(ObjectName name) {
+    TestClient reader = new TestClient(this, name.getShard(shardCount), new SessionNonce(0, 0));
+    long readId = reader.read(name);
+    settle();
+    assertThat(reader.readValues).as("replies to a read of %s", name).containsKey(readId);
+    return reader.readValues.get(readId);
+  }
+
+  long countCommands(Class<? extends LinkCommand> type) {
+    return sentMessages.stream().filter(envelope -> envelope.hasCommand(type)).count();
+  }
+
+  void checkReplicas() {
+    shards.forEach(TestShard::checkReplicas);
+  }
+
+  /** Checks that every transaction ends, and that the shards then append and send nothing. */
+  void checkQuiescence() {
+    advanceTime(Duration.ofSeconds(2));
+    for (TestShard shard : shards) {
+      assertThat(shard.getStatistics().pendingTransactionCount()).isZero();
+      assertThat(shard.getStatistics().outboxMessageCount()).isZero();
+    }
+    List<Long> lastIndexes = shards.stream().map(shard -> shard.lastIndex).toList();
+    int messageCount = sentMessages.size();
+    advanceTime(Duration.ofSeconds(1));
+    assertThat(shards.stream().map(shard -> shard.lastIndex))
+        .containsExactlyElementsOf(lastIndexes);
+    assertThat(sentMessages.size()).isEqualTo(messageCount);
+    checkReplicas();
+  }
+}

@@ -1,0 +1,231 @@
+package lockstep.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ClientMessage.SequenceRange;
+import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.ClientMessage.WatchPosition;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.wire.Codec;
+
+/** A session on one shard, driven message by message. */
+final class TestClient {
+  /** A connection, which is active until it is frozen or closed. */
+  final class Connection implements ClientEndpoint {
+    private Long silentSinceNanos;
+    private boolean isOpen = true;
+    boolean isCongested;
+
+    void freeze() {
+      silentSinceNanos = fixture.nowNanos;
+    }
+
+    void close() {
+      freeze();
+      isOpen = false;
+    }
+
+    void receive(ServerMessage message) {
+      if (isOpen) {
+        handleMessage(SERVER_CODEC.decode(SERVER_CODEC.encode(message)));
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return isOpen;
+    }
+
+    @Override
+    public long getLastActivityNanos() {
+      return silentSinceNanos == null ? fixture.nowNanos : silentSinceNanos;
+    }
+
+    @Override
+    public boolean isCongested() {
+      return isCongested;
+    }
+  }
+
+  private static final Codec<ServerMessage> SERVER_CODEC = Codec.of(ServerMessage.class);
+
+  private final ShardFixture fixture;
+  final int shard;
+  final SessionNonce nonce;
+  final List<ServerMessage> messages = new ArrayList<>();
+  final Map<Long, Result> results = new HashMap<>();
+  final Map<Long, String> readValues = new HashMap<>();
+  final List<DeliveredValue> deliveries = new ArrayList<>();
+  final Map<ObjectName, Long> watchVersions = new LinkedHashMap<>();
+  final TreeMap<Long, ClientMessage.ShardMessage> unanswered = new TreeMap<>();
+  Connection connection = new Connection();
+  long sessionId;
+  long takerEpoch;
+  long lastSequence;
+  private long attachId;
+  private long lastReadId;
+  private long lastDeliveryNumber;
+
+  TestClient(ShardFixture fixture, int shard, SessionNonce nonce) {
+    this.fixture = fixture;
+    this.shard = shard;
+    this.nonce = nonce;
+  }
+
+  void sendMessage(ClientMessage.ShardMessage message) {
+    TestShard target = fixture.shards.get(shard);
+    if (!target.isDown) {
+      target.leader.handleClientMessage(connection, message);
+    }
+  }
+
+  /** Attaches on a new connection, and sends nothing again. */
+  void attach() {
+    connection.close();
+    connection = new Connection();
+    List<WatchPosition> positions = new ArrayList<>();
+    watchVersions.forEach((name, version) -> positions.add(new WatchPosition(name, version)));
+    sendMessage(
+        new ClientMessage.Attach(
+            shard, ++attachId, nonce, sessionId, 0, lastDeliveryNumber, positions));
+  }
+
+  /** Attaches and sends the unanswered requests again. */
+  void reconnect() {
+    attach();
+    List.copyOf(unanswered.values()).forEach(this::sendMessage);
+  }
+
+  /** Sends {@code operation} and returns its sequence number. */
+  long send(Operation operation) {
+    ClientMessage.Request request = new ClientMessage.Request(shard, ++lastSequence, 0, operation);
+    unanswered.put(lastSequence, request);
+    sendMessage(request);
+    return lastSequence;
+  }
+
+  /** Sends {@code operation}, lets the shards settle, and returns the result if there is one. */
+  Result call(Operation operation) {
+    long sequence = send(operation);
+    fixture.settle();
+    return results.get(sequence);
+  }
+
+  long transact(List<ObjectName> keys, ScriptedEvaluator.Body body) {
+    return transact(keys, List.of(), List.of(), body);
+  }
+
+  long transact(
+      List<ObjectName> keys,
+      List<DeliveryId> deliveries,
+      List<ObjectName> putChannels,
+      ScriptedEvaluator.Body body) {
+    return send(
+        new Operation.Transact(
+            fixture.evaluator.createCall(null, body), keys, deliveries, putChannels));
+  }
+
+  /** Appends {@code suffix} to each of {@code keys} in one transaction, which returns the last. */
+  long append(String suffix, ObjectName... keys) {
+    return transact(
+        List.of(keys),
+        run ->
+            Arrays.stream(keys).map(key -> run.append(key, suffix)).toList().get(keys.length - 1));
+  }
+
+  long put(ObjectName channel, String value) {
+    return send(new Operation.Put(channel, value.getBytes(UTF_8)));
+  }
+
+  void demand(ObjectName channel, int count) {
+    assertThat(call(new Operation.AddDemand(channel, takerEpoch, count)))
+        .isEqualTo(new Result.Done());
+  }
+
+  void abandon(long sequence) {
+    ClientMessage.Abandon abandon = new ClientMessage.Abandon(shard, sequence);
+    unanswered.put(sequence, abandon);
+    sendMessage(abandon);
+  }
+
+  void release(long start, long end) {
+    sendMessage(new ClientMessage.Release(shard, List.of(new SequenceRange(start, end))));
+  }
+
+  long read(ObjectName name) {
+    sendMessage(new ClientMessage.Read(shard, ++lastReadId, 0, name));
+    return lastReadId;
+  }
+
+  /** Returns the text that transaction {@code sequence} returned. */
+  String getReturned(long sequence) {
+    assertThat(results.get(sequence)).isInstanceOf(Result.Returned.class);
+    return new String(((Result.Returned) results.get(sequence)).value(), UTF_8);
+  }
+
+  FailureKind getFailure(long sequence) {
+    assertThat(results.get(sequence)).isInstanceOf(Result.Failed.class);
+    return ((Result.Failed) results.get(sequence)).kind();
+  }
+
+  List<String> getDeliveredValues() {
+    return deliveries.stream().map(delivery -> new String(delivery.value(), UTF_8)).toList();
+  }
+
+  <T extends ServerMessage> List<T> findMessages(Class<T> type) {
+    return messages.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private void handleMessage(ServerMessage message) {
+    messages.add(message);
+    if (message instanceof ServerMessage.Attached attached) {
+      sessionId = attached.sessionId();
+      takerEpoch = attached.takerEpoch();
+    } else if (message instanceof ServerMessage.Reply reply) {
+      handleReply(reply);
+    } else if (message instanceof ServerMessage.ReadReply reply) {
+      readValues.put(
+          reply.readId(), reply.object() == null ? "" : new String(reply.object().value(), UTF_8));
+    } else if (message instanceof ServerMessage.Delivered delivered
+        && delivered.deliveryNumber() > lastDeliveryNumber) {
+      lastDeliveryNumber = delivered.deliveryNumber();
+      deliveries.add(delivered.delivery());
+    } else if (message instanceof ServerMessage.TakerExpired expired) {
+      takerEpoch = expired.takerEpoch();
+    } else if (message instanceof ServerMessage.WatchEvent event) {
+      watchVersions.compute(
+          event.name(), (name, version) -> event.value() == null ? null : event.version());
+    }
+  }
+
+  private void handleReply(ServerMessage.Reply reply) {
+    assertThat(reply.index()).isLessThanOrEqualTo(fixture.shards.get(shard).lastIndex);
+    Result previous = results.put(reply.sequence(), reply.result());
+    if (previous != null) {
+      Codec<Result> codec = Codec.of(Result.class);
+      assertThat(codec.encode(reply.result()))
+          .as("repeated result")
+          .isEqualTo(codec.encode(previous));
+    }
+    if (unanswered.remove(reply.sequence()) instanceof ClientMessage.Request request
+        && request.operation() instanceof Operation.Watch watch
+        && reply.result() instanceof Result.Watching watching) {
+      watchVersions.putIfAbsent(watch.name(), watching.version());
+    }
+  }
+}

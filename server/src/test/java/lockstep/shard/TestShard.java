@@ -1,0 +1,149 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import lockstep.protocol.ServerMessage;
+
+/** A leader and one follower. Outputs are held until {@link #commit}, as on a node. */
+final class TestShard implements LeaderContext {
+  private final ShardFixture fixture;
+  private final int index;
+  private final List<Runnable> heldOutputs = new ArrayList<>();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private StateMachine leaderState;
+  private StateMachine follower;
+  ShardLeader leader;
+  long lastIndex;
+  long logBytes;
+  int term;
+
+  /** Whether the shard has no majority: it gets no input and commits nothing. */
+  boolean isDown;
+
+  TestShard(ShardFixture fixture, int index) {
+    this.fixture = fixture;
+    this.index = index;
+    follower = fixture.factory.createEmpty(index, fixture.shardCount);
+    failOver();
+  }
+
+  /** Replaces the leader by the follower. The open entry and the held outputs are lost. */
+  void failOver() {
+    if (leader != null) {
+      leader.stop();
+    }
+    heldOutputs.clear();
+    tasks.clear();
+    term++;
+    leaderState = follower;
+    follower = restoreCopy(leaderState);
+    leader = leaderState.startLeading(this);
+  }
+
+  /** Commits the open entry without releasing the outputs. */
+  void replicate() {
+    if (leader.getEntryBytes() > 0) {
+      byte[] entry = leader.takeEntry();
+      logBytes += entry.length;
+      follower.applyEntry(++lastIndex, entry);
+    }
+  }
+
+  /** Runs tasks, commits and releases the outputs. Returns whether there was anything to do. */
+  boolean commit() {
+    if (isDown || (tasks.isEmpty() && heldOutputs.isEmpty() && leader.getEntryBytes() == 0)) {
+      return false;
+    }
+    for (int count = tasks.size(); count > 0; count--) {
+      tasks.removeFirst().run();
+    }
+    replicate();
+    List<Runnable> outputs = List.copyOf(heldOutputs);
+    heldOutputs.clear();
+    outputs.forEach(Runnable::run);
+    return true;
+  }
+
+  /**
+   * Checks that the leader, the follower and a restored copy are equal, and continues on the copy.
+   */
+  void checkReplicas() {
+    replicate();
+    byte[] expected = writeSnapshot(leaderState);
+    StateMachine restored = restoreCopy(leaderState);
+    for (StateMachine replica : List.of(follower, restored)) {
+      assertThat(Arrays.mismatch(writeSnapshot(replica), expected))
+          .as("first different snapshot byte of shard %d", index)
+          .isEqualTo(-1);
+      assertThat(replica.getStatistics()).isEqualTo(leaderState.getStatistics());
+    }
+    follower = restored;
+  }
+
+  ShardStatistics getStatistics() {
+    return leaderState.getStatistics();
+  }
+
+  private StateMachine restoreCopy(StateMachine source) {
+    try {
+      return fixture.factory.restore(
+          index, fixture.shardCount, new ByteArrayInputStream(writeSnapshot(source)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static byte[] writeSnapshot(StateMachine source) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      source.captureSnapshot().writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  @Override
+  public long nanoTime() {
+    return fixture.nowNanos;
+  }
+
+  @Override
+  public long getOpenEntryIndex() {
+    return lastIndex + 1;
+  }
+
+  @Override
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  @Override
+  public void sendToClient(ClientEndpoint client, ServerMessage message) {
+    heldOutputs.add(() -> ((TestClient.Connection) client).receive(message));
+  }
+
+  @Override
+  public void sendToShard(int shard, LinkMessage message) {
+    assertThat(shard).isNotEqualTo(index);
+    heldOutputs.add(() -> fixture.sendMessage(index, shard, message));
+  }
+
+  @Override
+  public boolean isShardReachable(int shard) {
+    return !fixture.shards.get(shard).isDown;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.addLast(task);
+  }
+}

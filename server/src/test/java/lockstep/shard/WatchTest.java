@@ -1,0 +1,120 @@
+package lockstep.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.object.WatchTable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WatchTest {
+  private final ShardFixture fixture = new ShardFixture(2);
+  private final TestClient watcher = fixture.connect(0);
+  private final TestClient writer = fixture.connect(0);
+  private final ObjectName key = fixture.createName("key", 0);
+
+  @AfterEach
+  void checkQuiescence() {
+    fixture.checkQuiescence();
+  }
+
+  private void startWatch() {
+    writeValues("0");
+    assertThat(watcher.call(new Operation.Watch(key))).isInstanceOf(Result.Watching.class);
+  }
+
+  private void writeValues(String... values) {
+    for (String value : values) {
+      writer.release(1, writer.transact(List.of(key), run -> run.write(key, value)));
+    }
+  }
+
+  private List<String> getEvents() {
+    fixture.settle();
+    return watcher.findMessages(ServerMessage.WatchEvent.class).stream()
+        .map(event -> event.value() == null ? "deleted" : new String(event.value(), UTF_8))
+        .toList();
+  }
+
+  @Test
+  void watchSeesEachValueWriteUntilUnwatch() {
+    startWatch();
+    writeValues("1", "1");
+    writer.transact(List.of(key), run -> run.setValidator(key));
+    watcher.send(new Operation.Unwatch(key));
+    writeValues("2");
+    assertThat(getEvents()).containsExactly("1", "1");
+  }
+
+  @Test
+  void eventsLostAtFailoverAreSentAgain() {
+    startWatch();
+    writeValues("1");
+    fixture.settle();
+    writeValues("2", "3");
+    writer.transact(List.of(key), run -> run.delete(key));
+    writeValues("recreated");
+    fixture.checkReplicas();
+    fixture.failOver(0);
+    watcher.reconnect();
+    assertThat(getEvents()).containsExactly("1", "2", "3", "deleted");
+  }
+
+  @Test
+  void eventsFollowRepeatedWatchReply() {
+    writeValues("0");
+    watcher.send(new Operation.Watch(key));
+    writeValues("1");
+    watcher.reconnect();
+    writeValues("2");
+    assertThat(getEvents()).containsExactly("1", "2");
+  }
+
+  @Test
+  void congestedWatchCatchesUpInOrder() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    writeValues("1");
+    assertThat(getEvents()).isEmpty();
+    watcher.connection.isCongested = false;
+    writeValues("2");
+    fixture.advanceTime(Duration.ofMillis(50));
+    writeValues("3");
+    assertThat(getEvents()).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void watchBeyondBufferGetsOneEvent() {
+    startWatch();
+    watcher.connection.close();
+    writeValues(
+        IntStream.rangeClosed(0, WatchTable.MAX_BUFFERED_EVENTS)
+            .mapToObj(index -> "v" + index)
+            .toArray(String[]::new));
+    watcher.reconnect();
+    assertThat(getEvents()).containsExactly("v" + WatchTable.MAX_BUFFERED_EVENTS);
+  }
+
+  @Test
+  void watchWaitsForCommittedCreationOnAnotherShard() {
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Apply.class));
+    TestClient creator = fixture.connect(1);
+    long creation = creator.append("a", key);
+    fixture.settle();
+    assertThat(creator.getReturned(creation)).isEqualTo("a");
+    assertThat(watcher.call(new Operation.Watch(key))).isNull();
+    fixture.failOver(0);
+    watcher.reconnect();
+    fixture.releaseMessages();
+    assertThat(((Result.Watching) watcher.results.get(1L)).value()).asString().isEqualTo("a");
+    assertThat(getEvents()).isEmpty();
+  }
+}
