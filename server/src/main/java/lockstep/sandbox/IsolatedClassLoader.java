@@ -4,6 +4,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
+import java.security.ProtectionDomain;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
+import lockstep.protocol.Call;
 import lockstep.sandbox.guard.Instrumenter;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -49,6 +51,9 @@ final class IsolatedClassLoader extends ClassLoader {
           "clojure.lang.Compiler",
           "clojure.lang.EdnReader",
           "clojure.lang.LispReader");
+
+  /** The codec tells Lockstep's classes from shipped ones in the same package by code source. */
+  private static final ProtectionDomain COMMON_DOMAIN = Call.class.getProtectionDomain();
 
   private static final int CONSTANT_CLASS_TAG = 7;
 
@@ -92,7 +97,7 @@ final class IsolatedClassLoader extends ClassLoader {
     task.run();
     try {
       byte[] classFile = task.get();
-      return defineClass(name, classFile, 0, classFile.length);
+      return defineClass(name, classFile, 0, classFile.length, COMMON_DOMAIN);
     } catch (ExecutionException e) {
       throw new ClassNotFoundException(name, e.getCause());
     } catch (InterruptedException e) {

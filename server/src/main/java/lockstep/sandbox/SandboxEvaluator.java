@@ -74,9 +74,11 @@ public final class SandboxEvaluator implements Evaluator {
         IsolatedClassLoader loader = new IsolatedClassLoader();
         // Clojure finds its namespaces through the context class loader.
         Thread.currentThread().setContextClassLoader(loader);
-        EVALUATOR_CLASS.complete(Class.forName(ISOLATED_EVALUATOR, true, loader));
+        Class<?> type = Class.forName(ISOLATED_EVALUATOR, true, loader);
+        EVALUATOR_CLASS.complete(type);
+        type.getMethod("warmUp").invoke(null);
         loader.initializeReferencedClasses();
-      } catch (ClassNotFoundException | RuntimeException | Error e) {
+      } catch (ReflectiveOperationException | RuntimeException | Error e) {
         EVALUATOR_CLASS.completeExceptionally(e);
         throw new IllegalStateException("cannot initialize the sandbox", e);
       }

@@ -1,7 +1,8 @@
 package lockstep.sandbox;
 
 /**
- * The resources that one run of a call may use, and the size of the bundle cache.
+ * The resources that one run of a call may use, and the size of the bundle cache. The first three
+ * limits rise in proportion to the data that the call reads, to 2.25 times at 4 MiB.
  *
  * @param maxSteps function calls and loop iterations, in shipped code and in Clojure itself
  * @param maxCpuMillis CPU time, which bounds the work that JDK methods do between two steps
@@ -14,8 +15,7 @@ public record SandboxLimits(
   /** The stack size for threads that evaluate calls, which is what limits recursion depth. */
   public static final long THREAD_STACK_BYTES = 8 << 20;
 
-  public static final SandboxLimits DEFAULTS =
-      new SandboxLimits(100_000_000, 750, 512L << 20, 1024);
+  public static final SandboxLimits DEFAULTS = new SandboxLimits(40_000_000, 400, 256L << 20, 1024);
 
   public SandboxLimits {
     requirePositive("maxSteps", maxSteps);

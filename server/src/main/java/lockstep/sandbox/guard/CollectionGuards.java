@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** Bounds the arrays that JDK methods allocate or sort in one step. */
 public final class CollectionGuards {
-  /** Sorting this many primitives takes about 200 ms. */
+  /** For arrays of primitives, whose comparisons are not steps. */
   private static final int MAX_SORTED_LENGTH = 1 << 21;
 
   private static final String ARRAY = "java.lang.reflect.Array";
@@ -79,7 +79,7 @@ public final class CollectionGuards {
   @Precheck(owners = ARRAYS, methods = "sort")
   public static void checkSort(Object array) {
     int length = Array.getLength(array);
-    if (length > MAX_SORTED_LENGTH) {
+    if (!(array instanceof Object[]) && length > MAX_SORTED_LENGTH) {
       throw Guard.exceedLimit("A sort", length, MAX_SORTED_LENGTH, "elements");
     }
   }

@@ -119,7 +119,8 @@ public final class Instrumenter extends ClassVisitor {
       }
     }
     // In Clojure's classes, recursion of unbounded size always passes through a virtual call.
-    if (isShipped || (hasVirtualCall && !isDispatchClass())) {
+    // A loop in the JDK over one of their iterators has its step in hasNext.
+    if (isShipped || (hasVirtualCall && !isDispatchClass()) || method.name.equals("hasNext")) {
       code.insert(createStep());
     }
     method.maxStack += 2;

@@ -3,6 +3,7 @@ package lockstep.sandbox.guard;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import lockstep.protocol.FailureKind;
+import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Meter {
   private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::register);
+
+  /** Lets large values pass, while an endless loop on a small one blocks its thread briefly. */
+  private static final double MAX_LIMIT_FACTOR = 2.25;
 
   /** The watchdog's finding that run {@code runNumber} exceeds a limit. */
   record Overrun(long runNumber, String message) {}
@@ -21,7 +25,12 @@ public final class Meter {
   private final AtomicLong runNumber = new AtomicLong();
 
   private Budget budget = new Budget(0, 0, 0);
-  private long stepsLeft;
+  private long stepCount;
+  private long stepLimit;
+
+  /** The watchdog reads this without synchronization, and so may see it one sample late. */
+  private int inputBytes;
+
   private @Nullable SandboxError violation;
   private volatile Overrun overrun = new Overrun(0, "");
 
@@ -42,8 +51,22 @@ public final class Meter {
       throw new IllegalStateException("a metered run is in progress on " + thread.getName());
     }
     budget = runBudget;
-    stepsLeft = runBudget.maxSteps();
+    stepCount = 0;
+    stepLimit = runBudget.maxSteps();
+    inputBytes = 0;
     runNumber.setRelease(runNumber.getPlain() + 1);
+  }
+
+  /** Raises the limits of the current run, which is about to decode {@code byteCount} bytes. */
+  public void addInputBytes(int byteCount) {
+    inputBytes = Math.min(inputBytes + byteCount, Limits.MAX_VALUE_BYTES);
+  }
+
+  /** Returns what {@code limit} of the budget is for the input that the run has read so far. */
+  long scaleLimit(long limit) {
+    // Whole percents, so that the message about a small call shows the configured limit.
+    long inputPercent = 100L * inputBytes / Limits.MAX_VALUE_BYTES;
+    return (long) (limit * (1 + (MAX_LIMIT_FACTOR - 1) * inputPercent / 100));
   }
 
   /** Ends the run, and returns its first violation, even if some code caught that error. */
@@ -84,23 +107,25 @@ public final class Meter {
   }
 
   void countStep() {
-    if (--stepsLeft < 0 || overrun.runNumber() == runNumber.getPlain()) {
-      abortRun();
+    if (++stepCount > stepLimit || overrun.runNumber() == runNumber.getPlain()) {
+      abortIfOverLimit();
     }
   }
 
-  private void abortRun() {
-    if (!isRunning()) {
+  private void abortIfOverLimit() {
+    stepLimit = scaleLimit(budget.maxSteps());
+    Overrun found = overrun;
+    boolean hasOverrun = found.runNumber() == runNumber.getPlain();
+    if (!isRunning() || (stepCount <= stepLimit && !hasOverrun)) {
       return;
     }
     if (violation == null) {
-      Overrun found = overrun;
       SandboxError error =
           new SandboxError(
               FailureKind.LIMIT_EXCEEDED,
-              found.runNumber() == runNumber.getPlain()
+              hasOverrun
                   ? found.message()
-                  : Watchdog.describeOverrun(budget.maxSteps(), "steps", "maxSteps"));
+                  : Watchdog.describeOverrun(stepLimit, "steps", "function-max-steps"));
       // A class whose initializer throws is unusable for good. Only built-in classes have one, so
       // it ends, and a later step aborts.
       if (Arrays.stream(error.getStackTrace())

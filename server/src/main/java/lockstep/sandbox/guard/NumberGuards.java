@@ -63,6 +63,16 @@ public final class NumberGuards {
   }
 
   @Precheck(owners = INTEGER, methods = "<init>")
+  public static void checkBytes(byte[] bytes) {
+    checkBitCount((long) bytes.length * Byte.SIZE, MAX_INTEGER_BITS);
+  }
+
+  @Precheck(owners = INTEGER, methods = "<init>")
+  public static void checkBytes(int signum, byte[] magnitude) {
+    checkBytes(magnitude);
+  }
+
+  @Precheck(owners = INTEGER, methods = "<init>")
   public static void checkRandomPrime(int bitCount, int certainty) {
     checkBitCount(bitCount, MAX_MODULUS_BITS / 8);
   }

@@ -31,14 +31,14 @@ final class Watchdog {
     OBSERVATIONS.add(new Observation(meter));
   }
 
-  static String describeOverrun(long limit, String unit, String limitName) {
+  static String describeOverrun(long limit, String unit, String settingName) {
     return String.format(
         Locale.ROOT,
         "The function was stopped at the limit of %,d %s. Look for an endless loop or an infinite"
-            + " sequence, do less work per call, or raise the servers' sandbox limit %s.",
+            + " sequence, do less work per call, or raise the servers' %s.",
         limit,
         unit,
-        limitName);
+        settingName);
   }
 
   private static void sampleForever() {
@@ -103,18 +103,19 @@ final class Watchdog {
     }
 
     void checkLimits(long heapShareBytes) {
-      Budget budget = meter.getBudget();
-      if (allocatedBytes > budget.maxAllocatedBytes()) {
-        reportOverrun(budget.maxAllocatedBytes(), "allocated bytes", "maxAllocatedBytes");
+      long maxAllocatedBytes = meter.scaleLimit(meter.getBudget().maxAllocatedBytes());
+      long maxCpuMillis = meter.scaleLimit(meter.getBudget().maxCpuMillis());
+      if (allocatedBytes > maxAllocatedBytes) {
+        reportOverrun(maxAllocatedBytes, "allocated bytes", "function-max-allocation");
       } else if (allocatedBytes > heapShareBytes) {
-        reportOverrun(heapShareBytes, "allocated bytes", "on the heap share, through -Xmx");
-      } else if (TimeUnit.NANOSECONDS.toMillis(cpuNanos) > budget.maxCpuMillis()) {
-        reportOverrun(budget.maxCpuMillis(), "ms of CPU time", "maxCpuMillis");
+        reportOverrun(heapShareBytes, "allocated bytes", "heap size");
+      } else if (TimeUnit.NANOSECONDS.toMillis(cpuNanos) > maxCpuMillis) {
+        reportOverrun(maxCpuMillis, "ms of CPU time", "function-max-cpu-ms");
       }
     }
 
-    private void reportOverrun(long limit, String unit, String limitName) {
-      meter.reportOverrun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, limitName)));
+    private void reportOverrun(long limit, String unit, String settingName) {
+      meter.reportOverrun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, settingName)));
     }
   }
 }

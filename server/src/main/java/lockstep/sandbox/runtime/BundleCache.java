@@ -39,11 +39,13 @@ final class BundleCache {
   }
 
   private final int maxEntryCount;
+  private final Runnable onRemoval;
   private final Map<BundleId, Entry> entries = new ConcurrentHashMap<>();
   private final Queue<Entry> evictionQueue = new ArrayDeque<>();
   private long totalBytes;
 
-  BundleCache(int maxEntryCount) {
+  BundleCache(int maxEntryCount, Runnable onRemoval) {
+    this.onRemoval = onRemoval;
     this.maxEntryCount = maxEntryCount;
   }
 
@@ -55,13 +57,11 @@ final class BundleCache {
     return entry;
   }
 
-  /** Adds {@code entry}, and returns whether that evicted another one. */
-  synchronized boolean add(Entry entry) {
+  synchronized void add(Entry entry) {
     Entry previous = entries.get(entry.id);
     if (previous != null) {
       remove(previous);
     }
-    boolean hasEvicted = false;
     int chancesLeft = evictionQueue.size();
     while (entries.size() >= maxEntryCount || totalBytes + entry.encodedLength > MAX_TOTAL_BYTES) {
       Entry oldest = evictionQueue.element();
@@ -70,19 +70,18 @@ final class BundleCache {
         evictionQueue.add(evictionQueue.remove());
       } else {
         remove(oldest);
-        hasEvicted = true;
       }
     }
     entries.put(entry.id, entry);
     evictionQueue.add(entry);
     totalBytes += entry.encodedLength;
-    return hasEvicted;
   }
 
   synchronized void remove(Entry entry) {
     if (entries.remove(entry.id, entry)) {
       evictionQueue.remove(entry);
       totalBytes -= entry.encodedLength;
+      onRemoval.run();
     }
   }
 }

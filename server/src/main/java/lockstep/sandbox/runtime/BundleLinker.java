@@ -20,7 +20,7 @@ final class BundleLinker implements LinkPolicy {
 
   BundleLinker(ClojureRuntime clojure, int maxEmbeddedBundles) {
     this.clojure = clojure;
-    this.embeddedBundles = new BundleCache(maxEmbeddedBundles);
+    this.embeddedBundles = new BundleCache(maxEmbeddedBundles, clojure::clearDispatchCaches);
   }
 
   LinkedBundle createEmptyBundle() {
@@ -61,7 +61,7 @@ final class BundleLinker implements LinkPolicy {
   public LinkedBundle loadBundle(byte[] encodedBundle) {
     BundleId id = BundleId.compute(encodedBundle);
     BundleCache.Entry entry = embeddedBundles.get(id);
-    if (entry != null && entry.bundle != null) {
+    if (entry != null && entry.bundle != null && !entry.bundle.isDataModified()) {
       return entry.bundle;
     }
     LinkedBundle bundle = link(encodedBundle);

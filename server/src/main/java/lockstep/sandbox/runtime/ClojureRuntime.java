@@ -29,6 +29,8 @@ final class ClojureRuntime {
         allowedVars.put(name, variable);
       }
     }
+    // The context class loader of an event loop would resolve names outside the sandbox.
+    RT.var("clojure.core", "*use-context-classloader*").bindRoot(false);
     RT.OUT.bindRoot(new RefusingWriter());
     RT.ERR.bindRoot(new RefusingWriter());
   }

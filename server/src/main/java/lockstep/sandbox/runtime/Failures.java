@@ -1,8 +1,10 @@
 package lockstep.sandbox.runtime;
 
 import clojure.lang.Compiler;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import lockstep.function.verifier.VerificationException;
 import lockstep.protocol.FailureKind;
@@ -83,28 +85,31 @@ final class Failures {
         kind, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
   }
 
-  /** Lists the innermost functions on the stack of {@code thrown}, each once, outermost first. */
+  /**
+   * Lists the shipped functions on the stack of {@code thrown}, and the built-in ones that they
+   * call directly, each once and outermost first.
+   */
   private static String describePath(Throwable thrown) {
-    List<String> functions = new ArrayList<>();
-    boolean hasShippedFunction = false;
-    for (StackTraceElement frame : thrown.getStackTrace()) {
-      boolean isShipped = BundleClassLoader.NAME.equals(frame.getClassLoaderName());
-      // The path has room for the application's functions however deep Clojure's own calls are.
-      int capacity = isShipped || hasShippedFunction ? MAX_PATH_FUNCTIONS : MAX_PATH_FUNCTIONS / 3;
-      if ((isShipped || isClojureFunction(frame)) && functions.size() < capacity) {
-        String function = getFunctionName(frame, isShipped);
-        if (!functions.contains(function)) {
-          functions.add(0, function);
-        }
-        hasShippedFunction |= isShipped;
+    Set<String> functions = new LinkedHashSet<>();
+    StackTraceElement[] frames = thrown.getStackTrace();
+    boolean isInBuiltInFunction = false;
+    for (int index = frames.length - 1; index >= 0; index--) {
+      boolean isShipped = BundleClassLoader.NAME.equals(frames[index].getClassLoaderName());
+      if (isShipped || (!isInBuiltInFunction && isClojureFunction(frames[index]))) {
+        functions.add(getFunctionName(frames[index], isShipped));
+        isInBuiltInFunction = !isShipped;
       }
     }
-    return functions.isEmpty() ? "" : " Reached through: " + String.join(" -> ", functions);
+    List<String> innermost =
+        List.copyOf(functions)
+            .subList(Math.max(0, functions.size() - MAX_PATH_FUNCTIONS), functions.size());
+    return innermost.isEmpty() ? "" : " Reached through: " + String.join(" -> ", innermost);
   }
 
   private static boolean isClojureFunction(StackTraceElement frame) {
     String className = frame.getClassName();
     return className.startsWith("clojure.")
+        && Objects.equals(frame.getClassLoaderName(), Failures.class.getClassLoader().getName())
         && !className.startsWith("clojure.lang.")
         && !className.startsWith("clojure.core.protocols$")
         && !className.startsWith("clojure.core$fn__");

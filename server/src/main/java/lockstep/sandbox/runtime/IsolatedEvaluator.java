@@ -3,6 +3,7 @@ package lockstep.sandbox.runtime;
 import static java.util.Objects.requireNonNull;
 
 import clojure.lang.Var;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,8 +54,14 @@ public final class IsolatedEvaluator implements Evaluator {
             budget.maxAllocatedBytes());
     this.backgroundExecutor = backgroundExecutor;
     this.linker = new BundleLinker(CLOJURE, maxLoadedBundles);
-    this.cache = new BundleCache(maxLoadedBundles);
+    this.cache = new BundleCache(maxLoadedBundles, CLOJURE::clearDispatchCaches);
     this.emptyBundle = linker.createEmptyBundle();
+  }
+
+  /** Initializes the code that a first call would otherwise have to. */
+  public static void warmUp() throws IOException {
+    Budget unlimited = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    WarmUp.run(new IsolatedEvaluator(unlimited, 1, Runnable::run), new BundleLinker(CLOJURE, 1));
   }
 
   @Override
@@ -75,8 +82,8 @@ public final class IsolatedEvaluator implements Evaluator {
   }
 
   private void completeLoad(BundleId id, byte[] bundle) {
-    if (!isBundleLoaded(id) && cache.add(linkWithinLimits(id, bundle))) {
-      CLOJURE.clearDispatchCaches();
+    if (!isBundleLoaded(id)) {
+      cache.add(linkWithinLimits(id, bundle));
     }
     List<Runnable> callbacks;
     synchronized (pendingLoads) {
@@ -90,6 +97,7 @@ public final class IsolatedEvaluator implements Evaluator {
     Throwable thrown = null;
     Meter meter = Meter.getCurrent();
     meter.startRun(loadBudget);
+    meter.addInputBytes(encodedBundle.length);
     try {
       bundle = linker.link(encodedBundle);
     } catch (Throwable e) {
@@ -104,10 +112,11 @@ public final class IsolatedEvaluator implements Evaluator {
 
   @Override
   public Evaluation evaluate(Call call, TransactionInput input) {
+    Meter meter = Meter.getCurrent();
     Run run;
     BundleId id = call.bundleId();
     if (id == null) {
-      run = new Run(call, null, emptyBundle);
+      run = new Run(call, meter, null, emptyBundle);
     } else {
       BundleCache.Entry entry = cache.get(id);
       if (entry == null) {
@@ -116,12 +125,11 @@ public final class IsolatedEvaluator implements Evaluator {
       if (entry.bundle == null) {
         return new Evaluation.Failed(requireNonNull(entry.refusal));
       }
-      run = new Run(call, entry, entry.bundle);
+      run = new Run(call, meter, entry, entry.bundle);
     }
 
     Evaluation evaluation = null;
     Throwable thrown = null;
-    Meter meter = Meter.getCurrent();
     meter.startRun(callBudget);
     try {
       evaluation = TransactionRunner.run(call, input, run);
@@ -134,7 +142,7 @@ public final class IsolatedEvaluator implements Evaluator {
       return new Evaluation.Failed(
           new Result.Failed(
               FailureKind.FUNCTION_REJECTED,
-              "Modifying an array or a date that a Var or a constant holds is refused because other"
+              "Modifying an array or other object that a Var holds is refused because other"
                   + " calls share it. Modify a copy, such as the result of aclone."));
     }
     // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
@@ -159,18 +167,21 @@ public final class IsolatedEvaluator implements Evaluator {
   /** The bundles of one run: the call's own, and those of the validators that it decodes. */
   private final class Run implements CallRuntime {
     private final Call call;
+    private final Meter meter;
     private final BundleCache.@Nullable Entry ownEntry;
     private final LinkedBundle ownBundle;
     private @Nullable List<BundleCache.Entry> validatorEntries;
 
-    Run(Call call, BundleCache.@Nullable Entry ownEntry, LinkedBundle ownBundle) {
+    Run(Call call, Meter meter, BundleCache.@Nullable Entry ownEntry, LinkedBundle ownBundle) {
       this.call = call;
+      this.meter = meter;
       this.ownEntry = ownEntry;
       this.ownBundle = ownBundle;
     }
 
     @Override
     public DecodedCall decodeCall(Call decoded) {
+      meter.addInputBytes(decoded.payload().length);
       return findBundle(decoded.bundleId()).decodeCall(decoded.payload());
     }
 
@@ -202,6 +213,7 @@ public final class IsolatedEvaluator implements Evaluator {
 
     @Override
     public @Nullable Object decodeValue(byte[] bytes) {
+      meter.addInputBytes(bytes.length);
       return ownBundle.getValueCodec().decode(bytes);
     }
 
@@ -213,7 +225,7 @@ public final class IsolatedEvaluator implements Evaluator {
     @Override
     public @Nullable Object convertValue(@Nullable Object value, Call validator) {
       LinkedBundle bundle = findBundle(validator.bundleId());
-      return bundle == ownBundle || bundle == emptyBundle
+      return bundle == ownBundle || !bundle.hasRecordClasses()
           ? value
           : bundle.getValueCodec().decode(encodeValue(value));
     }
@@ -241,7 +253,7 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     private boolean unloadIfModified(BundleCache.Entry entry) {
-      boolean isModified = entry.bundle == null;
+      boolean isModified = requireNonNull(entry.bundle).isDataModified();
       if (isModified) {
         cache.remove(entry);
       }
