@@ -125,7 +125,7 @@ public final class ChannelConsumer implements Closeable {
     } else if (outcome instanceof TakeOutcome.Drained) {
       isDrained = true;
     } else if (outcome instanceof TakeOutcome.Failed failed && !isStopping) {
-      if (failed.failure().kind() == RequestFailure.Kind.LIMIT_EXCEEDED) {
+      if (failed.isOverLimit()) {
         Throwable error = ClientRuntime.createException(failed.failure(), "consuming " + channel);
         executor.execute(() -> options.errorListener().accept(error));
         pauseTake();

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of a core.async port on a {@link RemoteChannel}. Called by lockstep.async. */
 public final class ChannelPort {
-  /** How long a value that this client cannot decode is held before other takers get it. */
-  private static final long UNDECODABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** The wait before a refused take is repeated, or a value that cannot be decoded is given back. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** The result of an operation that completed without its callback. */
   public record Completed(@Nullable Object result) {}
@@ -36,19 +36,20 @@ public final class ChannelPort {
         Channels.reportError(e);
         Operation nack = new Operation.Nack(taken.delivered().id(), true);
         channel.channels.core.schedule(
-            UNDECODABLE_DELAY_NANOS, () -> channel.submitUnanswered(nack));
+            RETRY_DELAY_NANOS, () -> channel.submitUnanswered(nack));
         take(channel, callback);
         return;
       }
       callback.accept(value);
       return;
     }
-    if (outcome instanceof TakeOutcome.Failed failed
-        && failed.failure().kind() == RequestFailure.Kind.LIMIT_EXCEEDED) {
-      Channels.reportError(
-          ClientRuntime.createException(failed.failure(), "a take from " + channel));
+    if (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit()) {
+      // A nil would say that the channel has ended.
+      Channels.reportError(ClientRuntime.createException(failed.failure(), "a take from " + channel));
+      channel.channels.core.schedule(RETRY_DELAY_NANOS, () -> take(channel, callback));
+    } else {
+      callback.accept(null);
     }
-    callback.accept(null);
   }
 
   /** Takes without waiting for a value; returns null if there is none. */

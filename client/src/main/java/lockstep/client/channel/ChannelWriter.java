@@ -70,6 +70,10 @@ final class ChannelWriter {
               + " bytes; the limit is "
               + Limits.MAX_VALUE_BYTES);
     }
+    RequestFailure overload = channels.core.checkCapacity(encoded.length);
+    if (overload != null) {
+      throw ClientRuntime.createException(overload, describePut());
+    }
     return encoded;
   }
 

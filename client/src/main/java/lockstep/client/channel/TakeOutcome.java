@@ -14,7 +14,11 @@ sealed interface TakeOutcome {
 
   record Empty() implements TakeOutcome {}
 
-  record Failed(RequestFailure failure) implements TakeOutcome {}
+  record Failed(RequestFailure failure) implements TakeOutcome {
+    boolean isOverLimit() {
+      return failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED;
+    }
+  }
 
   /** Returns a handler that passes the outcome to {@code receiver}, on the event loop. */
   static TakeHandler createHandler(Consumer<TakeOutcome> receiver) {

@@ -29,6 +29,9 @@ public final class ClientCore {
   static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Covers what other threads submit between {@link #checkCapacity} and the caller's request. */
+  private static final int CAPACITY_MARGIN_BYTES = 16 << 20;
+
   private static final RequestFailure CLOSED =
       RequestFailure.createUnavailable("the client is closed");
 
@@ -114,6 +117,11 @@ public final class ClientCore {
 
   private static String describeExcess(String subject, int byteCount, int maxBytes) {
     return "the encoded " + subject + " has " + byteCount + " bytes; the limit is " + maxBytes;
+  }
+
+  /** Returns the failure that a request with {@code payloadBytes} would get now, or null. */
+  public @Nullable RequestFailure checkCapacity(int payloadBytes) {
+    return commands.hasCapacity(payloadBytes + CAPACITY_MARGIN_BYTES) ? null : CommandQueue.OVERLOADED;
   }
 
   /** Reads an atom or a ref, linearizably. */

@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class CommandQueue {
   static final long MAX_PENDING_BYTES = 512L << 20;
 
+  static final RequestFailure OVERLOADED = RequestFailure.createLimitExceeded("the pending operations of this client exceed " + (MAX_PENDING_BYTES >> 20) + " MiB; wait for some to complete before starting more");
+
   /** Estimated heap use of a command, its handler and its future, apart from the payload. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
+
+  /** Capacity returns in batches, so that the loop rarely writes the counter that producers write. */
+  private static final int RELEASE_BATCH_BYTES = 64 << 10;
 
   final Scheduler scheduler;
   private final Consumer<Command> consumer;
@@ -22,6 +27,7 @@ final class CommandQueue {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Runnable drainTask = this::drain;
   private volatile @Nullable RequestFailure shutdownFailure;
+ private long releasedBytes;
 
   CommandQueue(Scheduler scheduler, Consumer<Command> consumer) {
     this.scheduler = scheduler;
@@ -30,21 +36,22 @@ final class CommandQueue {
 
   /** Adds {@code command}, or fails it if the pending commands have reached their bound. */
   void addBounded(Command command, int payloadBytes) {
-    command.reservedBytes = COMMAND_OVERHEAD_BYTES + payloadBytes;
-    if (pendingBytes.addAndGet(command.reservedBytes) <= MAX_PENDING_BYTES) {
+    int byteCount = COMMAND_OVERHEAD_BYTES + payloadBytes;
+    if (pendingBytes.addAndGet(byteCount) <= MAX_PENDING_BYTES) {
+      command.reservedBytes = byteCount;
       add(command);
     } else {
-      refuse(
-          command,
-          "the pending operations of this client exceed "
-              + (MAX_PENDING_BYTES >> 20)
-              + " MiB; wait for some to complete before starting more");
+      pendingBytes.addAndGet(-byteCount);
+      refuse(command, OVERLOADED.message());
     }
+  }
+
+  boolean hasCapacity(int payloadBytes) {
+    return pendingBytes.get() + COMMAND_OVERHEAD_BYTES + payloadBytes <= MAX_PENDING_BYTES;
   }
 
   /** Fails {@code command}, on the loop, for exceeding the limit that {@code message} describes. */
   void refuse(Command command, String message) {
-    release(command);
     RequestFailure failure = RequestFailure.createLimitExceeded(message);
     add(
         new Command(Scheduler.NEVER) {
@@ -102,9 +109,11 @@ final class CommandQueue {
 
   /** Returns the capacity that {@code command} used. Idempotent. */
   void release(Command command) {
-    if (command.reservedBytes != 0) {
-      pendingBytes.addAndGet(-command.reservedBytes);
-      command.reservedBytes = 0;
+    releasedBytes += command.reservedBytes;
+    command.reservedBytes = 0;
+    if (releasedBytes >= RELEASE_BATCH_BYTES) {
+      pendingBytes.addAndGet(-releasedBytes);
+      releasedBytes = 0;
     }
   }
 

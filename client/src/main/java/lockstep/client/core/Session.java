@@ -221,7 +221,7 @@ final class Session {
       id = attached.sessionId();
       takers.handleSessionOpened(attached.takerEpoch(), window.listUnsent());
     } else {
-      takers.handleReattached(attached.takerEpoch());
+      takers.advanceEpoch(attached.takerEpoch());
     }
     sendAdmissible();
   }

@@ -20,6 +20,9 @@ final class Takers {
   /** Stands for the first epoch in demand that is submitted before the session is open. */
   private static final long UNKNOWN_EPOCH = -1;
 
+  /** The most that a shard accepts for a promise channel. */
+  private static final int MAX_DEMAND_PER_REQUEST = 4096;
+
   private final Session session;
   private final Scheduler scheduler;
   private final Map<ObjectName, Taker> takers = new LinkedHashMap<>();
@@ -98,19 +101,24 @@ final class Takers {
       return;
     }
     Taker taker = takers.get(delivery.id().channel());
-    Take take = null;
+    if (taker == null || taker.takes.isEmpty()) {
+      giveBack(delivery);
+    } else {
+      // One copy of a promised value serves every take.
+      do {
+        taker.takes.remove().complete(handler -> handler.handleDelivery(delivery, deliveryEpoch));
+      } while (isPromised(delivery) && !taker.takes.isEmpty());
+    }
     if (taker != null) {
       taker.demand = Math.max(0, taker.demand - 1);
-      take = taker.takes.poll();
       if (taker.takes.isEmpty()) {
         markChanged(taker);
       }
     }
-    if (take == null) {
-      giveBack(delivery);
-    } else {
-      take.complete(handler -> handler.handleDelivery(delivery, deliveryEpoch));
-    }
+  }
+
+  private static boolean isPromised(DeliveredValue delivery) {
+    return delivery.id().attempt() == 0;
   }
 
   /** Returns the epoch of {@code delivery}, or null if the delivery is already revoked. */
@@ -121,8 +129,7 @@ final class Takers {
 
   /** Returns a value that the application has not seen to its position in the channel. */
   void giveBack(DeliveredValue delivery) {
-    session.submitInternal(
-        new Operation.Nack(delivery.id(), false), Scheduler.NEVER, Session.IGNORING_HANDLER);
+    if (!isPromised(delivery)) { session.submitInternal( new Operation.Nack(delivery.id(), false), Scheduler.NEVER, Session.IGNORING_HANDLER); }
   }
 
   void handleDrained(ObjectName channel) {
@@ -158,15 +165,6 @@ final class Takers {
     }
   }
 
-  /** Counts demand afresh, because a lost delivery of a promise channel is not sent again. */
-  void handleReattached(long epochNumber) {
-    advanceEpoch(epochNumber);
-    for (Taker taker : takers.values()) {
-      taker.isDemandUncertain = taker.demand > 0;
-      markChanged(taker);
-    }
-  }
-
   void handleSessionEnded() {
     lastDeliveryNumber = 0;
     replaceEpoch(UNKNOWN_EPOCH);
@@ -189,7 +187,9 @@ final class Takers {
     /** Units of demand that were submitted in this epoch, less the deliveries received. */
     int demand;
 
-    boolean isDemandUncertain;
+    /** Whether the shard may have demand for takes that have ended. */
+    boolean hasStaleDemand;
+
     boolean isCancelling;
     boolean isChanged;
 
@@ -201,10 +201,10 @@ final class Takers {
       if (isCancelling) {
         return;
       }
-      if (takes.size() < demand || isDemandUncertain) {
+      if (takes.size() < demand || hasStaleDemand) {
         cancelDemand();
       } else if (takes.size() > demand) {
-        addDemand(takes.size() - demand);
+        while (takes.size() > demand) { addDemand(Math.min(takes.size() - demand, MAX_DEMAND_PER_REQUEST)); }
       } else if (takes.isEmpty()) {
         takers.remove(channel, this);
       }
@@ -215,7 +215,7 @@ final class Takers {
       for (int count = Math.min(demand, takes.size()); count > 0; count--) {
         takes.remove().complete(handlerCall);
       }
-      isDemandUncertain = true;
+      hasStaleDemand = true;
       markChanged(this);
     }
 
@@ -248,7 +248,7 @@ final class Takers {
 
     private void finishCancelling() {
       isCancelling = false;
-      isDemandUncertain = false;
+      hasStaleDemand = false;
       demand = 0;
       markChanged(this);
     }

@@ -62,9 +62,7 @@ class TakersTest {
     follower.send(createDelivered(1), createDelivered(2));
     assertThat(handler.events).containsExactly("value 1", "value 2");
 
-    assertThat(follower.drainOperations()).containsExactly(CANCEL_DEMAND);
-    follower.reply(2, DONE);
-    assertThat(follower.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+    assertThat(follower.drainOperations()).isEmpty();
   }
 
   @Test

@@ -1,0 +1,106 @@
+(ns lockstep.async.consume-test
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.async.fixtures
+             :refer [*client* await-value create-name run-with-cluster take-value wait-until]]
+            [lockstep.core :as ls])
+  (:import [java.util.concurrent CompletableFuture CountDownLatch]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once run-with-cluster)
+
+(defn- open-filled [values]
+  (let [channel (lsa/chan *client* (create-name) 1000)]
+    (await-value (future (run! #(a/>!! channel %) values)))
+    channel))
+
+(defn- consume-all [channel handler options]
+  (a/close! channel)
+  (await-value (.getCompletion (lsa/consume channel handler options))))
+
+(deftest runs-exactly-the-configured-number-of-handlers
+  (let [started (CountDownLatch. 4)
+        running (atom 0)
+        observed (atom [])]
+    (consume-all (open-filled (range 40))
+                 (fn [value]
+                   (swap! observed conj [value (swap! running inc)])
+                   (.countDown started)
+                   (.await started)
+                   (swap! running dec))
+                 {:concurrency 4 :prefetch 4})
+    (is (= (range 40) (sort (map first @observed))))
+    (is (= 4 (apply max (map second @observed))))))
+
+(deftest equal-values-are-each-acknowledged-once-by-transactions
+  (let [channel (open-filled (repeat 60 :tick))
+        counter (ls/atom *client* (create-name) 0)
+        errors (atom [])]
+    (consume-all channel
+                 (fn [value] (ls/dosync (swap! counter inc) (lsa/ack! channel value)))
+                 {:concurrency 8 :on-error #(swap! errors conj %)})
+    (is (= [60 []] [@counter @errors]))))
+
+(deftest retries-after-a-growing-delay
+  (let [channel (open-filled [:task])
+        attempts (atom [])]
+    (consume-all channel
+                 (fn [value]
+                   (swap! attempts conj [(lsa/delivery-count channel value) (System/nanoTime)])
+                   (when (< (count @attempts) 4) (throw (ex-info "failed" {}))))
+                 {:retry-delay-ms 20 :on-error identity})
+    (is (= [1 2 3 4] (map first @attempts)))
+    (is (every? true? (map #(>= (- (second %2) (second %1)) (* %3 1e6))
+                           @attempts (rest @attempts) [20 40 80])))))
+
+(deftest moves-a-failing-value-to-the-dead-letter-channel
+  (doseq [dead-letters [(lsa/chan *client* (create-name) 4) (a/chan 4)]
+          poison [:poison {:poison true}]]
+    (let [handled (atom [])
+          errors (atom [])]
+      (consume-all (open-filled [poison :good])
+                   (fn [value]
+                     (swap! handled conj value)
+                     (when (= poison value) (throw (ex-info "failed" {}))))
+                   {:max-attempts 3 :dead-letter dead-letters :retry-delay-ms 1
+                    :on-error #(swap! errors conj (ex-message %))})
+      (is (= {poison 3 :good 1} (frequencies @handled)))
+      (is (= (repeat 3 "failed") @errors))
+      (is (= [poison nil] [(a/poll! dead-letters) (a/poll! dead-letters)])))))
+
+(deftest closing-finishes-running-handlers-and-returns-the-rest
+  (let [channel (open-filled (range 10))
+        started (promise)
+        proceed (promise)
+        consumer (lsa/consume channel (fn [_] (deliver started true) @proceed) {:prefetch 9})]
+    (await-value started)
+    (let [closing (future (.close consumer))]
+      (is (= 1 (take-value channel)))
+      (is (not (realized? closing)))
+      (deliver proceed true)
+      (await-value closing))
+    (lsa/nack! channel 1)
+    (a/close! channel)
+    (is (= (range 1 10) (take-value (a/into [] (lsa/auto-ack channel)))))))
+
+(deftest an-asynchronous-handler-ends-with-its-future
+  (let [channel (open-filled [:task])
+        futures (atom [])
+        consumer (lsa/consume channel
+                              (fn [_] (peek (swap! futures conj (CompletableFuture.))))
+                              {:retry-delay-ms 1 :on-error identity})]
+    (wait-until #(= 1 (count @futures)))
+    (.completeExceptionally ^CompletableFuture (peek @futures) (ex-info "failed" {}))
+    (wait-until #(= 2 (count @futures)))
+    (.complete ^CompletableFuture (peek @futures) true)
+    (.close consumer)
+    (is (nil? (a/poll! channel)))))
+
+(deftest refuses-bad-options
+  (let [channel (open-filled [])]
+    (is (thrown-with-msg? IllegalArgumentException #"unknown option :concurency"
+                          (lsa/consume channel identity {:concurency 2})))
+    (is (thrown-with-msg? IllegalArgumentException #"concurrency must be at least 1"
+                          (lsa/consume channel identity {:concurrency 0})))))

@@ -1,0 +1,53 @@
+(ns lockstep.async.fixtures
+  "A cluster and two clients for the tests of one namespace."
+  (:require [clojure.core.async :as a]
+            [lockstep.core :as ls]
+            [lockstep.testing :as testing])
+  (:import [java.io Closeable]))
+
+(set! *warn-on-reflection* true)
+
+(def ^:dynamic *cluster* nil)
+(def ^:dynamic *client* nil)
+(def ^:dynamic *other-client* nil)
+
+(def ^:private timeout-ms 60000)
+
+(defn connect-client ^Closeable []
+  (ls/connect (testing/servers *cluster*)))
+
+(defn run-with-cluster [run-tests]
+  (testing/with-cluster [cluster {:nodes 3 :shards 4}]
+    (binding [*cluster* cluster]
+      (with-open [client (connect-client)
+                  other-client (connect-client)]
+        (binding [*client* client
+                  *other-client* other-client]
+          (run-tests))))))
+
+(defn create-name []
+  (str (gensym "channel-")))
+
+(defn await-value
+  "Returns the value of the promise or future, or throws instead of waiting forever."
+  [pending]
+  (let [value (deref pending timeout-ms ::timeout)]
+    (when (= ::timeout value)
+      (throw (ex-info (str "no value within " timeout-ms " ms") {})))
+    value))
+
+(defn take-value
+  "Like <!!, but throws instead of waiting forever."
+  [port]
+  (let [result (promise)]
+    (a/take! port #(deliver result %))
+    (await-value result)))
+
+(defn wait-until [condition?]
+  (await-value (future (while (not (condition?)) (Thread/sleep 5)))))
+
+(defmacro catch-type
+  "Returns the :type of the ex-info that body throws."
+  [& body]
+  `(try ~@body ::nothing-thrown
+        (catch clojure.lang.ExceptionInfo e# (:type (ex-data e#)))))

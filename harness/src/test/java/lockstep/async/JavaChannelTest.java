@@ -1,0 +1,107 @@
+package lockstep.async;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.client.channel.ChannelConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import lockstep.client.channel.ConsumerOptions;
+import lockstep.client.channel.Delivery;
+import java.time.Duration;
+import lockstep.handle.ErrorType;
+import java.util.List;
+import lockstep.client.LockstepClient;
+import lockstep.handle.LockstepException;
+import java.util.stream.LongStream;
+import java.util.Queue;
+import lockstep.client.channel.RemoteChannel;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class JavaChannelTest {
+  private static final ChannelBuffer BUFFER = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 2);
+
+  private static TestCluster cluster;
+  private static LockstepClient client;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start();
+    client = LockstepClient.connect(cluster.getServerList());
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void deliversUntilAcknowledged() throws Exception {
+    RemoteChannel<String> channel = client.getChannels().openChannel("deliveries", BUFFER);
+    assertThat(channel.put("first")).isTrue();
+    assertThat(channel.putAsync("second").get()).isTrue();
+    assertThat(channel.offer("third")).isFalse();
+
+    channel.take().nack();
+    Delivery<String> delivery = channel.takeAsync().get();
+    assertThat(delivery.getValue()).isEqualTo("first");
+    assertThat(delivery.getDeliveryCount()).isEqualTo(2);
+    delivery.ack();
+    assertThatThrownBy(delivery::ack)
+        .isInstanceOfSatisfying(
+            LockstepException.class,
+            error -> assertThat(error.getType()).isEqualTo(ErrorType.DELIVERY_REVOKED));
+
+    assertThat(channel.isClosed()).isFalse();
+    channel.close();
+    assertThat(channel.isClosed()).isTrue();
+    assertThat(channel.put("late")).isFalse();
+    channel.poll().ackAsync().get();
+    assertThat(channel.take()).isNull();
+  }
+
+  @Test
+  void withdrawnTakesConsumeNothing() throws Exception {
+    RemoteChannel<Long> channel = client.getChannels().openChannel("withdrawn", BUFFER);
+    assertThat(channel.take(Duration.ofMillis(10))).isNull();
+    assertThat(channel.takeAsync().cancel(false)).isTrue();
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(channel::take).isInstanceOf(InterruptedException.class);
+
+    assertThat(channel.put(7L)).isTrue();
+    Delivery<Long> delivery = channel.take();
+    assertThat(delivery.getValue()).isEqualTo(7L);
+    assertThat(delivery.getDeliveryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void consumesAcrossTheLossOfTheLeader() throws Exception {
+    RemoteChannel<Long> channel = client.getChannels().openChannel("failover", BUFFER);
+    Queue<Long> handled = new ConcurrentLinkedQueue<>();
+    ChannelConsumer consumer =
+        channel.consume(
+            delivery -> {
+              handled.add(delivery.getValue());
+              return null;
+            },
+            ConsumerOptions.DEFAULTS);
+    List<Long> values = LongStream.range(0, 300).boxed().toList();
+    List<CompletableFuture<Boolean>> puts = values.stream().map(channel::putAsync).toList();
+    assertThat(puts.get(50).get()).isTrue();
+    int leader = cluster.findLeader("failover");
+    cluster.kill(leader);
+    channel.close();
+    consumer.getCompletion().get();
+    cluster.restart(leader);
+
+    assertThat(handled).containsExactlyElementsOf(values);
+    assertThat(puts).allMatch(CompletableFuture::join);
+  }
+}
