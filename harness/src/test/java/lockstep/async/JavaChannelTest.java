@@ -1,26 +1,26 @@
 package lockstep.async;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import lockstep.protocol.ChannelBuffer;
-import lockstep.client.channel.ChannelConsumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import lockstep.client.channel.ConsumerOptions;
-import lockstep.client.channel.Delivery;
-import java.time.Duration;
-import lockstep.handle.ErrorType;
-import java.util.List;
-import lockstep.client.LockstepClient;
-import lockstep.handle.LockstepException;
-import java.util.stream.LongStream;
-import java.util.Queue;
-import lockstep.client.channel.RemoteChannel;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
+import lockstep.client.LockstepClient;
+import lockstep.client.channel.ChannelConsumer;
+import lockstep.client.channel.ConsumerOptions;
+import lockstep.client.channel.Delivery;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -4,14 +4,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import lockstep.client.core.RequestFailure;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of a core.async port on a {@link RemoteChannel}. Called by lockstep.async. */
 public final class ChannelPort {
-  /** The wait before a refused take is repeated, or a value that cannot be decoded is given back. */
+  /**
+   * The wait before a refused take is repeated, or a value that cannot be decoded is given back.
+   */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** The result of an operation that completed without its callback. */
@@ -35,8 +36,7 @@ public final class ChannelPort {
       } catch (RuntimeException e) {
         Channels.reportError(e);
         Operation nack = new Operation.Nack(taken.delivered().id(), true);
-        channel.channels.core.schedule(
-            RETRY_DELAY_NANOS, () -> channel.submitUnanswered(nack));
+        channel.channels.core.schedule(RETRY_DELAY_NANOS, () -> channel.submitUnanswered(nack));
         take(channel, callback);
         return;
       }
@@ -45,7 +45,8 @@ public final class ChannelPort {
     }
     if (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit()) {
       // A nil would say that the channel has ended.
-      Channels.reportError(ClientRuntime.createException(failed.failure(), "a take from " + channel));
+      Channels.reportError(
+          ClientRuntime.createException(failed.failure(), "a take from " + channel));
       channel.channels.core.schedule(RETRY_DELAY_NANOS, () -> take(channel, callback));
     } else {
       callback.accept(null);

@@ -103,6 +103,8 @@ final class TakeClause {
   }
 
   private static boolean isReady(TakeOutcome outcome) {
-    return outcome instanceof TakeOutcome.Taken || outcome instanceof TakeOutcome.Drained || (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit());
+    return outcome instanceof TakeOutcome.Taken
+        || outcome instanceof TakeOutcome.Drained
+        || (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit());
   }
 }

@@ -121,7 +121,9 @@ public final class ClientCore {
 
   /** Returns the failure that a request with {@code payloadBytes} would get now, or null. */
   public @Nullable RequestFailure checkCapacity(int payloadBytes) {
-    return commands.hasCapacity(payloadBytes + CAPACITY_MARGIN_BYTES) ? null : CommandQueue.OVERLOADED;
+    return commands.hasCapacity(payloadBytes + CAPACITY_MARGIN_BYTES)
+        ? null
+        : CommandQueue.OVERLOADED;
   }
 
   /** Reads an atom or a ref, linearizably. */

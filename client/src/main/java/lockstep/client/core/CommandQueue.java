@@ -13,12 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class CommandQueue {
   static final long MAX_PENDING_BYTES = 512L << 20;
 
-  static final RequestFailure OVERLOADED = RequestFailure.createLimitExceeded("the pending operations of this client exceed " + (MAX_PENDING_BYTES >> 20) + " MiB; wait for some to complete before starting more");
+  static final RequestFailure OVERLOADED =
+      RequestFailure.createLimitExceeded(
+          "the pending operations of this client exceed "
+              + (MAX_PENDING_BYTES >> 20)
+              + " MiB; wait for some to complete before starting more");
 
   /** Estimated heap use of a command, its handler and its future, apart from the payload. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
-  /** Capacity returns in batches, so that the loop rarely writes the counter that producers write. */
+  /**
+   * Capacity returns in batches, so that the loop rarely writes the counter that producers write.
+   */
   private static final int RELEASE_BATCH_BYTES = 64 << 10;
 
   final Scheduler scheduler;
@@ -27,7 +33,7 @@ final class CommandQueue {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Runnable drainTask = this::drain;
   private volatile @Nullable RequestFailure shutdownFailure;
- private long releasedBytes;
+  private long releasedBytes;
 
   CommandQueue(Scheduler scheduler, Consumer<Command> consumer) {
     this.scheduler = scheduler;

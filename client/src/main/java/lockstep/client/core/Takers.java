@@ -129,7 +129,10 @@ final class Takers {
 
   /** Returns a value that the application has not seen to its position in the channel. */
   void giveBack(DeliveredValue delivery) {
-    if (!isPromised(delivery)) { session.submitInternal( new Operation.Nack(delivery.id(), false), Scheduler.NEVER, Session.IGNORING_HANDLER); }
+    if (!isPromised(delivery)) {
+      session.submitInternal(
+          new Operation.Nack(delivery.id(), false), Scheduler.NEVER, Session.IGNORING_HANDLER);
+    }
   }
 
   void handleDrained(ObjectName channel) {
@@ -204,7 +207,9 @@ final class Takers {
       if (takes.size() < demand || hasStaleDemand) {
         cancelDemand();
       } else if (takes.size() > demand) {
-        while (takes.size() > demand) { addDemand(Math.min(takes.size() - demand, MAX_DEMAND_PER_REQUEST)); }
+        while (takes.size() > demand) {
+          addDemand(Math.min(takes.size() - demand, MAX_DEMAND_PER_REQUEST));
+        }
       } else if (takes.isEmpty()) {
         takers.remove(channel, this);
       }

@@ -1,0 +1,59 @@
+# alts! on a remote channel
+
+## Problem
+
+In core.async a channel completes a clause by locking the `alts!`, checking that it is still active,
+committing it and transferring the value, all in one critical section. With the channel on another
+machine, the transfer and the commit are a round trip apart. A clause that loses must still consume
+nothing, put nothing and leave FIFO order alone.
+
+The port learns little. It sees a handler with a lock id, but not whether the call has `:default` or
+`:priority`, and it is never told that another clause has won.
+
+## Takes
+
+| Option | Outcome |
+|---|---|
+| Register demand; give the value back if the clause lost | Another client can take the next value first, which breaks FIFO order with no fault. On an unbuffered channel the match completes a put that nobody received. |
+| Prefetch into an ordered local queue | Fast, and `:default` needs no round trip. But values wait in a client that may never ask again, the buffer is larger than declared, and an empty local queue does not mean an empty channel. |
+| Poll while holding the lock of the `alts!`; between polls, wait for a notice that takes nothing | Chosen. No other clause can win during the round trip, so nothing goes back. |
+
+The first two were rejected by these counterexamples, and not built. The costs of the third:
+
+- Every clause blocks its thread for a round trip, since any call might have `:default`. Rebinding
+  core.async's `do-alts` would reveal the options, but would alter the library for the whole process.
+- A thread that completes another clause waits for the lock, and that can be core.async's only timer
+  thread. So the lock is held for at most 100 ms. After that the poll continues unlocked, and a value
+  that loses is given back.
+- The poll waits up to 2 s, so that a failover does not make a channel look empty to `:default`. Paying
+  that on every call would let one dead shard throttle a loop that also serves other channels, so after
+  one timeout the channel's clauses stop waiting until the shard answers.
+- The parked clauses of one client and channel poll one at a time: one value per round trip. Polling
+  for several would hold several `alts!` locks at once, in an order that core.async does not share.
+
+Plain takes cannot lose, so they use demand, and any number of them share one request.
+
+## Puts
+
+Sending first cannot be undone. A clause reserves room, commits, and then sends the value. On an
+unbuffered channel a reservation is granted only while a taker waits; treating it as a buffer of one
+would let a put win against a timeout with nobody receiving.
+
+If the clause commits during the call, the port waits for the put and returns its result, instead of
+calling back. core.async's `do-alts` goes on to later clauses when a port returns nil, and a put on a
+closed local channel reports a result even for a handler that is no longer active.
+
+## Lost clauses
+
+A lost clause leaves a parked notice or reservation on the shard, where it looks like a waiting taker
+or takes the next free room. The client looks for lost clauses before each of its own operations on the
+channel, so a single process never sees them, and on a timer (10 ms, growing to 160 ms) for the sake of
+other clients.
+
+## Checks
+
+`lockstep.async.differential-test` runs seeded programs of 60 steps over four channels on core.async
+and on a cluster, also while servers are killed, and compares every result. Its `alts!` steps use
+`:priority` and `:default`, because a parked `alts!` has no deterministic result. `port-test` covers
+those: a putter and a taker on two clients race 400 clauses against 1 ms timeouts, and the values taken
+must equal the values accepted, in order.
