@@ -62,7 +62,7 @@ final class Session {
     this.random = random;
     this.nonce = createNonce(random);
     this.takers = new Takers(this, scheduler);
-    this.watches = new Watches(this);
+    this.watches = new Watches(this, scheduler);
   }
 
   private static ClientMessage.SessionNonce createNonce(RandomGenerator random) {
@@ -73,7 +73,9 @@ final class Session {
     return id;
   }
 
-  /** Returns whether the session exists on the shard, or is about to. */
+  String describeTimeout(Command command) { return shard.describeTimeout(command); }
+
+ /** Returns whether the session exists on the shard, or is about to. */
   boolean isInUse() {
     return id != 0 || state != State.DETACHED || window.hasUnsent();
   }

@@ -1,5 +1,7 @@
 package lockstep.client.core;
 
+import java.util.Arrays;
+
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,20 @@ final class Watch extends Command implements Cancellable {
 
   boolean hasStarted() {
     return value != null;
+  }
+
+  long getVersion() { return version; }
+
+  /**
+   * Continues from the state that a new subscription found. That has a new version even if nothing
+   * was written, so an equal value is not reported.
+   */
+  void resume(long newVersion, byte[] newValue) {
+    if (Arrays.equals(value, newValue)) {
+      version = Math.max(version, newVersion);
+    } else {
+      advance(newVersion, newValue);
+    }
   }
 
   /** Starts the watch at {@code newVersion}, or reports the change to it. */

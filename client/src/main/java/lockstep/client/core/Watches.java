@@ -2,8 +2,10 @@ package lockstep.client.core;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -12,22 +14,21 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import org.jspecify.annotations.Nullable;
 
-/** The watches of one session. All watches of one object share its subscription on the shard. */
+/**
+ * The watches of one session. All watches of one object share its subscription on the shard.
+ *
+ * <p>A subscription has at most one request in flight, and never abandons it. After a failover the
+ * shard repeats the events that follow a retained result, and with several requests for one object
+ * the client could not tell which result they follow.
+ */
 final class Watches {
   private final Session session;
+  private final Scheduler scheduler;
   private final Map<ObjectName, Subscription> subscriptions = new LinkedHashMap<>();
 
-  /** The watches of one object, and the last state that this session received. */
-  private static final class Subscription {
-    final List<Watch> watches = new ArrayList<>();
-    long version;
-
-    /** Null until the shard has confirmed the subscription to this session. */
-    byte @Nullable [] value;
-  }
-
-  Watches(Session session) {
+  Watches(Session session, Scheduler scheduler) {
     this.session = session;
+    this.scheduler = scheduler;
   }
 
   List<WatchPosition> listPositions() {
@@ -42,116 +43,149 @@ final class Watches {
   }
 
   void add(Watch watch) {
-    subscriptions.computeIfAbsent(watch.name, name -> new Subscription()).watches.add(watch);
-    subscribe(watch);
+    Subscription subscription = subscriptions.computeIfAbsent(watch.name, Subscription::new);
+    subscription.unconfirmedWatches.add(watch);
+    if (watch.deadline != Scheduler.NEVER) {
+      scheduler.loop.schedule(
+          Math.max(0, watch.deadline - scheduler.getTime()),
+          () -> {
+            if (!watch.hasStarted() && remove(watch)) {
+              watch.fail(RequestFailure.createUnavailable(session.describeTimeout(watch)));
+            }
+          });
+    }
+    subscription.sendNextRequest();
   }
 
   /** Returns whether {@code watch} was present. */
   boolean remove(Watch watch) {
     Subscription subscription = subscriptions.get(watch.name);
-    if (subscription == null || !subscription.watches.remove(watch)) {
+    if (subscription == null
+        || !(subscription.confirmedWatches.remove(watch)
+            || subscription.unconfirmedWatches.remove(watch))) {
       return false;
     }
-    if (subscription.watches.isEmpty()) {
-      subscriptions.remove(watch.name);
-      session.submitInternal(
-          new Operation.Unwatch(watch.name), Scheduler.NEVER, Session.IGNORING_HANDLER);
-    }
+    subscription.sendNextRequest();
     return true;
-  }
-
-  private void subscribe(Watch watch) {
-
-    long deadline = watch.hasStarted() ? Scheduler.NEVER : watch.deadline;
-    session.submitInternal(
-        new Operation.Watch(watch.name), deadline, new WatchRequestHandler(watch));
-  }
-
-  private void handleWatching(Watch watch, Result.Watching watching) {
-    Subscription subscription = subscriptions.get(watch.name);
-    if (subscription == null || !subscription.watches.contains(watch)) {
-      return;
-    }
-    if (subscription.value == null) {
-      subscription.version = watching.version();
-      subscription.value = watching.value();
-    }
-    if (subscription.version > watching.version()) {
-      watch.advance(subscription.version, subscription.value);
-    } else {
-      watch.advance(watching.version(), watching.value());
-    }
   }
 
   void handleEvent(ServerMessage.WatchEvent event) {
     Subscription subscription = subscriptions.get(event.name());
-    if (subscription == null || subscription.value == null) {
-      return;
-    }
-    byte[] value = event.value();
-    if (value != null && event.version() <= subscription.version) {
-      return;
-    }
-    subscription.version = event.version();
-    subscription.value = value;
-    for (Watch watch : subscription.watches) {
-      if (watch.hasStarted()) {
-        if (value == null) {
-          watch.reportAbsent();
-        } else {
-          watch.advance(event.version(), value);
-        }
-      }
-    }
-    if (value == null) {
-      subscription.watches.removeIf(Watch::hasStarted);
-      if (subscription.watches.isEmpty()) {
-        subscriptions.remove(event.name());
-      }
+    if (subscription != null && subscription.value != null) {
+      subscription.handleEvent(event.version(), event.value());
     }
   }
 
   /** Subscribes again on the next session. Each watch gets one event for what it missed. */
   void handleSessionExpired() {
-    subscriptions.values().forEach(subscription -> subscription.value = null);
-    for (Subscription subscription : subscriptions.values()) {
-      subscription.watches.stream().filter(Watch::hasStarted).forEach(this::subscribe);
-    }
+    List.copyOf(subscriptions.values()).forEach(Subscription::restart);
   }
 
   void failAll(RequestFailure failure) {
     for (Subscription subscription : subscriptions.values()) {
-      subscription.watches.forEach(watch -> watch.fail(failure));
+      subscription.unconfirmedWatches.addAll(subscription.confirmedWatches);
+      subscription.unconfirmedWatches.forEach(watch -> watch.fail(failure));
+      subscription.unconfirmedWatches.clear();
+      subscription.confirmedWatches.clear();
     }
     subscriptions.clear();
   }
 
-  private final class WatchRequestHandler implements ResultHandler {
-    private final Watch watch;
+  /** The watches of one object, and the last state that this session received. */
+  private final class Subscription implements ResultHandler {
+    final ObjectName name;
 
-    WatchRequestHandler(Watch watch) {
-      this.watch = watch;
+    /** The watches that receive events. */
+    final Set<Watch> confirmedWatches = new LinkedHashSet<>();
+
+    /** The watches that wait for the object's current state. */
+    final Set<Watch> unconfirmedWatches = new LinkedHashSet<>();
+
+    /** The watches that preceded the request in flight; null if there is no such request. */
+    private @Nullable List<Watch> requestingWatches;
+
+    long version;
+
+    /** Null unless the shard sends this session the events after {@link #version}. */
+    byte @Nullable [] value;
+
+    Subscription(ObjectName name) {
+      this.name = name;
+    }
+
+    void sendNextRequest() {
+      if (requestingWatches != null || !equals(subscriptions.get(name))) {
+        return;
+      }
+      if (!unconfirmedWatches.isEmpty()) {
+        requestingWatches = List.copyOf(unconfirmedWatches);
+        session.submitInternal(new Operation.Watch(name), Scheduler.NEVER, this);
+      } else if (confirmedWatches.isEmpty() && value != null) {
+        requestingWatches = List.of();
+        value = null;
+        session.submitInternal(new Operation.Unwatch(name), Scheduler.NEVER, this);
+      } else if (confirmedWatches.isEmpty()) {
+        subscriptions.remove(name);
+      }
+    }
+
+    /** Accounts for the end of the shard's subscription. */
+    void restart() {
+      value = null;
+      unconfirmedWatches.addAll(confirmedWatches);
+      confirmedWatches.clear();
+      sendNextRequest();
+    }
+
+    void handleEvent(long newVersion, byte @Nullable [] newValue) {
+      if (newValue == null) {
+        // While events lag, a watch can start on an object that was created after the deletion.
+        List<Watch> endedWatches =
+            confirmedWatches.stream().filter(watch -> watch.getVersion() < newVersion).toList();
+        endedWatches.forEach(confirmedWatches::remove);
+        endedWatches.forEach(Watch::reportAbsent);
+        restart();
+      } else if (newVersion > version) {
+        version = newVersion;
+        value = newValue;
+        confirmedWatches.forEach(watch -> watch.advance(newVersion, newValue));
+      }
     }
 
     @Override
     public void handleResult(Result result) {
-      if (result instanceof Result.Watching watching) {
-        handleWatching(watch, watching);
-      } else if (result instanceof Result.Failed failed && remove(watch)) {
-        if (failed.kind() == FailureKind.NOT_FOUND) {
-          watch.reportAbsent();
-        } else {
-          watch.fail(RequestFailure.createLimitExceeded(failed.message()));
+      if (result instanceof Result.Watching watching && value == null) {
+        version = watching.version();
+        value = watching.value();
+      }
+      for (Watch watch : requestingWatches == null ? List.<Watch>of() : requestingWatches) {
+        if (unconfirmedWatches.remove(watch)) {
+          reportResult(watch, result);
         }
+      }
+      requestingWatches = null;
+      sendNextRequest();
+    }
+
+    private void reportResult(Watch watch, Result result) {
+      if (result instanceof Result.Watching watching) {
+        confirmedWatches.add(watch);
+        if (value != null && version > watching.version()) {
+          watch.resume(version, value);
+        } else {
+          watch.resume(watching.version(), watching.value());
+        }
+      } else if (result instanceof Result.Failed failed && failed.kind() != FailureKind.NOT_FOUND) {
+        watch.fail(RequestFailure.createLimitExceeded(failed.message()));
+      } else {
+        watch.reportAbsent();
       }
     }
 
-    /** A started watch has no deadline: its request fails only when the session ends. */
+    /** The session has ended, so {@link #restart} or {@link #failAll} deals with the watches. */
     @Override
     public void handleFailure(RequestFailure failure) {
-      if (!watch.hasStarted() && remove(watch)) {
-        watch.fail(RequestFailure.createUnavailable(failure.message()));
-      }
+      requestingWatches = null;
     }
   }
 }
