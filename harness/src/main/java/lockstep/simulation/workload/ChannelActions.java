@@ -210,6 +210,8 @@ final class ChannelActions {
       TransactionBuilder transaction = new TransactionBuilder(context);
       transaction.addRandomSteps();
       transaction.addAck(delivery, value);
+      // The session on the coordinator can expire while the one that holds the delivery lives on.
+      transaction.setUnknownOutcomeHandler(() -> holdDelivery(delivery, value));
       transaction.submitTransaction(result -> handleSettlement(delivery, value, result));
       return;
     }
@@ -306,6 +308,7 @@ final class ChannelActions {
     @Override
     public void handleDrained() {
       finishTake(200 * MILLISECOND);
+ recordCancellation(channel);
       if (!context.isClosing) {
         context.history.addEvent(
             new HistoryEvent.EndOfChannel(channel.id(), scheduler.takeTimestamp()));

@@ -1,5 +1,8 @@
 package lockstep.simulation.workload;
 
+import java.util.Map;
+import java.util.HashMap;
+
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -32,7 +35,9 @@ final class ClientContext {
   /** By id, what the client waits for, other than takes and watch events. */
   final NavigableMap<Long, Object> pendingOperations = new TreeMap<>();
 
-  /** Once set, operations have no timeout and none is cancelled. */
+  final Map<Long, Runnable> unknownOutcomeHandlers = new HashMap<>();
+
+ /** Once set, operations have no timeout and none is cancelled. */
   boolean isFinishing;
 
   boolean isClosing;
@@ -141,9 +146,7 @@ final class ClientContext {
                 handleResult(result);
               } else {
                 finishOperation(id);
-                if (!isClosing) {
-                  recordRevocation();
-                }
+                if (!isClosing) { recordRevocation(); unknownOutcomeHandlers.getOrDefault(id, () -> {}).run(); }
               }
             });
       }
