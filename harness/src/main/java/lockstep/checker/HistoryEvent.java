@@ -82,7 +82,10 @@ public sealed interface HistoryEvent {
   @Tag(9)
   record Quiesced(long time) implements HistoryEvent {}
 
-  /** A take or a poll ended with no value while its demand remained, so its library may return a delivery unseen. */
+  /**
+   * A take or a poll ended with no value while its demand remained, so its library may return a
+   * delivery unseen.
+   */
   @Tag(10)
   record TakeCancelled(int channel, long time) implements HistoryEvent {}
 

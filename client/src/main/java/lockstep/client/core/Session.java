@@ -73,9 +73,11 @@ final class Session {
     return id;
   }
 
-  String describeTimeout(Command command) { return shard.describeTimeout(command); }
+  String describeTimeout(Command command) {
+    return shard.describeTimeout(command);
+  }
 
- /** Returns whether the session exists on the shard, or is about to. */
+  /** Returns whether the session exists on the shard, or is about to. */
   boolean isInUse() {
     return id != 0 || state != State.DETACHED || window.hasUnsent();
   }

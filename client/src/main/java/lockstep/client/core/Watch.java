@@ -1,7 +1,6 @@
 package lockstep.client.core;
 
 import java.util.Arrays;
-
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,9 @@ final class Watch extends Command implements Cancellable {
     return value != null;
   }
 
-  long getVersion() { return version; }
+  long getVersion() {
+    return version;
+  }
 
   /**
    * Continues from the state that a new subscription found. That has a new version even if nothing

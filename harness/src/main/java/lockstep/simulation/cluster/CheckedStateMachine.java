@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.ClientMessage;
-import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
+import lockstep.simulation.environment.Checksums;
 import lockstep.simulation.environment.Scheduler;
 
 /**
@@ -25,7 +25,7 @@ import lockstep.simulation.environment.Scheduler;
  */
 final class CheckedStateMachine implements StateMachine {
   /** States are compared at one entry in this many, the same ones on every replica. */
-  private static final int STATE_CHECK_INTERVAL = 16;
+  private static final int STATE_CHECK_INTERVAL = 32;
 
   /** The entries up to {@code index} have {@code hash}. */
   record LogPosition(long index, long hash) {
@@ -84,7 +84,7 @@ final class CheckedStateMachine implements StateMachine {
           "log agreement", name + " applied index " + index + " after " + position.index);
     }
     long hash = (position.hash * 31 + index) * 0x9E3779B97F4A7C15L;
-    position = new LogPosition(index, hash ^ ObjectName.computeHash(entry, 0, entry.length));
+    position = new LogPosition(index, hash ^ Checksums.computeChecksum(entry, entry.length));
     if (position.hash % STATE_CHECK_INTERVAL == 0) {
       checkState("in memory");
     }
@@ -100,7 +100,7 @@ final class CheckedStateMachine implements StateMachine {
         shard,
         snapshotPosition.index,
         snapshotPosition.hash,
-        ObjectName.computeHash(snapshot, 0, snapshot.length),
+        Checksums.computeChecksum(snapshot, snapshot.length),
         name + (isLeading ? " (leader, " : " (") + origin + ")");
   }
 

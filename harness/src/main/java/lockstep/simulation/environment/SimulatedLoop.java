@@ -43,8 +43,12 @@ public final class SimulatedLoop implements EventLoop {
           long remainingNanos = deadline - nanoTime();
           if (remainingNanos > 0) {
             schedule(remainingNanos, task);
+          } else if (isTurnPending) {
+            tasks.add(task);
           } else {
-            execute(task);
+            tasks.add(task);
+            isTurnPending = true;
+            runTurn();
           }
         });
   }

@@ -3,7 +3,6 @@ package lockstep.simulation.environment;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
-import lockstep.protocol.ObjectName;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +69,7 @@ public final class Socket implements Connection {
     if (!isClosed) {
       byte[] packet = new byte[length + PADDING_BYTES];
       System.arraycopy(frame, 0, packet, 0, length);
-      network.scheduler.addToFingerprint(ObjectName.computeHash(packet, 0, length));
+      network.scheduler.addToFingerprint(Checksums.computeChecksum(packet, length));
       unreadBytes += packet.length;
       sendPacket(packet);
     }

@@ -308,7 +308,7 @@ final class ChannelActions {
     @Override
     public void handleDrained() {
       finishTake(200 * MILLISECOND);
- recordCancellation(channel);
+      recordCancellation(channel);
       if (!context.isClosing) {
         context.history.addEvent(
             new HistoryEvent.EndOfChannel(channel.id(), scheduler.takeTimestamp()));

@@ -1,9 +1,8 @@
 package lockstep.simulation.workload;
 
-import java.util.Map;
 import java.util.HashMap;
-
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -37,7 +36,7 @@ final class ClientContext {
 
   final Map<Long, Runnable> unknownOutcomeHandlers = new HashMap<>();
 
- /** Once set, operations have no timeout and none is cancelled. */
+  /** Once set, operations have no timeout and none is cancelled. */
   boolean isFinishing;
 
   boolean isClosing;
@@ -146,7 +145,10 @@ final class ClientContext {
                 handleResult(result);
               } else {
                 finishOperation(id);
-                if (!isClosing) { recordRevocation(); unknownOutcomeHandlers.getOrDefault(id, () -> {}).run(); }
+                if (!isClosing) {
+                  recordRevocation();
+                  unknownOutcomeHandlers.getOrDefault(id, () -> {}).run();
+                }
               }
             });
       }

@@ -113,7 +113,9 @@ final class TransactionBuilder {
   }
 
   /** Runs {@code handler} if the outcome will never be known. */
-  void setUnknownOutcomeHandler(Runnable handler) { context.unknownOutcomeHandlers.put(id, handler); }
+  void setUnknownOutcomeHandler(Runnable handler) {
+    context.unknownOutcomeHandlers.put(id, handler);
+  }
 
   /** Submits the transaction, and passes its result to {@code onResult} after recording it. */
   void submitTransaction(Consumer<Result> onResult) {
