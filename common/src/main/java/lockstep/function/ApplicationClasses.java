@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lockstep.value.Reflection;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the classes of the application that this process runs. */

@@ -4,6 +4,7 @@ import clojure.lang.Compiler;
 import clojure.lang.Fn;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
+import clojure.lang.PersistentList;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
@@ -133,6 +134,10 @@ final class BuiltIns {
   }
 
   private static @Nullable Var findDefiningVar(Class<?> type) {
+    if (type.isInstance(PersistentList.creator)
+        && type.getEnclosingClass() == PersistentList.class) {
+      return getCoreVar("list"); // The one function that Clojure implements in Java.
+    }
     Matcher matcher = FUNCTION_CLASS_NAME.matcher(type.getName());
     if (!matcher.matches() || !NAMESPACES.contains(matcher.group(1))) {
       return null;

@@ -28,6 +28,7 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.Handle;
+import lockstep.value.Reflection;
 import lockstep.value.StoreMarker;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueLimitException;

@@ -6,6 +6,7 @@ import clojure.lang.KeywordLookupSite;
 import clojure.lang.RestFn;
 import java.util.HashMap;
 import java.util.Map;
+import lockstep.value.Reflection;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;

@@ -11,6 +11,7 @@ import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import lockstep.value.CodeResolver;
+import lockstep.value.Reflection;
 import lockstep.value.StoreMarker;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueOutput;

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
+import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueOutput;
 import lockstep.wire.MalformedDataException;

@@ -2,9 +2,11 @@ package lockstep.function;
 
 import clojure.lang.Compiler;
 import clojure.lang.IRecord;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -265,7 +267,7 @@ final class Reachability {
     }
   }
 
-  /** Treats each string in a method with unhinted interop as the possible name of a method. */
+  /** Treats each string in a method with unhinted interop as the possible name of a member. */
   private void reachReflectiveTargets(ClassModel model, MethodNode method) {
     Set<String> names = new LinkedHashSet<>();
     List<Class<?>> types = new ArrayList<>();
@@ -280,6 +282,15 @@ final class Reachability {
       }
     }
     names.forEach(this::reachCalledName);
+    for (Class<?> record : listener.listRecordClasses()) {
+      if (Arrays.stream(record.getFields()).map(Field::getName).anyMatch(names::contains)
+          || Arrays.stream(record.getDeclaredMethods())
+              .map(Method::getName)
+              .filter(names::contains)
+              .anyMatch(name -> !OVERRIDABLE_METHOD_NAMES.get(record).contains(name))) {
+        reachType(record);
+      }
+    }
     for (Class<?> type : types) {
       if (!type.isArray() && !BuiltIns.isBuiltInClass(type)) {
         if (names.contains("<init>")) {

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings({"rawtypes", "unchecked"})
 public abstract class GenericRecord extends AbstractMap<Object, Object>
     implements IRecord, IPersistentMap, IObj, IHashEq, Cloneable {
-  private String typeName = "";
+  record Descriptor(String name, boolean overridesToString) {}
+
+  private Descriptor descriptor = new Descriptor("", false);
   private IPersistentMap fields = PersistentArrayMap.EMPTY;
   private @Nullable IPersistentMap extensions;
   private @Nullable IPersistentMap metadata;
@@ -38,13 +40,13 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   /** Returns a record of the same class with the given content. */
   final GenericRecord createCopy(
-      String newTypeName,
+      Descriptor newDescriptor,
       IPersistentMap newFields,
       @Nullable IPersistentMap newExtensions,
       @Nullable IPersistentMap newMetadata) {
     try {
       GenericRecord copy = (GenericRecord) clone();
-      copy.typeName = newTypeName;
+      copy.descriptor = newDescriptor;
       copy.fields = newFields;
       copy.extensions = RT.count(newExtensions) == 0 ? null : newExtensions;
       copy.metadata = newMetadata;
@@ -54,8 +56,8 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
     }
   }
 
-  final String getTypeName() {
-    return typeName;
+  final Descriptor getDescriptor() {
+    return descriptor;
   }
 
   final IPersistentMap getFields() {
@@ -84,8 +86,9 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
   @Override
   public IPersistentMap assoc(Object key, Object value) {
     return fields.containsKey(key)
-        ? createCopy(typeName, fields.assoc(key, value), extensions, metadata)
-        : createCopy(typeName, fields, (IPersistentMap) RT.assoc(extensions, key, value), metadata);
+        ? createCopy(descriptor, fields.assoc(key, value), extensions, metadata)
+        : createCopy(
+            descriptor, fields, (IPersistentMap) RT.assoc(extensions, key, value), metadata);
   }
 
   @Override
@@ -99,7 +102,7 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
   @Override
   public IPersistentMap without(Object key) {
     if (!fields.containsKey(key)) {
-      return createCopy(typeName, fields, (IPersistentMap) RT.dissoc(extensions, key), metadata);
+      return createCopy(descriptor, fields, (IPersistentMap) RT.dissoc(extensions, key), metadata);
     }
     IObj plainMap = (IObj) PersistentArrayMap.EMPTY.cons(seq());
     return ((IPersistentMap) plainMap.withMeta(metadata)).without(key);
@@ -121,7 +124,7 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   @Override
   public IPersistentCollection empty() {
-    throw new UnsupportedOperationException("Can't create empty: " + typeName);
+    throw new UnsupportedOperationException("Can't create empty: " + descriptor.name());
   }
 
   @Override
@@ -183,20 +186,20 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   @Override
   public IObj withMeta(IPersistentMap newMetadata) {
-    return createCopy(typeName, fields, extensions, newMetadata);
+    return createCopy(descriptor, fields, extensions, newMetadata);
   }
 
   @Override
   public boolean equiv(Object other) {
     return other instanceof GenericRecord record
-        && typeName.equals(record.typeName)
+        && descriptor.name().equals(record.descriptor.name())
         && fields.equiv(record.fields)
         && Util.equiv(extensions, record.extensions);
   }
 
   @Override
   public int hasheq() {
-    return Symbol.intern(null, typeName).hasheq() ^ APersistentMap.mapHasheq(this);
+    return Symbol.intern(null, descriptor.name()).hasheq() ^ APersistentMap.mapHasheq(this);
   }
 
   @Override
@@ -211,6 +214,12 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   @Override
   public String toString() {
-    return typeName + "@" + Integer.toHexString(hashCode());
+    if (descriptor.overridesToString()) {
+      throw new UnsupportedOperationException(
+          "the record "
+              + descriptor.name()
+              + " overrides toString, and its class is absent here; refer to the class in the function, for example with instance?");
+    }
+    return descriptor.name() + "@" + Integer.toHexString(hashCode());
   }
 }

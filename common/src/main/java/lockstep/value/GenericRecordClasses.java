@@ -40,7 +40,10 @@ final class GenericRecordClasses {
   private GenericRecordClasses() {}
 
   static GenericRecord createRecord(
-      String typeName, IPersistentMap fields, @Nullable IPersistentMap extensions) {
+      GenericRecord.Descriptor descriptor,
+      IPersistentMap fields,
+      @Nullable IPersistentMap extensions) {
+    String typeName = descriptor.name();
     GenericRecord prototype = PROTOTYPES.get(typeName);
     if (prototype == null) {
       prototype =
@@ -48,7 +51,7 @@ final class GenericRecordClasses {
               ? PROTOTYPES.computeIfAbsent(typeName, GenericRecordClasses::createPrototype)
               : UNNAMED;
     }
-    return prototype.createCopy(typeName, fields, extensions, null);
+    return prototype.createCopy(descriptor, fields, extensions, null);
   }
 
   /** Uses Clojure's copy of ASM, so that the codec depends on nothing else. */

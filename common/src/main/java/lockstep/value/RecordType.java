@@ -37,6 +37,7 @@ final class RecordType {
       };
 
   private final boolean isJavaRecord;
+  private final boolean overridesToString;
   private final Keyword[] keys;
   private final Constructor<?> constructor;
 
@@ -45,6 +46,8 @@ final class RecordType {
 
   private RecordType(Class<?> type) throws ReflectiveOperationException {
     isJavaRecord = type.isRecord();
+    overridesToString =
+        !isJavaRecord && type.getMethod("toString").getDeclaringClass() != Object.class;
     if (isJavaRecord) {
       RecordComponent[] components = type.getRecordComponents();
       keys = new Keyword[components.length];
@@ -80,7 +83,8 @@ final class RecordType {
     writer.writeMetadata(RT.meta(record));
     writer.output.writeByte(Tags.RECORD);
     if (record instanceof GenericRecord generic) {
-      writer.output.writeString(generic.getTypeName());
+      writer.output.writeString(generic.getDescriptor().name());
+      writer.writeValue(generic.getDescriptor().overridesToString());
       writer.output.writeVarLong(generic.getFields().count());
       generic.forEachField(writer::writeEntry);
       writer.writeValue(generic.getExtensions());
@@ -96,6 +100,7 @@ final class RecordType {
   }
 
   private void writeContent(ValueWriter writer, Object record) throws IllegalAccessException {
+    writer.writeValue(overridesToString);
     writer.output.writeVarLong(keys.length);
     for (int index = 0; index < keys.length; index++) {
       writer.writeEntry(
@@ -107,6 +112,7 @@ final class RecordType {
 
   static Object readRecord(ValueReader reader) {
     String typeName = reader.readString();
+    boolean overridesToString = reader.readValue(Boolean.class);
     @Nullable Object[] entries = reader.readValues(reader.readCount(2));
     for (int index = 0; index < entries.length; index += 2) {
       ValueReader.requireType(entries[index], Keyword.class);
@@ -116,14 +122,17 @@ final class RecordType {
         encodedExtensions == null
             ? null
             : ValueReader.requireType(encodedExtensions, IPersistentMap.class);
-    Class<?> type = reader.codeResolver.findClass(typeName);
+    Class<?> type = reader.findClass(typeName);
     Object record = null;
     if (type != null && isRecord(type) && !Modifier.isAbstract(type.getModifiers())) {
       record = TYPES.get(type).createRecord(entries, extensions);
     }
     return record != null
         ? record
-        : GenericRecordClasses.createRecord(typeName, new PersistentArrayMap(entries), extensions);
+        : GenericRecordClasses.createRecord(
+            new GenericRecord.Descriptor(typeName, overridesToString),
+            new PersistentArrayMap(entries),
+            extensions);
   }
 
   /** Returns null if this version of the class cannot hold the entries. */

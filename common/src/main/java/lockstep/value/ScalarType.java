@@ -38,6 +38,11 @@ final class ScalarType<T> {
   /** Hashing a decimal takes time quadratic in its size. The limit allows 39,000 digits. */
   private static final int MAX_DECIMAL_BITS = 1 << 17;
 
+  /** Printing an integer and compiling a pattern take superlinear time that no step limit sees. */
+  private static final int MAX_INTEGER_BITS = 1 << 19;
+
+  private static final int MAX_PATTERN_LENGTH = 1 << 15;
+
   /** The index of a type is part of the wire and disk formats. */
   private static final List<ScalarType<?>> TYPES =
       List.of(
@@ -90,7 +95,9 @@ final class ScalarType<T> {
           new ScalarType<>(
               Pattern.class,
               ScalarType::writePattern,
-              reader -> Pattern.compile(reader.readString(), reader.input.readVarInt())),
+              reader ->
+                  Pattern.compile(
+                      checkPatternLength(reader.readString()), reader.input.readVarInt())),
           asText(URI.class, URI::create),
           asText(MathContext.class, MathContext::new),
           new ScalarType<>(
@@ -183,29 +190,42 @@ final class ScalarType<T> {
   }
 
   private static void writeInteger(ValueOutput output, BigInteger value) {
-    output.writeBytes(value.toByteArray());
+    output.writeBytes(checkBitLength(value, MAX_INTEGER_BITS).toByteArray());
   }
 
   private static BigInteger readInteger(ValueReader reader) {
-    return new BigInteger(reader.input.readBytes());
+    return checkBitLength(new BigInteger(reader.input.readBytes()), MAX_INTEGER_BITS);
   }
 
   private static void writeDecimal(ValueOutput output, BigDecimal value) {
-    writeInteger(output, checkDecimalSize(value.unscaledValue()));
+    writeInteger(output, checkBitLength(value.unscaledValue(), MAX_DECIMAL_BITS));
     output.writeSignedLong(value.scale());
   }
 
   private static BigDecimal readDecimal(ValueReader reader) {
     return new BigDecimal(
-        checkDecimalSize(readInteger(reader)), Math.toIntExact(reader.readSignedLong()));
+        checkBitLength(readInteger(reader), MAX_DECIMAL_BITS),
+        Math.toIntExact(reader.readSignedLong()));
   }
 
-  private static BigInteger checkDecimalSize(BigInteger unscaledValue) {
-    if (unscaledValue.bitLength() > MAX_DECIMAL_BITS) {
+  private static BigInteger checkBitLength(BigInteger value, int maxBits) {
+    if (value.bitLength() > maxBits) {
       throw new ValueLimitException(
-          "a BigDecimal exceeds the limit of " + MAX_DECIMAL_BITS + " bits; round it");
+          "a number of "
+              + value.bitLength()
+              + " bits exceeds the limit of "
+              + maxBits
+              + "; round it");
     }
-    return unscaledValue;
+    return value;
+  }
+
+  private static String checkPatternLength(String text) {
+    if (text.length() > MAX_PATTERN_LENGTH) {
+      throw new ValueLimitException(
+          "a regular expression exceeds the limit of " + MAX_PATTERN_LENGTH + " characters");
+    }
+    return text;
   }
 
   private static void writeRatio(ValueOutput output, Ratio value) {
@@ -228,7 +248,7 @@ final class ScalarType<T> {
   }
 
   private static void writePattern(ValueOutput output, Pattern pattern) {
-    output.writeString(pattern.pattern());
+    output.writeString(checkPatternLength(pattern.pattern()));
     // flags() includes the embedded flags, as in a(?i)b, which must not apply to the whole pattern.
     int flags = pattern.flags();
     boolean hasOnlyEmbeddedFlags = flags == 0 || flags == findEmbeddedFlags(pattern);

@@ -1,11 +1,9 @@
 package lockstep.value;
 
 import clojure.lang.APersistentVector;
-import clojure.lang.Cycle;
 import clojure.lang.IMapEntry;
 import clojure.lang.IPersistentCollection;
 import clojure.lang.ISeq;
-import clojure.lang.Iterate;
 import clojure.lang.PersistentHashSet;
 import clojure.lang.PersistentList;
 import clojure.lang.PersistentQueue;
@@ -30,7 +28,7 @@ enum ValueKind {
   LIST,
   QUEUE,
   SEQ,
-  INFINITE_SEQ,
+
   RECORD,
   EXCEPTION,
   ARRAY,
@@ -96,8 +94,6 @@ enum ValueKind {
       return LIST;
     } else if (type == PersistentQueue.class) {
       return QUEUE;
-    } else if (type == Iterate.class || type == Cycle.class) {
-      return INFINITE_SEQ;
     }
     return ISeq.class.isAssignableFrom(type) ? SEQ : OTHER;
   }

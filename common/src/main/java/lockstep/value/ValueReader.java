@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.wire.MalformedDataException;
@@ -46,6 +47,9 @@ public class ValueReader {
   protected final HandleResolver handleResolver;
   final CodeResolver codeResolver;
   private int depth;
+  private int largeObjectCount;
+  private String lastClassName = "";
+  private @Nullable Class<?> lastClass;
 
   /** Each element takes a byte, so the counts of all collections cannot sum to more than this. */
   private int remainingElementCount;
@@ -105,8 +109,12 @@ public class ValueReader {
 
   /** Returns the JDK or application class {@code name}, or null if it is absent. */
   final @Nullable Class<?> findClass(String name) {
-    Class<?> type = JavaValues.findBuiltInClass(name);
-    return type != null ? type : codeResolver.findClass(name);
+    if (!name.equals(lastClassName)) {
+      Class<?> type = JavaValues.findBuiltInClass(name);
+      lastClass = type != null ? type : codeResolver.findClass(name);
+      lastClassName = name;
+    }
+    return lastClass;
   }
 
   private @Nullable Object readTagged(int tag) {
@@ -153,6 +161,9 @@ public class ValueReader {
       case Tags.SYMBOL -> readSymbol();
       case Tags.SCALAR -> {
         Object scalar = ScalarType.readScalar(this);
+        if (scalar instanceof Pattern) {
+          countLargeObject();
+        }
         yield scalar instanceof Date ? reportMutable(scalar) : scalar;
       }
       case Tags.BYTES -> reportMutable(input.readBytes());
@@ -165,13 +176,22 @@ public class ValueReader {
       case Tags.SEQ -> requireType(readSeq(), ISeq.class);
       case Tags.LAZY_SEQ -> createLazySeq(readSeq());
       case Tags.RECORD -> RecordType.readRecord(this);
-      case Tags.EXCEPTION -> Exceptions.readException(this);
+      case Tags.EXCEPTION -> {
+        countLargeObject();
+        yield Exceptions.readException(this);
+      }
       case Tags.ARRAY -> reportMutable(JavaValues.readArray(this));
       case Tags.ENUM -> JavaValues.readEnum(this);
       case Tags.JAVA_COLLECTION -> reportMutable(JavaValues.readCollection(this));
       case Tags.OPTIONAL -> Optional.ofNullable(readValue());
       default -> readExtension(tag);
     };
+  }
+
+  private void countLargeObject() {
+    if (++largeObjectCount > ValueWriter.MAX_LARGE_OBJECT_COUNT) {
+      throw new MalformedDataException("too many exceptions and regular expressions");
+    }
   }
 
   private Object reportMutable(Object value) {

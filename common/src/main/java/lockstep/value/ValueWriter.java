@@ -2,12 +2,14 @@ package lockstep.value;
 
 import clojure.lang.AFn;
 import clojure.lang.Counted;
+import clojure.lang.Cycle;
 import clojure.lang.IKVReduce;
 import clojure.lang.IMapEntry;
 import clojure.lang.IMeta;
 import clojure.lang.IPersistentMap;
 import clojure.lang.IPersistentVector;
 import clojure.lang.ISeq;
+import clojure.lang.Iterate;
 import clojure.lang.Keyword;
 import clojure.lang.LazySeq;
 import clojure.lang.PersistentArrayMap;
@@ -17,10 +19,13 @@ import clojure.lang.PersistentTreeSet;
 import clojure.lang.PersistentVector;
 import clojure.lang.RT;
 import clojure.lang.Reflector;
+import clojure.lang.Repeat;
 import clojure.lang.Symbol;
+import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes values. A subclass adds the types that only calls may hold. Not thread-safe. */
@@ -28,9 +33,15 @@ public class ValueWriter {
   /** Deepest nesting of collections, records and closures. */
   public static final int MAX_DEPTH = 512;
 
+  /** Most exceptions and patterns in one value. Each takes kilobytes of memory once decoded. */
+  static final int MAX_LARGE_OBJECT_COUNT = 8192;
+
+  private static final Field REPEAT_COUNT = Reflection.getField(Repeat.class, "count");
+
   protected final ValueOutput output;
   private final CodeResolver codeResolver;
   private int depth;
+  private int largeObjectCount;
 
   private final AFn entryWriter =
       new AFn() {
@@ -115,6 +126,8 @@ public class ValueWriter {
       case SCALAR -> {
         if (value instanceof Date) {
           onMutableValue(value);
+        } else if (value instanceof Pattern) {
+          countLargeObject();
         }
         ScalarType.writeScalar(output, value);
       }
@@ -152,12 +165,12 @@ public class ValueWriter {
         writeEntry(((IMapEntry) value).key(), ((IMapEntry) value).val());
       }
       case SEQ -> writeSeq((ISeq) value);
-      case INFINITE_SEQ ->
-          throw new ValueLimitException(
-              "an infinite sequence (from range, iterate or cycle) cannot be encoded; bound it"
-                  + " with take");
+
       case RECORD -> RecordType.writeRecord(this, value);
-      case EXCEPTION -> Exceptions.writeException(this, (Throwable) value);
+      case EXCEPTION -> {
+        countLargeObject();
+        Exceptions.writeException(this, (Throwable) value);
+      }
       case ARRAY -> JavaValues.writeArray(this, value);
       case ENUM -> JavaValues.writeEnum(this, value);
       case JAVA_COLLECTION -> JavaValues.writeCollection(this, value);
@@ -237,9 +250,29 @@ public class ValueWriter {
     writeMetadata(RT.meta(sequence));
     output.writeByte(sequence instanceof LazySeq ? Tags.LAZY_SEQ : Tags.SEQ);
     for (ISeq rest = sequence.seq(); rest != null; rest = rest.next()) {
+      if (isInfinite(rest)) {
+        throw new ValueLimitException(
+            "an infinite sequence (from range, iterate, repeat or cycle) cannot be encoded; bound it with take");
+      }
       writeValue(rest.first());
     }
     output.writeByte(Tags.END_OF_SEQ);
+  }
+
+  private static boolean isInfinite(ISeq sequence) {
+    return sequence instanceof Iterate
+        || sequence instanceof Cycle
+        || (sequence instanceof Repeat
+            && (long) Reflection.getRequiredValue(REPEAT_COUNT, sequence) < 0);
+  }
+
+  private void countLargeObject() {
+    if (++largeObjectCount > MAX_LARGE_OBJECT_COUNT) {
+      throw new ValueLimitException(
+          "the value holds more than "
+              + MAX_LARGE_OBJECT_COUNT
+              + " exceptions and regular expressions; store them as text");
+    }
   }
 
   private void writeClojureComparator(Comparator<?> comparator) {

@@ -23,6 +23,24 @@
   (is (nil? (get-bundle-id inc)))
   (is (nil? (get-bundle-id update :k + 1 (corpus/->Point 1 2) (sorted-set-by > 1)))))
 
+(deftest allowed-core-functions-travel-by-name
+  ;; The first four carry the hierarchy, and the last two are closures that comp created.
+  (let [shipped-names '#{isa? parents ancestors descendants not-any? not-every?}
+        calls (for [namespace '[clojure.core clojure.math clojure.set clojure.string clojure.walk]
+                    [symbol var] (ns-publics namespace)
+                    :when (and (fn? @var) (not (:macro (meta var))) (not (shipped-names symbol)))
+                    :let [call (try (encode-call var @var) (catch VerificationException _ nil))]
+                    :when call]
+                [var call])]
+    (is (< 400 (count calls)))
+    (doseq [[var ^CapturedCall call] calls]
+      (is (nil? (.bundle call)) var)
+      (is (= [var @var] (seq (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))))))))
+
+(deftest a-missing-to-string-is-an-error
+  (is (thrown-with-msg? UnsupportedOperationException #"Money overrides toString" (run-shipped str (corpus/->Money 5))))
+  (is (= "$0.05" (run-shipped #(when (instance? lockstep.function.corpus.Money %) (str %)) (corpus/->Money 5)))))
+
 (deftest captured-values-do-not-change-the-bundle
   (let [create-adder (fn [n] #(+ % n))]
     (is (identical? (.bundle (encode-call (create-adder 1))) (.bundle (encode-call (create-adder 2)))))

@@ -171,6 +171,12 @@
   (is (thrown? ValueLimitException (encode-value (repeatedly (constantly "an endless sequence")))))
   (is (thrown? ValueLimitException (encode-value (nth (iterate #(vector % %) "shared") 60)))))
 
+(deftest expensive-values-are-refused
+  (doseq [value [(cons 1 (repeat 1)) (cycle [1]) (.shiftLeft BigInteger/ONE 524288)
+                 (bigdec (.shiftLeft BigInteger/ONE 131072)) (re-pattern (apply str (repeat 16385 "a|")))
+                 (repeat 8193 #"a") (repeat 8193 (Error.))]]
+    (is (thrown? ValueLimitException (encode-value value)))))
+
 (deftest unsupported-values-report-their-path
   (is (thrown-with-msg? UnencodableValueException #"^key :a -> key :b -> .*functions and Vars cannot be stored"
                         (encode-value {:a [{:b inc}]})))
@@ -185,7 +191,7 @@
 (deftest repeated-tags-fail-cleanly
   (doseq [tag (range 256)
           pattern [[tag] [tag 1] [tag 0xFF 0xFF 0x03]]]
-    (is (= :refused (decode-untrusted server-codec (byte-array 200000 (map unchecked-byte (cycle pattern)))))
+    (is (= :refused (decode-untrusted server-codec (byte-array 20000 (map unchecked-byte (cycle pattern)))))
         pattern)))
 
 (deftest mutated-input-fails-cleanly

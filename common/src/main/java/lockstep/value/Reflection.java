@@ -1,4 +1,4 @@
-package lockstep.function;
+package lockstep.value;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -6,10 +6,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reflective access to members whose absence is a programming error. */
-final class Reflection {
+public final class Reflection {
   private Reflection() {}
 
-  static Field getField(Class<?> type, String name) {
+  public static Field getField(Class<?> type, String name) {
     try {
       Field field = type.getDeclaredField(name);
       field.setAccessible(true);
@@ -19,7 +19,7 @@ final class Reflection {
     }
   }
 
-  static <T> Constructor<T> getConstructor(Class<T> type, Class<?>... parameterTypes) {
+  public static <T> Constructor<T> getConstructor(Class<T> type, Class<?>... parameterTypes) {
     try {
       Constructor<T> constructor = type.getDeclaredConstructor(parameterTypes);
       constructor.setAccessible(true);
@@ -30,7 +30,7 @@ final class Reflection {
   }
 
   /** Reads an accessible {@code field} of {@code instance}, which is null for a static field. */
-  static @Nullable Object getValue(Field field, @Nullable Object instance) {
+  public static @Nullable Object getValue(Field field, @Nullable Object instance) {
     try {
       return field.get(instance);
     } catch (IllegalAccessException e) {
@@ -38,7 +38,7 @@ final class Reflection {
     }
   }
 
-  static Object getRequiredValue(Field field, @Nullable Object instance) {
+  public static Object getRequiredValue(Field field, @Nullable Object instance) {
     return Objects.requireNonNull(getValue(field, instance));
   }
 }
