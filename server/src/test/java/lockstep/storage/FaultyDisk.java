@@ -64,6 +64,21 @@ final class FaultyDisk implements Disk {
     files.get(name).durable = content.clone();
   }
 
+  void removeFile(String name) { files.remove(name); }
+
+  /** Gives the file another identity. */
+  void replaceWithCopy(String name) {
+    byte[] content = getContent(name);
+    files.put(name, new Inode(++inodeCount));
+    setContent(name, content);
+  }
+
+  /** Gives the file the content and the identity that it has in {@code backup}. */
+  void restoreFile(String name, FaultyDisk backup) {
+    files.put(name, new Inode(backup.files.get(name).number));
+    setContent(name, backup.getContent(name));
+  }
+
   /** Returns a disk with the same content, whose files have the same identities. */
   FaultyDisk cloneDisk() {
     FaultyDisk clone = new FaultyDisk();
