@@ -46,10 +46,10 @@ final class FaultyDisk implements Disk {
     for (String name : names) {
       Inode inode = (random.nextBoolean() ? files : durableFiles).get(name);
       if (inode != null) {
-        inode.losePower(random);
-        survivors.put(name, inode);
-      }
-    }
+        survivors.put(name, inode); } }
+    // A rename is atomic: the file cannot lose both its old and its new name.
+    files.forEach((name, inode) -> { if (durableFiles.containsValue(inode) && !survivors.containsValue(inode)) { survivors.put(name, inode); } });
+    survivors.values().forEach(inode -> inode.losePower(random));
     files = survivors;
     durableFiles = new TreeMap<>(survivors);
   }
