@@ -9,7 +9,8 @@
             (swap! counter inc))))"
   (:import (java.util.function Consumer)
            (lockstep.local LocalClusterOptions)
-           (lockstep.testing TestCluster)))
+           (lockstep.testing TestCluster)
+           (lockstep.transport CredentialRole)))
 
 (set! *warn-on-reflection* true)
 
@@ -19,11 +20,12 @@
     :shards (.setShardCount options (int value))
     :replicas (.setReplicaCount options (int value))
     :processes? (.setInProcess options (not value))
+    :tls? (when value (.enableTls options))
     :properties (doseq [[property-key property-value] value]
                   (.setProperty options (name property-key) (str property-value)))
     (throw (IllegalArgumentException.
             (str "unknown cluster option " (pr-str option)
-                 ": expected :nodes, :shards, :replicas, :processes? or :properties")))))
+                 ": expected :nodes, :shards, :replicas, :processes?, :tls? or :properties")))))
 
 (defn start-cluster
   "Starts a cluster and returns it once every shard has a leader. Closing it stops
@@ -33,6 +35,7 @@
   :shards      default 8
   :replicas    default 3, or :nodes if that is lower
   :processes?  true runs each server in a process of its own
+  :tls?        true turns on mutual TLS; see client-credential
   :properties  a map of server settings, such as {:taker-timeout-ms 1000}"
   (^TestCluster [] (start-cluster {}))
   (^TestCluster [options]
@@ -52,6 +55,11 @@
   "Returns the server list to pass to lockstep.core/connect."
   [^TestCluster cluster]
   (.getServerList cluster))
+
+(defn client-credential
+  "Returns the path to pass to lockstep.core/connect as :tls, or nil without TLS."
+  [^TestCluster cluster]
+  (.getCredentialFile cluster CredentialRole/CLIENT))
 
 (defn find-leader
   "Returns the id of the server that leads the object named `object-name`."

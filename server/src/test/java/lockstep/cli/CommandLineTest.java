@@ -1,0 +1,211 @@
+package lockstep.cli;
+
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
+import lockstep.transport.NettyNetwork;
+import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import lockstep.server.ConfigurationFile;
+import lockstep.server.Server;
+import lockstep.server.ServerConfiguration;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class CommandLineTest {
+  private record Outcome(int exitCode, String output, String errors) {
+    JsonObject parseJson() {
+      assertThat(exitCode).as(errors).isZero();
+      return JsonParser.parseString(output).getAsJsonObject();
+    }
+
+    void assertFailure(int expectedExitCode, String expectedMessage) {
+      assertThat(errors).startsWith("error: ").contains(expectedMessage).doesNotContain("\tat ");
+      assertThat(exitCode).isEqualTo(expectedExitCode);
+      assertThat(output).isEmpty();
+    }
+  }
+
+  @TempDir Path directory;
+
+  private final List<Server> servers = new ArrayList<>();
+  private final Queue<Throwable> serverFailures = new ConcurrentLinkedQueue<>();
+
+  @AfterEach
+  void stopServers() throws IOException {
+    for (Server server : servers) {
+      server.close();
+    }
+    assertThat(serverFailures).isEmpty();
+  }
+
+  private static Outcome runCommand(Object... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(List.of(arguments).stream().map(String::valueOf).toArray(String[]::new));
+    return new Outcome(exitCode, output.toString(), errors.toString());
+  }
+
+  private static ServerSocket bindFreePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+
+  private static String findFreeAddress() throws IOException {
+    try (ServerSocket socket = bindFreePort()) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+
+  private Path writeConfiguration(String name, int nodeId, String address, String... extraLines)
+      throws IOException {
+    List<String> lines = new ArrayList<>(List.of(extraLines));
+    lines.addAll(
+        List.of(
+            "node-id=" + nodeId,
+            "data-directory=" + name,
+            "listen-address=" + address,
+            "event-loop-count=1"));
+    return Files.write(directory.resolve(name + ".properties"), lines);
+  }
+
+  private String startServer(String name, int nodeId, String... extraLines) throws IOException {
+    String address = findFreeAddress();
+    ConfigurationFile file = ConfigurationFile.read(writeConfiguration(name, nodeId, address, extraLines));
+    servers.add(Server.start(ServerConfiguration.parse(file), serverFailures::add));
+    return address;
+  }
+
+  @Test
+  void exitsWithStatusTwoOnBadUsage() {
+    runCommand().assertFailure(2, "subcommand");
+    runCommand("stauts").assertFailure(2, "status");
+    runCommand("status").assertFailure(2, "--servers");
+    runCommand("status", "--servers", "localhost").assertFailure(2, "expected HOST:PORT");
+    runCommand("init", "--servers", "127.0.0.1:1", "--shards", 0).assertFailure(2, "shard count 0");
+    Path unused = directory.resolve("unused");
+    runCommand("dev", "--data-dir", unused, "--nodes", 0).assertFailure(2, "node count 0");
+    runCommand("dev", "--data-dir", unused, "--replicas", 5).assertFailure(2, "replica count 5");
+    runCommand("dev", "--data-dir", unused, "--base-port", 65_535).assertFailure(2, "port 65536");
+    runCommand("certificates", "--directory", unused, "--client", "../a").assertFailure(2, "client name");
+    assertThat(unused).doesNotExist();
+  }
+
+  @Test
+  void namesTheServersThatDidNotAnswer() throws IOException {
+    String address = findFreeAddress();
+    runCommand("status", "--servers", address).assertFailure(1, "no server answered: " + address);
+  }
+
+  @Test
+  void changesNothingWhenThePortIsInUse() throws IOException {
+    try (ServerSocket occupied = bindFreePort()) {
+      String address = "127.0.0.1:" + occupied.getLocalPort();
+      runCommand("server", "--config", writeConfiguration("a", 0, address))
+          .assertFailure(1, "cannot listen on " + address);
+      assertThat(directory.resolve("a/node.meta")).doesNotExist();
+      Path cluster = directory.resolve("cluster");
+      runCommand("dev", "--data-dir", cluster, "--base-port", occupied.getLocalPort())
+          .assertFailure(1, "cannot listen on " + address);
+      assertThat(cluster).doesNotExist();
+    }
+  }
+
+  @Test
+  void refusesADataDirectoryThatIsInUseOrForeign() throws IOException {
+    startServer("a", 0);
+    runCommand("server", "--config", writeConfiguration("a", 0, findFreeAddress()))
+        .assertFailure(1, "in use by another server");
+    servers.get(0).close();
+    runCommand("server", "--config", writeConfiguration("a", 0, findFreeAddress(), "cluster-name=b"))
+        .assertFailure(1, "belongs to node 0 of cluster \"lockstep\"");
+  }
+
+  @Test
+  void createsAClusterOnceHoweverOftenInitRuns() throws IOException {
+    String first = startServer("a", 0);
+    String all = first + "," + startServer("b", 1) + "," + startServer("c", 7);
+    runCommand("status", "--servers", first).assertFailure(1, "lockstep init");
+    runCommand("init", "--servers", all + "," + findFreeAddress()).assertFailure(1, "no answer from");
+    runCommand("init", "--servers", all + "," + startServer("d", 1)).assertFailure(1, "both have node-id 1");
+
+    assertThat(runCommand("init", "--servers", all, "--shards", 4).output()).isEqualTo("ready " + all + "\n");
+    JsonObject created = runCommand("status", "--servers", first, "--json").parseJson();
+    assertThat(created.getAsJsonArray("shards")).hasSize(4);
+    assertThat(runCommand("init", "--servers", all).exitCode()).isZero();
+    runCommand("init", "--servers", all, "--shards", 5).assertFailure(1, "cannot change to 5");
+    assertThat(runCommand("status", "--servers", all, "--json").parseJson().get("cluster_id"))
+        .isEqualTo(created.get("cluster_id"));
+  }
+
+  @Test
+  void reportsStatusAndLocationAsServersFail() throws IOException {
+    try (TestCluster cluster = TestCluster.start()) {
+      String all = cluster.getServerList();
+      cluster.awaitHealthy();
+      JsonObject status = runCommand("status", "--servers", all, "--json").parseJson();
+      assertThat(status.getAsJsonArray("shards").get(0).getAsJsonObject().keySet())
+          .contains("id", "leader", "replicas", "session_count", "retained_result_count");
+      JsonObject location = runCommand("locate", "@driver/7", "--servers", all, "--json").parseJson();
+      assertThat(location.keySet()).containsExactly("shard", "leader", "replicas");
+      assertThat(location.get("replicas")).hasToString("[0,1,2]");
+
+      cluster.kill(1);
+      status = runCommand("status", "--servers", all, "--json").parseJson();
+      assertThat(status.get("healthy").getAsBoolean()).isFalse();
+      assertThat(status.getAsJsonArray("nodes"))
+          .extracting(node -> node.getAsJsonObject().get("up").getAsBoolean())
+          .containsExactly(true, false, true);
+      assertThat(runCommand("status", "--servers", all).output()).contains("UNHEALTHY", "DOWN");
+
+      cluster.kill(2);
+      cluster
+          .getAdmin()
+          .awaitStatus("no leader", Duration.ofSeconds(30), state -> state.countShardsWithLeader() == 0);
+      location = runCommand("locate", "a", "--servers", all, "--json").parseJson();
+      assertThat(location.get("leader").isJsonNull()).isTrue();
+      assertThat(location.get("replicas")).hasToString("[0,1,2]");
+    }
+  }
+
+  @Test
+  void administersATlsClusterOnlyWithAnAdministratorCredential() throws IOException {
+    assertThat(runCommand("certificates", "--directory", directory).output().lines()).hasSize(3);
+    String address = startServer("a", 0, "tls-credential-file=node-default.pem");
+    Path administrator = directory.resolve("administrator-default.pem");
+    Path client = directory.resolve("client-default.pem");
+    runCommand("init", "--servers", address).assertFailure(1, "requires TLS");
+    runCommand("init", "--servers", address, "--tls", client)
+        .assertFailure(1, "does not have the role administrator");
+    assertThat(runCommand("init", "--servers", address, "--tls", administrator).exitCode()).isZero();
+
+    // Unlike the command, this client does not check its own role, so the server has to.
+    NettyNetwork clientNetwork = NettyNetwork.create(client, CredentialRole.CLIENT);
+    try (ClusterAdmin admin = new ClusterAdmin(Address.parseList(address), clientNetwork)) {
+      assertThatThrownBy(admin::getStatus)
+          .hasMessageContaining("CN=default,OU=client does not have the role administrator");
+    }
+  }
+}
