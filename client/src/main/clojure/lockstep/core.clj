@@ -45,18 +45,23 @@
   if none answers within the timeout.
 
   Options:
-    :timeout-ms  how long connecting, and each operation, waits for the cluster (default 30000)"
+    :timeout-ms  how long connecting, and each operation, waits for the cluster (default 30000)
+    :tls         the path of a client credential from `lockstep certificates`, for mutual TLS"
   (^LockstepClient [servers] (connect servers nil))
-  (^LockstepClient [servers {:keys [timeout-ms] :as options}]
-   (check-option-keys options [:timeout-ms])
+  (^LockstepClient [servers {:keys [timeout-ms tls] :as options}]
+   (check-option-keys options [:timeout-ms :tls])
    (check-argument (or (string? servers) (coll? servers) (instance? java.util.Collection servers))
                    "a string or a collection of HOST:PORT addresses" servers)
    (check-argument (or (nil? timeout-ms) (pos-int? timeout-ms))
                    "a positive integer for :timeout-ms" timeout-ms)
+   (check-argument (or (nil? tls) (string? tls) (instance? java.io.File tls)
+                       (instance? java.nio.file.Path tls))
+                   "the path of a credential file for :tls" tls)
    (LockstepClient/connect
     (if (string? servers) servers (string/join "," servers))
     (cond-> ClientOptions/DEFAULTS
-      timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))))))
+      timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))
+      tls (.withTls (.toPath (java.io.File. (str tls))))))))
 
 (defn- check-client-and-name [client name]
   (check-argument (instance? Store client) "a client from ls/connect" client)

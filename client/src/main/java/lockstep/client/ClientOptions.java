@@ -1,14 +1,17 @@
 package lockstep.client;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link LockstepClient}.
  *
  * @param timeout how long connecting, and each operation, may wait for the cluster
+ * @param tlsCredentialFile a client credential for mutual TLS, or null for no TLS
  */
-public record ClientOptions(Duration timeout) {
-  public static final ClientOptions DEFAULTS = new ClientOptions(Duration.ofSeconds(30));
+public record ClientOptions(Duration timeout, @Nullable Path tlsCredentialFile) {
+  public static final ClientOptions DEFAULTS = new ClientOptions(Duration.ofSeconds(30), null);
 
   private static final long MAX_TIMEOUT_DAYS = 365;
 
@@ -20,6 +23,11 @@ public record ClientOptions(Duration timeout) {
   }
 
   public ClientOptions withTimeout(Duration newTimeout) {
-    return new ClientOptions(newTimeout);
+    return new ClientOptions(newTimeout, tlsCredentialFile);
+  }
+
+  /** Uses a file from {@code lockstep certificates}. Replacing the file rotates the credential. */
+  public ClientOptions withTls(Path credentialFile) {
+    return new ClientOptions(timeout, credentialFile);
   }
 }

@@ -4,6 +4,7 @@ import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
 import java.io.Closeable;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
 import lockstep.transport.NettyEventLoop;
 import lockstep.transport.NettyNetwork;
 import lockstep.value.Handle;
@@ -67,6 +69,7 @@ public final class LockstepClient implements Store, Closeable {
 
   private LockstepClient(List<Address> servers, ClientOptions options) {
     this.servers = servers;
+    NettyNetwork network = createNetwork(options);
     loop =
         new NettyEventLoop(
             "lockstep-client",
@@ -75,11 +78,19 @@ public final class LockstepClient implements Store, Closeable {
             Watches::reportUncaughtException);
     runtime =
         new ClientRuntime(
-            new ClientCore(loop, new NettyNetwork(), servers, new SecureRandom()),
+            new ClientCore(loop, network, servers, new SecureRandom()),
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
     channels = new Channels(runtime, this);
     watches = new Watches(runtime);
+  }
+
+  private static NettyNetwork createNetwork(ClientOptions options) {
+    try {
+      return NettyNetwork.create(options.tlsCredentialFile(), CredentialRole.CLIENT);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   /** As {@link #connect(String, ClientOptions)}, with the default options. */

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -191,6 +192,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   static String describeFailure(Throwable failure) {
+    if (failure instanceof ClosedChannelException) {
+      return "the connection was closed";
+    }
     return Objects.requireNonNullElseGet(failure.getMessage(), failure::toString);
   }
 }

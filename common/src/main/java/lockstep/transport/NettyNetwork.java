@@ -156,7 +156,12 @@ public final class NettyNetwork implements Network {
           "cannot listen on " + address + ": " + NettyConnection.describeFailure(binding.cause()),
           binding.cause());
     }
-    return acceptLoop::close;
+    return () -> {
+      if (binding.channel().isOpen()) {
+        binding.channel().close().awaitUninterruptibly();
+      }
+      acceptLoop.close();
+    };
   }
 
   private void registerAccepted(

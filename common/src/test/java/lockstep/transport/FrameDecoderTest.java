@@ -33,7 +33,10 @@ class FrameDecoderTest {
   private static byte[] generateStream(Random random) {
     ByteBuffer stream = ByteBuffer.allocate(20 * (MAX_FRAME_BYTES + 5));
     for (int count = 1 + random.nextInt(20); count > 0; count--) {
-      int length = random.nextInt(50) == 0 ? MAX_FRAME_BYTES + random.nextInt(2) : random.nextInt(1 << random.nextInt(10));
+      int length =
+          random.nextInt(50) == 0
+              ? MAX_FRAME_BYTES + random.nextInt(2)
+              : random.nextInt(1 << random.nextInt(10));
       byte[] frame = new byte[length];
       random.nextBytes(frame);
       stream.putInt(length).put(frame);

@@ -41,6 +41,10 @@ public final class NodeStorage implements Closeable {
   private final AtomicFile<NodeMetadata> metadataFile;
   private final SegmentedWal wal;
   private final SnapshotStore snapshots;
+
+  /** Deleting large files is slow, and must not delay a change of the metadata. */
+  private final Object quarantineLock = new Object();
+
   private volatile NodeMetadata metadata;
   private volatile boolean hasQuarantine;
 
@@ -148,9 +152,11 @@ public final class NodeStorage implements Closeable {
   }
 
   /** Deletes the files of all discarded incarnations. */
-  public synchronized void deleteQuarantine() throws IOException {
-    for (String name : listQuarantinedFiles()) {
-      disk.deleteFile(name);
+  public void deleteQuarantine() throws IOException {
+    synchronized (quarantineLock) {
+      for (String name : listQuarantinedFiles()) {
+        disk.deleteFile(name);
+      }
     }
     disk.syncDirectory();
     hasQuarantine = false;

@@ -1,10 +1,5 @@
 package lockstep.cli;
 
-import lockstep.admin.client.ClusterAdmin;
-import lockstep.transport.Address;
-import lockstep.transport.CredentialRole;
-import lockstep.transport.NettyNetwork;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,14 +12,19 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import lockstep.admin.client.ClusterAdmin;
 import lockstep.server.ConfigurationFile;
 import lockstep.server.Server;
 import lockstep.server.ServerConfiguration;
 import lockstep.testing.TestCluster;
+import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
+import lockstep.transport.NettyNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -93,7 +93,8 @@ class CommandLineTest {
 
   private String startServer(String name, int nodeId, String... extraLines) throws IOException {
     String address = findFreeAddress();
-    ConfigurationFile file = ConfigurationFile.read(writeConfiguration(name, nodeId, address, extraLines));
+    ConfigurationFile file =
+        ConfigurationFile.read(writeConfiguration(name, nodeId, address, extraLines));
     servers.add(Server.start(ServerConfiguration.parse(file), serverFailures::add));
     return address;
   }
@@ -109,7 +110,8 @@ class CommandLineTest {
     runCommand("dev", "--data-dir", unused, "--nodes", 0).assertFailure(2, "node count 0");
     runCommand("dev", "--data-dir", unused, "--replicas", 5).assertFailure(2, "replica count 5");
     runCommand("dev", "--data-dir", unused, "--base-port", 65_535).assertFailure(2, "port 65536");
-    runCommand("certificates", "--directory", unused, "--client", "../a").assertFailure(2, "client name");
+    runCommand("certificates", "--directory", unused, "--client", "../a")
+        .assertFailure(2, "client name");
     assertThat(unused).doesNotExist();
   }
 
@@ -139,7 +141,8 @@ class CommandLineTest {
     runCommand("server", "--config", writeConfiguration("a", 0, findFreeAddress()))
         .assertFailure(1, "in use by another server");
     servers.get(0).close();
-    runCommand("server", "--config", writeConfiguration("a", 0, findFreeAddress(), "cluster-name=b"))
+    runCommand(
+            "server", "--config", writeConfiguration("a", 0, findFreeAddress(), "cluster-name=b"))
         .assertFailure(1, "belongs to node 0 of cluster \"lockstep\"");
   }
 
@@ -148,10 +151,13 @@ class CommandLineTest {
     String first = startServer("a", 0);
     String all = first + "," + startServer("b", 1) + "," + startServer("c", 7);
     runCommand("status", "--servers", first).assertFailure(1, "lockstep init");
-    runCommand("init", "--servers", all + "," + findFreeAddress()).assertFailure(1, "no answer from");
-    runCommand("init", "--servers", all + "," + startServer("d", 1)).assertFailure(1, "both have node-id 1");
+    runCommand("init", "--servers", all + "," + findFreeAddress())
+        .assertFailure(1, "no answer from");
+    runCommand("init", "--servers", all + "," + startServer("d", 1))
+        .assertFailure(1, "both have node-id 1");
 
-    assertThat(runCommand("init", "--servers", all, "--shards", 4).output()).isEqualTo("ready " + all + "\n");
+    assertThat(runCommand("init", "--servers", all, "--shards", 4).output())
+        .isEqualTo("ready " + all + "\n");
     JsonObject created = runCommand("status", "--servers", first, "--json").parseJson();
     assertThat(created.getAsJsonArray("shards")).hasSize(4);
     assertThat(runCommand("init", "--servers", all).exitCode()).isZero();
@@ -168,7 +174,8 @@ class CommandLineTest {
       JsonObject status = runCommand("status", "--servers", all, "--json").parseJson();
       assertThat(status.getAsJsonArray("shards").get(0).getAsJsonObject().keySet())
           .contains("id", "leader", "replicas", "session_count", "retained_result_count");
-      JsonObject location = runCommand("locate", "@driver/7", "--servers", all, "--json").parseJson();
+      JsonObject location =
+          runCommand("locate", "@driver/7", "--servers", all, "--json").parseJson();
       assertThat(location.keySet()).containsExactly("shard", "leader", "replicas");
       assertThat(location.get("replicas")).hasToString("[0,1,2]");
 
@@ -183,7 +190,8 @@ class CommandLineTest {
       cluster.kill(2);
       cluster
           .getAdmin()
-          .awaitStatus("no leader", Duration.ofSeconds(30), state -> state.countShardsWithLeader() == 0);
+          .awaitStatus(
+              "no leader", Duration.ofSeconds(30), state -> state.countShardsWithLeader() == 0);
       location = runCommand("locate", "a", "--servers", all, "--json").parseJson();
       assertThat(location.get("leader").isJsonNull()).isTrue();
       assertThat(location.get("replicas")).hasToString("[0,1,2]");
@@ -199,7 +207,8 @@ class CommandLineTest {
     runCommand("init", "--servers", address).assertFailure(1, "requires TLS");
     runCommand("init", "--servers", address, "--tls", client)
         .assertFailure(1, "does not have the role administrator");
-    assertThat(runCommand("init", "--servers", address, "--tls", administrator).exitCode()).isZero();
+    assertThat(runCommand("init", "--servers", address, "--tls", administrator).exitCode())
+        .isZero();
 
     // Unlike the command, this client does not check its own role, so the server has to.
     NettyNetwork clientNetwork = NettyNetwork.create(client, CredentialRole.CLIENT);

@@ -1,7 +1,5 @@
 package lockstep.cli;
 
-import lockstep.admin.client.Polling;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.Polling;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.transport.Address;
@@ -39,7 +39,14 @@ class DevCommandTest {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classPath = System.getProperty("java.class.path");
     Process command =
-        new ProcessBuilder(java, "-cp", classPath, Main.class.getName(), "dev", "--data-dir", directory.toString())
+        new ProcessBuilder(
+                java,
+                "-cp",
+                classPath,
+                Main.class.getName(),
+                "dev",
+                "--data-dir",
+                directory.toString())
             .redirectError(directory.resolve("dev.log").toFile())
             .start();
     commands.add(command);
@@ -85,7 +92,11 @@ class DevCommandTest {
     Polling.waitUntil(
         "the servers to exit",
         Duration.ofSeconds(60),
-        () -> Files.exists(directory.resolve("node-0.pid")) || Files.exists(directory.resolve("node-1.pid")) ? "running" : null);
+        () ->
+            Files.exists(directory.resolve("node-0.pid"))
+                    || Files.exists(directory.resolve("node-1.pid"))
+                ? "running"
+                : null);
   }
 
   @Test

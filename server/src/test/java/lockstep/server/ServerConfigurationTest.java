@@ -41,8 +41,10 @@ class ServerConfigurationTest {
   void appliesDefaultsAndResolvesPathsAgainstTheFile() throws IOException {
     ServerConfiguration configuration = parseText(MINIMAL);
     assertThat(configuration.dataDirectory()).isEqualTo(directory.resolve("data"));
-    assertThat(configuration.nodeOptions().listenAddress()).isEqualTo(new Address("127.0.0.1", 7400));
-    assertThat(configuration.nodeOptions().minWalBytes()).isEqualTo(NodeOptions.DEFAULT_MIN_WAL_BYTES);
+    assertThat(configuration.nodeOptions().listenAddress())
+        .isEqualTo(new Address("127.0.0.1", 7400));
+    assertThat(configuration.nodeOptions().minWalBytes())
+        .isEqualTo(NodeOptions.DEFAULT_MIN_WAL_BYTES);
     assertThat(configuration.shardOptions()).isEqualTo(ShardOptions.DEFAULTS);
     assertThat(configuration.sandboxLimits()).isEqualTo(SandboxLimits.DEFAULTS);
   }
@@ -88,7 +90,8 @@ class ServerConfigurationTest {
 
   @Test
   void refusesAMissingKeyAndAnotherEncoding() {
-    assertThatThrownBy(() -> parseText("node-id=1")).hasMessageContaining("data-directory is missing");
+    assertThatThrownBy(() -> parseText("node-id=1"))
+        .hasMessageContaining("data-directory is missing");
     for (Charset charset : List.of(UTF_16, UTF_16LE)) {
       assertThatThrownBy(() -> parseBytes(MINIMAL.getBytes(charset))).hasMessageContaining("UTF-8");
     }

@@ -76,7 +76,8 @@ class DamageTest {
               after.listFiles().stream()
                   .filter(other -> other.startsWith(FileNames.QUARANTINE_PREFIX))
                   .filter(other -> other.endsWith(name))
-                  .anyMatch(other -> Arrays.equals(after.getContent(other), before.getContent(name))))
+                  .anyMatch(
+                      other -> Arrays.equals(after.getContent(other), before.getContent(name))))
           .as("%s is in quarantine", name)
           .isTrue();
     }
@@ -121,7 +122,8 @@ class DamageTest {
       byte[] content = original.getContent(name);
       boolean keepsDescriptor = !name.equals(FileNames.METADATA);
       for (int size : Set.of(0, 1, content.length / 2, content.length - 1)) {
-        assertDiscarded(disk -> disk.setContent(name, Arrays.copyOf(content, size)), keepsDescriptor);
+        assertDiscarded(
+            disk -> disk.setContent(name, Arrays.copyOf(content, size)), keepsDescriptor);
       }
       assertDiscarded(disk -> disk.removeFile(name), keepsDescriptor);
       assertDiscarded(disk -> disk.replaceWithCopy(name), true);
@@ -177,7 +179,8 @@ class DamageTest {
         assertQuarantined(original, disk);
         fixture.storage.deleteQuarantine();
         assertThat(fixture.storage.hasQuarantine()).isFalse();
-        assertThat(disk.listFiles()).noneMatch(name -> name.startsWith(FileNames.QUARANTINE_PREFIX));
+        assertThat(disk.listFiles())
+            .noneMatch(name -> name.startsWith(FileNames.QUARANTINE_PREFIX));
       }
     }
     assertThat(crashCount).isBetween(100, 299);

@@ -46,9 +46,16 @@ final class FaultyDisk implements Disk {
     for (String name : names) {
       Inode inode = (random.nextBoolean() ? files : durableFiles).get(name);
       if (inode != null) {
-        survivors.put(name, inode); } }
+        survivors.put(name, inode);
+      }
+    }
     // A rename is atomic: the file cannot lose both its old and its new name.
-    files.forEach((name, inode) -> { if (durableFiles.containsValue(inode) && !survivors.containsValue(inode)) { survivors.put(name, inode); } });
+    files.forEach(
+        (name, inode) -> {
+          if (durableFiles.containsValue(inode) && !survivors.containsValue(inode)) {
+            survivors.put(name, inode);
+          }
+        });
     survivors.values().forEach(inode -> inode.losePower(random));
     files = survivors;
     durableFiles = new TreeMap<>(survivors);
@@ -64,7 +71,9 @@ final class FaultyDisk implements Disk {
     files.get(name).durable = content.clone();
   }
 
-  void removeFile(String name) { files.remove(name); }
+  void removeFile(String name) {
+    files.remove(name);
+  }
 
   /** Gives the file another identity. */
   void replaceWithCopy(String name) {

@@ -1,13 +1,12 @@
 package lockstep.storage;
 
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,11 +91,13 @@ class FileDiskTest {
     StorageFixture callbacks = new StorageFixture(new FaultyDisk(), random);
     try (FileDisk disk = FileDisk.open(root)) {
       NodeStorage storage =
-          NodeStorage.open(disk, StorageFixture.OPTIONS, writer, workers, random, callbacks, callbacks);
+          NodeStorage.open(
+              disk, StorageFixture.OPTIONS, writer, workers, random, callbacks, callbacks);
       List<Future<?>> appenders = new ArrayList<>();
       for (int seed = 0; seed < 4; seed++) {
         Random appenderRandom = new Random(seed);
-        appenders.add(workers.submit(() -> commitRecords(storage.getWal(), appenderRandom, records)));
+        appenders.add(
+            workers.submit(() -> commitRecords(storage.getWal(), appenderRandom, records)));
       }
       for (Future<?> appender : appenders) {
         appender.get();

@@ -81,7 +81,8 @@ class NodeStorageTest {
     assertThat(disk.listFiles())
         .filteredOn(name -> name.startsWith(prefix))
         .allMatch(name -> Integer.parseInt(name.substring(prefix.length())) < 5);
-    assertThatThrownBy(() -> fixture.wal.read(firstPosition)).isInstanceOf(NoSuchFileException.class);
+    assertThatThrownBy(() -> fixture.wal.read(firstPosition))
+        .isInstanceOf(NoSuchFileException.class);
     assertThat(boot().replayed).isEqualTo(fixture.appended.tailMap(fixture.wal.getStartPosition()));
   }
 
@@ -136,7 +137,8 @@ class NodeStorageTest {
   void refusesTheDirectoryOfAnotherNodeOrCluster() throws IOException {
     boot().commitRecords(10);
     for (NodeStorage.Options options :
-        List.of(new NodeStorage.Options("other", 1, 4096), new NodeStorage.Options("test", 2, 4096))) {
+        List.of(
+            new NodeStorage.Options("other", 1, 4096), new NodeStorage.Options("test", 2, 4096))) {
       assertRefusedUnchanged(options, "belongs to node 1 of cluster \"test\"");
     }
   }

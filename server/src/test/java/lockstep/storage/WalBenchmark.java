@@ -1,6 +1,7 @@
 package lockstep.storage;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,20 +33,48 @@ public final class WalBenchmark implements WriteAheadLog.Listener, NodeStorage.R
   public static void main(String[] arguments) throws Exception {
     Path root = Path.of(arguments[0]);
     for (int round = 0; round < 3; round++) {
+      measureRawSyncs(root);
       new WalBenchmark().measure(root, "1 x 300 B", 1, 300, false);
       new WalBenchmark().measure(root, "1 x 300 B, beside a snapshot", 1, 300, true);
       new WalBenchmark().measure(root, "256 x 1 KiB", 256, 1024, false);
     }
   }
 
-  private void measure(Path root, String label, int recordCount, int recordBytes, boolean hasSnapshots)
+  /** The hardware limit: one thread that overwrites 4 KiB and syncs. */
+  private static void measureRawSyncs(Path root) throws IOException {
+    Path directory = Files.createTempDirectory(root, "wal-benchmark");
+    try (FileDisk disk = FileDisk.open(directory);
+        Disk.File file = disk.createFile("raw")) {
+      byte[] page = new byte[WalPages.PAGE_BYTES];
+      new Random(1).nextBytes(page);
+      int pageCount = 4000;
+      file.write(0, ByteBuffer.allocate(pageCount * page.length));
+      file.sync();
+      Histogram micros = new Histogram(3);
+      for (long index = 0; index < pageCount; index++) {
+        long startNanos = System.nanoTime();
+        file.write(index * page.length, ByteBuffer.wrap(page));
+        file.sync();
+        micros.recordValue((System.nanoTime() - startNanos) / 1000);
+      }
+      System.out.printf(
+          "%-30s p50 %d us, p99 %d us%n",
+          "raw 4 KiB", micros.getValueAtPercentile(50), micros.getValueAtPercentile(99));
+    } finally {
+      TestCluster.deleteRecursively(directory);
+    }
+  }
+
+  private void measure(
+      Path root, String label, int recordCount, int recordBytes, boolean hasSnapshots)
       throws Exception {
     Path directory = Files.createTempDirectory(root, "wal-benchmark");
     try (FileDisk disk = FileDisk.open(directory)) {
       long startNanos = System.nanoTime();
       NodeStorage storage = openStorage(disk);
       long createMillis = (System.nanoTime() - startNanos) / 1_000_000;
-      Future<Long> snapshotMib = background.submit(() -> hasSnapshots ? writeSnapshots(storage) : 0);
+      Future<Long> snapshotMib =
+          background.submit(() -> hasSnapshots ? writeSnapshots(storage) : 0);
       Histogram micros = commitBatches(storage.getWal(), recordCount, new byte[recordBytes]);
       isRunning = false;
       long snapshotRate = snapshotMib.get() / RUN_TIME.toSeconds();
@@ -55,7 +84,8 @@ public final class WalBenchmark implements WriteAheadLog.Listener, NodeStorage.R
         executor.awaitTermination(1, TimeUnit.MINUTES);
       }
       startNanos = System.nanoTime();
-      NodeStorage.open(disk, createOptions(), task -> {}, task -> {}, new Random(), this, this).close();
+      NodeStorage.open(disk, createOptions(), task -> {}, task -> {}, new Random(), this, this)
+          .close();
       System.out.printf(
           "%-30s p50 %d us, p99 %d us, max %d us, %d MB/s, snapshots %d MiB/s; create %d ms,"
               + " replay of %d MB %d ms%n",
