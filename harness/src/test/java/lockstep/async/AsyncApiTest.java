@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the Clojure tests of channels, each namespace on its own cluster. */
 class AsyncApiTest {
   @ParameterizedTest
-  @ValueSource(strings = {"port", "consume", "differential"})
+  @ValueSource(strings = {"port", "consume", "outage", "differential"})
   void passesClojureTests(String subject) {
     Object namespace = Clojure.read("lockstep.async." + subject + "-test");
     Clojure.var("clojure.core/require").invoke(namespace);

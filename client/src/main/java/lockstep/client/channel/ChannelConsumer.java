@@ -39,6 +39,7 @@ public final class ChannelConsumer implements Closeable {
   private int settlingCount;
   private boolean isDrained;
   private boolean isStopping;
+  private boolean isEndScheduled;
 
   ChannelConsumer(
       RemoteChannel<?> channel, DeliveryProcessor<?> processor, ConsumerOptions options) {
@@ -61,14 +62,14 @@ public final class ChannelConsumer implements Closeable {
     advance();
   }
 
-  /** Returns a future that completes when the consumer has ended and settled all its values. */
+  /** Returns a future that completes when the consumer has ended. */
   public CompletableFuture<@Nullable Void> getCompletion() {
     return completion.copy();
   }
 
   /**
-   * Stops taking, and waits until the running handlers have returned and the shard has settled
-   * their values. A handler that calls this does not wait.
+   * Stops taking, waits for the running handlers, and then for at most the client's timeout until
+   * the shard has settled their values. A handler that calls this does not wait.
    */
   @Override
   public void close() {
@@ -110,8 +111,18 @@ public final class ChannelConsumer implements Closeable {
       take.request = channel.startTake(outcome -> handleTake(take, outcome));
     }
     boolean isIdle = takes.isEmpty() && delayed.isEmpty() && runningCount + settlingCount == 0;
-    if (isIdle && channel.channels.consumers.remove(this)) {
-      isStopping = true;
+    if (isIdle) {
+      end();
+    } else if (isStopping && runningCount == 0 && !isEndScheduled) {
+      isEndScheduled = true;
+      channel.channels.core.schedule(channel.channels.runtime.getTimeoutNanos(), this::end);
+    }
+  }
+
+  /** Requests that the shard has not answered by now continue in the background. */
+  private synchronized void end() {
+    isStopping = true;
+    if (channel.channels.consumers.remove(this)) {
       executor.execute(() -> completion.complete(null));
       executor.shutdown();
     }

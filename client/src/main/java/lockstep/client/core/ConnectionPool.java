@@ -83,6 +83,14 @@ final class ConnectionPool {
     }
   }
 
+  /** Ends the backoff for a node that is known to be up. */
+  void endBackoff(int nodeId) {
+    Server server = serversByNodeId.get(nodeId);
+    if (server != null) {
+      server.finishBackoff();
+    }
+  }
+
   void sendHeartbeats() {
     for (Server server : List.copyOf(serversByAddress.values())) {
       if (server.connection == null) {

@@ -187,7 +187,10 @@ final class ShardClient {
       replicas = route.replicas();
       replicasTerm = route.term();
     }
-    if (wasUsed && (isNewLeader || areReplicasNew)) {
+    if (wasUsed && isNewLeader) {
+      pool.endBackoff(Objects.requireNonNull(leader));
+    }
+    if (wasUsed && areReplicasNew) {
       pool.connectToNeededServers();
     }
     if (isNewLeader || (source.equals(connection) && (wasMessageDropped || hasSourceResigned))) {

@@ -71,6 +71,16 @@ class RoutingTest {
   }
 
   @Test
+  void connectsToANewLeaderWithoutWaitingForItsBackoff() {
+    follower.isDown = true;
+    client.read(NAME, NO_TIMEOUT, handler);
+    cluster.advanceMillis(10_000);
+    follower.isDown = false;
+    leader.send(new ServerMessage.RouteChanged(new ShardRoute(0, 2, 1, NODE_IDS)));
+    assertThat(follower.drain()).hasExactlyElementsOfTypes(ClientMessage.Read.class);
+  }
+
+  @Test
   void replacesASilentConnection() {
     client.read(NAME, NO_TIMEOUT, handler);
     cluster.advanceMillis(1500);
