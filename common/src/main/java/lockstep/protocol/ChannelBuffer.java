@@ -23,7 +23,8 @@ public record ChannelBuffer(Kind kind, int size) {
 
     /**
      * Keeps the first value and hands a copy to every take. Its deliveries are not held: they are
-     * never redelivered, and acknowledging one succeeds and does nothing.
+     * never redelivered, not even after an attach (so a client renews its demand then), and
+     * acknowledging one succeeds and does nothing.
      */
     PROMISE
   }

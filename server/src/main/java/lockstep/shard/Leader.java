@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import java.util.List;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveredValue;
@@ -122,6 +123,11 @@ final class Leader implements ShardLeader {
     participant.handleTick();
     coordinator.handleTick();
     log.finishInput();
+  }
+
+  @Override
+  public List<ObjectName> findStuckKeys(int limit) {
+    return participant.findStuckKeys(limit);
   }
 
   @Override

@@ -2,8 +2,9 @@ package lockstep.shard;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -37,6 +38,21 @@ final class ParticipantLeader {
     return log.state.claims.hasHead(
         footprint,
         head -> head.isReleased() && !log.context.isShardReachable(head.getCoordinator()));
+  }
+
+  List<ObjectName> findStuckKeys(int limit) {
+    return findUnreachableClaims()
+        .filter(Claim::isReleased)
+        .flatMap(claim -> claim.getFootprint().keys().stream())
+        .limit(limit)
+        .toList();
+  }
+
+  private Stream<Claim> findUnreachableClaims() {
+    return Arrays.stream(state.claims.findRemoteCoordinators())
+        .filter(coordinator -> !log.context.isShardReachable(coordinator))
+        .boxed()
+        .flatMap(coordinator -> state.claims.getClaims(coordinator).stream());
   }
 
   void start() {
@@ -132,20 +148,16 @@ final class ParticipantLeader {
       return;
     }
     lastWithdrawalNanos = nowNanos;
-    TreeSet<Claim> blockedClaims = new TreeSet<>(Claim.ORDER);
-    for (int coordinator : state.claims.findRemoteCoordinators()) {
-      if (!log.context.isShardReachable(coordinator)) {
-        for (Claim claim : state.claims.getClaims(coordinator)) {
-          for (Claim blocked : claim.isReleased() ? claim.findWaitingClaims() : List.of(claim)) {
-            if (blocked.getCoordinator() != state.shard) {
-              blockedClaims.add(blocked);
-            }
-          }
-        }
-      }
-    }
+    List<Claim> blockedClaims =
+        findUnreachableClaims()
+            .flatMap(
+                claim -> claim.isReleased() ? claim.findWaitingClaims().stream() : Stream.of(claim))
+            .filter(claim -> claim.getCoordinator() != state.shard)
+            .distinct()
+            .sorted(Claim.ORDER.reversed())
+            .toList();
     // Withdrawing a claim can release later ones only, so the latest go first.
-    for (Claim claim : blockedClaims.descendingSet()) {
+    for (Claim claim : blockedClaims) {
       log.appendCommand(new Command.Withdraw(claim.getCoordinator(), claim.getAttemptId()));
       sendReport(claim.getCoordinator(), claim.getAttemptId());
     }

@@ -1,6 +1,8 @@
 package lockstep.shard;
 
+import java.util.List;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
 
 /**
  * Turns a leader's inputs into commands. Each command is applied to the state at once and added to
@@ -17,6 +19,9 @@ public interface ShardLeader {
 
   /** Runs timers. Called about every 50 ms. */
   void handleTick();
+
+  /** Returns up to {@code limit} objects that are released to a shard that is unreachable. */
+  List<ObjectName> findStuckKeys(int limit);
 
   /** Returns the size of the open entry, 0 if it has no command. */
   int getEntryBytes();

@@ -103,14 +103,10 @@ class ChannelTest {
   }
 
   @Test
-  void promiseGivesFirstValueToEveryTakeAcrossFailover() {
+  void promiseGivesFirstValueToEveryTake() {
     createChannel(ChannelBuffer.Kind.PROMISE, 1, "a", "b");
     producer.call(new Operation.CloseChannel(channel));
-    worker.send(new Operation.AddDemand(channel, worker.takerEpoch, 2));
-    fixture.checkReplicas();
-    fixture.failOver(0);
-    worker.reconnect();
-    fixture.settle();
+    worker.demand(channel, 2);
     assertThat(worker.getDeliveredValues()).containsExactly("a", "a");
     assertThat(worker.call(new Operation.Ack(worker.deliveries.get(0).id()))).isEqualTo(DONE);
     assertThat(shard.getStatistics().heldDeliveryCount()).isZero();

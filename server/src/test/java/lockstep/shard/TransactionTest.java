@@ -222,6 +222,7 @@ class TransactionTest {
   @Test
   void stuckKeyBlocksNoOtherKey() {
     makeSecondKeyStuck();
+    assertThat(fixture.shards.get(1).leader.findStuckKeys(10)).containsExactly(second);
     long blocked = clients.get(2).append("b", third, second);
     long local = clients.get(1).append("l", second);
     clients.get(1).append("m", second, fixture.createName("bystander", 1));

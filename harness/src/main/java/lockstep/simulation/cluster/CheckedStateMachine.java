@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
@@ -197,6 +198,11 @@ final class CheckedStateMachine implements StateMachine {
     @Override
     public void handleTick() {
       leader.handleTick();
+    }
+
+    @Override
+    public List<ObjectName> findStuckKeys(int limit) {
+      return leader.findStuckKeys(limit);
     }
 
     @Override

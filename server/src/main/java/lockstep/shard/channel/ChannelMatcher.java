@@ -79,12 +79,6 @@ final class ChannelMatcher {
     Taker taker = subscription.taker;
     long number = ++taker.lastDeliveryNumber;
     DeliveredValue delivery = handOverValue(channel, taker, number);
-    if (channel.isPromise()) {
-      taker.promiseCopies.addLast(new Taker.PromiseCopy(number, channel.name));
-      if (taker.promiseCopies.size() > Taker.MAX_PROMISE_COPIES) {
-        taker.promiseCopies.removeFirst();
-      }
-    }
     subscription.addDemand(-1);
     table.listener.onDelivered(taker.sessionId, number, delivery);
   }
@@ -120,7 +114,7 @@ final class ChannelMatcher {
     return held.delivery;
   }
 
-  static DeliveredValue copyPromisedValue(Channel channel, Taker taker) {
+  private static DeliveredValue copyPromisedValue(Channel channel, Taker taker) {
     BufferedValue value = channel.values.getFirst();
     DeliveryId id = new DeliveryId(channel.name, value.id(), ChannelTable.PROMISE_ATTEMPT);
     return new DeliveredValue(id, taker.epoch, 1, value.value());

@@ -147,17 +147,8 @@ public final class ChannelRequests {
     if (demand.takerEpoch() != taker.epoch || demand.count() == 0) {
       return DONE;
     }
-    int limit = channel.isPromise() ? Taker.MAX_PROMISE_COPIES : Limits.MAX_HELD_DELIVERIES;
-    if (demand.count() < 0 || demand.count() > limit) {
-      return new Result.Failed(
-          FailureKind.LIMIT_EXCEEDED,
-          "demand on channel "
-              + channel.name
-              + " must be 0 to "
-              + limit
-              + ", not "
-              + demand.count());
-    } else if (demand.count() > Limits.MAX_HELD_DELIVERIES - taker.outstandingCount) {
+    if (demand.count() < 0
+        || demand.count() > Limits.MAX_HELD_DELIVERIES - taker.outstandingCount) {
       return createHeldLimitFailure(channel);
     }
     taker.deletedChannels.remove(channel.name);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -34,8 +35,7 @@ public final class ChannelSnapshots {
       long epoch,
       long lastDeliveryNumber,
       List<SubscriptionImage> subscriptions,
-      List<ObjectName> deletedChannels,
-      List<Taker.PromiseCopy> promiseCopies) {}
+      List<ObjectName> deletedChannels) {}
 
   private record SubscriptionImage(ObjectName channel, List<Long> reservations) {}
 
@@ -91,12 +91,11 @@ public final class ChannelSnapshots {
         taker.epoch,
         taker.lastDeliveryNumber,
         subscriptions,
-        List.copyOf(taker.deletedChannels),
-        List.copyOf(taker.promiseCopies));
+        List.copyOf(taker.deletedChannels));
   }
 
   private static void captureContent(Channel channel, SnapshotWriter snapshot) {
-    snapshot.addAll(VALUE_CODEC, new ArrayList<>(channel.values));
+    snapshot.addAll(VALUE_CODEC, Arrays.asList(channel.values.toArray(new BufferedValue[0])));
     List<BufferedValue> returnedValues = new ArrayList<>(channel.returnedValues);
     snapshot.addLazily(
         VALUE_CODEC,
@@ -138,7 +137,6 @@ public final class ChannelSnapshots {
       taker.epoch = image.epoch();
       taker.lastDeliveryNumber = image.lastDeliveryNumber();
       taker.deletedChannels.addAll(image.deletedChannels());
-      taker.promiseCopies.addAll(image.promiseCopies());
       for (SubscriptionImage subscription : image.subscriptions()) {
         Channel channel = requireNonNull(table.channels.get(subscription.channel()));
         subscription.reservations().forEach(taker.subscribe(channel)::addReservation);

@@ -64,7 +64,6 @@ public final class ChannelTable {
     Taker taker = getTaker(sessionId);
     taker.epoch++;
     taker.deletedChannels.clear();
-    taker.promiseCopies.clear();
     listener.onTakerExpired(sessionId, taker.epoch);
     for (Subscription subscription : List.copyOf(taker.subscriptions.values())) {
       Channel channel = subscription.channel;
@@ -104,14 +103,6 @@ public final class ChannelTable {
       for (HeldDelivery held : subscription.deliveries.values()) {
         if (held.number > firstNumber) {
           deliveries.put(held.number, held.delivery);
-        }
-      }
-    }
-    for (Taker.PromiseCopy copy : taker.promiseCopies) {
-      if (copy.number() > firstNumber) {
-        Channel channel = channels.get(copy.channel());
-        if (channel != null && channel.isPromise() && channel.hasValue()) {
-          deliveries.put(copy.number(), ChannelMatcher.copyPromisedValue(channel, taker));
         }
       }
     }

@@ -1,6 +1,5 @@
 package lockstep.shard.channel;
 
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -9,19 +8,11 @@ import lockstep.protocol.ObjectName;
 
 /** The channel state of one session. */
 public final class Taker {
-  /** Bounds the demand on a promise channel, and the copies that can be sent again. */
-  static final int MAX_PROMISE_COPIES = 4096;
-
-  record PromiseCopy(long number, ObjectName channel) {}
-
   final long sessionId;
   final Map<ObjectName, Subscription> subscriptions = new LinkedHashMap<>();
 
   /** The channels that were deleted while the session had demand, until it cancels that. */
   final Set<ObjectName> deletedChannels = new LinkedHashSet<>();
-
-  /** The latest deliveries from promise channels, which are not held but can be lost in transit. */
-  final ArrayDeque<PromiseCopy> promiseCopies = new ArrayDeque<>(0);
 
   long epoch = ChannelTable.FIRST_TAKER_EPOCH;
   long lastDeliveryNumber;
