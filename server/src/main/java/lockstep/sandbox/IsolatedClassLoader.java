@@ -99,6 +99,10 @@ final class IsolatedClassLoader extends ClassLoader {
       byte[] classFile = task.get();
       return defineClass(name, classFile, 0, classFile.length, COMMON_DOMAIN);
     } catch (ExecutionException e) {
+      // The JVM would remember a missing class for good, but retries after a stack overflow.
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
       throw new ClassNotFoundException(name, e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -115,13 +119,15 @@ final class IsolatedClassLoader extends ClassLoader {
       }
       classFile = input.readAllBytes();
     }
-    if (!isReachableClojureClass(name)) {
+    if (startsWithAny(name, UNREACHABLE_PREFIXES)) {
       return classFile;
     }
     ClassReader reader = new ClassReader(classFile);
     prefetchReferencedClasses(reader);
     // A namespace's __init class runs only while the namespace loads.
-    return name.endsWith("__init") ? classFile : Instrumenter.instrumentBuiltInClass(reader);
+    return name.startsWith("clojure.") && !name.endsWith("__init")
+        ? Instrumenter.instrumentBuiltInClass(reader)
+        : classFile;
   }
 
   @Override
@@ -132,8 +138,8 @@ final class IsolatedClassLoader extends ClassLoader {
   }
 
   /**
-   * Initializes the Clojure classes that the loaded ones refer to, transitively. A class that a
-   * call initialized could be left unusable by a stack overflow, and would delay that call.
+   * Initializes the classes that the loaded ones refer to, transitively. A class that a call
+   * initialized could be left unusable by a stack overflow, and would delay that call.
    */
   void initializeReferencedClasses() throws ClassNotFoundException {
     String name;
@@ -148,7 +154,7 @@ final class IsolatedClassLoader extends ClassLoader {
       int offset = reader.getItem(index);
       if (offset > 0 && reader.readByte(offset - 1) == CONSTANT_CLASS_TAG) {
         String name = reader.readUTF8(offset, buffer).replace('/', '.');
-        if (isReachableClojureClass(name)) {
+        if (isPreloaded(name)) {
           prefetchClass(name);
         }
       }
@@ -163,8 +169,11 @@ final class IsolatedClassLoader extends ClassLoader {
     }
   }
 
-  private static boolean isReachableClojureClass(String name) {
-    return name.startsWith("clojure.") && !startsWithAny(name, UNREACHABLE_PREFIXES);
+  private static boolean isPreloaded(String name) {
+    // Most of lockstep.function is the client's part, whose initializers must not run here.
+    return startsWithAny(name, ISOLATED_PREFIXES)
+        && !startsWithAny(name, UNREACHABLE_PREFIXES)
+        && !name.startsWith("lockstep.function.");
   }
 
   private static boolean startsWithAny(String name, List<String> prefixes) {

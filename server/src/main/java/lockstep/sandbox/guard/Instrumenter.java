@@ -184,7 +184,9 @@ public final class Instrumenter extends ClassVisitor {
   }
 
   private void guardCall(MethodNode method, MethodInsnNode call, int firstFreeLocal) {
-    if (isReflectiveAccess(call)) {
+    if (isMultimethodLocking(call)) {
+      method.instructions.set(call, new InsnNode(Opcodes.POP));
+    } else if (isReflectiveAccess(call)) {
       redirectCall(call, REFLECTION_GUARD, getOperands(call));
     } else if (GuardTable.hasGuards(call.owner)) {
       Type[] operands = getOperands(call);
@@ -198,6 +200,15 @@ public final class Instrumenter extends ClassVisitor {
         redirectCall(call, Type.getInternalName(replacement.getDeclaringClass()), operands);
       }
     }
+  }
+
+  /**
+   * A stack overflow can leave a multimethod's lock held, which would block every later call. The
+   * lock is not needed here: methods never change after linking, and the cache is immutable.
+   */
+  private boolean isMultimethodLocking(MethodInsnNode call) {
+    return className.equals("clojure/lang/MultiFn")
+        && (call.name.equals("lock") || call.name.equals("unlock"));
   }
 
   private boolean isReflectiveAccess(MethodInsnNode call) {

@@ -1,0 +1,226 @@
+package lockstep.sandbox;
+
+import static lockstep.sandbox.SandboxFixture.createInput;
+import static lockstep.sandbox.SandboxFixture.encodeCall;
+import static lockstep.sandbox.SandboxFixture.encodeSwap;
+import static lockstep.sandbox.SandboxFixture.getFailure;
+import static lockstep.sandbox.SandboxFixture.getResult;
+import static lockstep.sandbox.SandboxFixture.loadVar;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clojure.java.api.Clojure;
+import clojure.lang.ExceptionInfo;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.TransactionInput;
+import lockstep.function.CapturedCall;
+import lockstep.handle.UpdateFunction;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Result;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class SandboxEvaluatorTest {
+  private final SandboxFixture sandbox = new SandboxFixture(SandboxFixture.UNTIMED_LIMITS);
+
+  private static Object compile(String source) {
+    return Clojure.var("clojure.core", "load-string").invoke("(ns application) " + source);
+  }
+
+  @Test
+  void asksForABundleUntilItIsLoadedAndLoadsItOnce() {
+    List<Runnable> tasks = new ArrayList<>();
+    SandboxEvaluator evaluator = new SandboxEvaluator(SandboxFixture.UNTIMED_LIMITS, tasks::add);
+    CapturedCall captured = encodeSwap(compile("(fn [n] (+ n 2))"));
+    BundleId id = captured.call().bundleId();
+    assertThat(evaluator.evaluate(captured.call(), createInput(1L)))
+        .isEqualTo(new Evaluation.NeedsBundle(id));
+
+    AtomicInteger callbackCount = new AtomicInteger();
+    evaluator.loadBundle(id, captured.bundle(), callbackCount::incrementAndGet);
+    evaluator.loadBundle(id, captured.bundle(), callbackCount::incrementAndGet);
+    assertThat(evaluator.isBundleLoaded(id)).isFalse();
+    assertThat(tasks).hasSize(1);
+    tasks.get(0).run();
+
+    assertThat(callbackCount).hasValue(2);
+    assertThat(getResult(evaluator.evaluate(captured.call(), createInput(1L)))).isEqualTo(3L);
+  }
+
+  @Test
+  void cacheIsBoundedAndKeepsABundleInUse() {
+    SandboxFixture small = new SandboxFixture(new SandboxLimits(1_000_000, 60_000, 1 << 28, 4));
+    List<BundleId> ids = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      small.loadBundle(encodeSwap(compile("(fn [n] (- n " + index + "))")));
+    }
+    Call busyCall = small.loadBundle(encodeSwap(compile("(fn [n] (* n 2))")));
+    for (int index = 0; index < 20; index++) {
+      ids.add(small.loadBundle(encodeSwap(compile("(fn [n] (+ n " + index + "))"))).bundleId());
+      assertThat(getResult(small.evaluator.evaluate(busyCall, createInput(2L)))).isEqualTo(4L);
+    }
+    assertThat(ids).filteredOn(small.evaluator::isBundleLoaded).hasSize(3).contains(ids.get(19));
+  }
+
+  @Test
+  void eachLimitIsNamedInItsRefusal() {
+    long unlimited = Long.MAX_VALUE;
+    Object allocateForever = compile("(fn [] (loop [] (count (str (rand))) (recur)))");
+    assertStopped(new SandboxLimits(1000, unlimited, unlimited, 1), allocateForever, "max-steps");
+    assertStopped(new SandboxLimits(unlimited, 1, unlimited, 1), allocateForever, "max-cpu-ms");
+    assertStopped(
+        new SandboxLimits(unlimited, unlimited, 1000, 1), allocateForever, "max-allocation");
+  }
+
+  private static void assertStopped(SandboxLimits limits, Object function, String limitName) {
+    Result.Failed failure = getFailure(new SandboxFixture(limits).run(function));
+    assertThat(failure.kind()).isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(failure.message()).contains(limitName);
+  }
+
+  @Test
+  void endlessLoopsDoNotFailCallsOnOtherThreads() {
+    SandboxFixture limited = new SandboxFixture(new SandboxLimits(5_000_000, 60_000, 1 << 29, 8));
+    Call endlessCall = limited.loadBundle(encodeCall(compile("(fn [] (loop [] (recur)))")));
+    Call finiteCall = limited.loadBundle(encodeCall(compile("(fn [] (reduce + (range 1000)))")));
+    TransactionInput input = createInput(null);
+    CompletableFuture<Void> endlessRuns =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int run = 0; run < 10; run++) {
+                assertThat(getFailure(limited.evaluator.evaluate(endlessCall, input)).kind())
+                    .isEqualTo(FailureKind.LIMIT_EXCEEDED);
+                assertThat(getResult(limited.evaluator.evaluate(finiteCall, input)))
+                    .isEqualTo(499_500L);
+              }
+            });
+    while (!endlessRuns.isDone()) {
+      assertThat(getResult(limited.evaluator.evaluate(finiteCall, input))).isEqualTo(499_500L);
+    }
+    endlessRuns.join();
+  }
+
+  @Test
+  void exceptionInALazyResultReachesTheCaller() {
+    Result.Failed failure =
+        getFailure(sandbox.run(compile("(fn [] (map #(throw (ex-info \"bad\" {:id %})) [7]))")));
+    assertThat(failure.kind()).isEqualTo(FailureKind.THROWN);
+    ExceptionInfo exception = (ExceptionInfo) SandboxFixture.CODEC.decode(failure.exception());
+    assertThat(exception.getData()).isEqualTo(Clojure.read("{:id 7}"));
+  }
+
+  @Test
+  void modifiedConstantIsRestoredForTheNextCall() {
+    CapturedCall captured =
+        encodeSwap(
+            compile(
+                "(def shared-table (byte-array [1]))"
+                    + "(fn [n] (when n (aset-byte shared-table 0 n)) (long (first shared-table)))"));
+    assertThat(getFailure(sandbox.evaluate(captured, 9L)).message()).contains("Modifying an array");
+    assertThat(getResult(sandbox.evaluate(captured, null))).isEqualTo(1L);
+  }
+
+  @Test
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stackOverflowLeavesASharedMultimethodUsable() {
+    // Each new dispatch value updates the method cache, and the padding moves the overflow.
+    CapturedCall captured =
+        encodeSwap(
+            compile(
+                """
+                (defmulti descend identity)
+                (defmethod descend :default [depth] (inc (descend (inc depth))))
+                (defn pad [frames start] (if (zero? frames) (descend start) (inc (pad (dec frames) start))))
+                (fn [run] (pad run (* run 1000000)))
+                """));
+    for (long run = 0; run < 40; run++) {
+      assertThat(getFailure(sandbox.evaluate(captured, run)).message()).contains("stack");
+    }
+  }
+
+  @Test
+  void javaLambdasHaveTheSameLimits() {
+    SandboxFixture limited = new SandboxFixture(new SandboxLimits(100_000, 60_000, 1 << 28, 8));
+    UpdateFunction<Object> repeatByReference =
+        count -> {
+          BiFunction<String, Integer, String> repeat = String::repeat;
+          Supplier<String> describe = List.of(repeat.apply("ab", (Integer) count))::toString;
+          return describe.get() + count;
+        };
+    CapturedCall repeatCall = encodeSwap(repeatByReference);
+    assertThat(getResult(limited.evaluate(repeatCall, 2))).isEqualTo("[abab]2");
+    assertThat(getFailure(limited.evaluate(repeatCall, 500_000_000)).message())
+        .contains("array or string");
+
+    UpdateFunction<Object> loopWhileLocked =
+        value -> {
+          synchronized (value) {
+            while (value.hashCode() != 0) {}
+          }
+          return value;
+        };
+    assertThat(getFailure(limited.evaluate(encodeSwap(loopWhileLocked), 1)).message())
+        .contains("steps", "SandboxEvaluatorTest");
+  }
+
+  @Test
+  void evictedBundlesAreUnloaded() {
+    SandboxFixture small = new SandboxFixture(new SandboxLimits(1_000_000, 60_000, 1 << 28, 2));
+    int bundleCount = 40;
+    List<CapturedCall> calls = new ArrayList<>();
+    for (int index = 0; index < bundleCount; index++) {
+      // Printing and reducing put the shipped class in the dispatch caches of Clojure itself.
+      calls.add(
+          encodeCall(
+              compile(
+                  "(fn [] (let [items (reify Iterable (iterator [_] (.iterator [%d])))]"
+                          .formatted(index)
+                      + " (pr-str items) (reduce + items)))")));
+    }
+    System.gc();
+    long unloadedBefore = ManagementFactory.getClassLoadingMXBean().getUnloadedClassCount();
+    calls.forEach(call -> getResult(small.evaluate(call, null)));
+    System.gc();
+    assertThat(ManagementFactory.getClassLoadingMXBean().getUnloadedClassCount() - unloadedBefore)
+        .isGreaterThan(2L * bundleCount);
+  }
+
+  @Test
+  void mutatedBundlesAndCallsEndInAnEvaluation() {
+    SandboxFixture limited = new SandboxFixture(new SandboxLimits(100_000, 60_000, 1 << 26, 16));
+    List<List<Object>> cases = loadVar("lockstep.sandbox.allowed-cases", "function-cases");
+    List<CapturedCall> originals = cases.stream().map(row -> encodeCall(row.get(1))).toList();
+    TransactionInput input = createInput(null);
+    Random random = new Random(1);
+    int completedCount = 0;
+    int runCount = 2000;
+    for (int run = 0; run < runCount; run++) {
+      CapturedCall original = originals.get(random.nextInt(originals.size()));
+      byte[] bundle = original.bundle().clone();
+      byte[] payload = original.call().payload().clone();
+      byte[] mutated = random.nextInt(5) == 0 ? payload : bundle;
+      mutated[random.nextInt(mutated.length)] = (byte) random.nextInt();
+      BundleId id = BundleId.compute(bundle);
+      limited.evaluator.loadBundle(id, bundle, () -> {});
+
+      Evaluation evaluation = limited.evaluator.evaluate(new Call(id, payload), input);
+      if (evaluation instanceof Evaluation.Completed) {
+        completedCount++;
+      } else {
+        assertThat(getFailure(evaluation).message()).as("run %d", run).isNotBlank();
+      }
+    }
+    assertThat(completedCount).isBetween(1, runCount / 2);
+    assertThat(getResult(limited.run(compile("(fn [] (pr-str (map inc [1])))")))).isEqualTo("(2)");
+  }
+}
