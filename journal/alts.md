@@ -24,7 +24,8 @@ The first two were rejected by these counterexamples, and not built. The costs o
   core.async's `do-alts` would reveal the options, but would alter the library for the whole process.
 - A thread that completes another clause waits for the lock, and that can be core.async's only timer
   thread. So the lock is held for at most 100 ms. After that the poll continues unlocked, and a value
-  that loses is given back.
+  that loses goes to the client's next poll or take, or else back. Always giving it back, as the first
+  version did, lets the same client's next poll overtake it whenever a server is slow.
 - The poll waits up to 2 s, so that a failover does not make a channel look empty to `:default`. Paying
   that on every call would let one dead shard throttle a loop that also serves other channels, so after
   one timeout the channel's clauses stop waiting until the shard answers.

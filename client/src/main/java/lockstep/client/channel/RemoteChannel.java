@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lockstep.client.core.Cancellable;
@@ -199,13 +200,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Takes a value if that needs no waiting, and otherwise returns null. */
   public @Nullable Delivery<T> poll() {
-    return accept(startPoll(channels.runtime.getTimeoutNanos()).join());
+    return accept(startPoll(channels.runtime.getTimeoutNanos(), () -> true).join());
   }
 
-  CompletableFuture<TakeOutcome> startPoll(long timeoutNanos) {
+  CompletableFuture<TakeOutcome> startPoll(long timeoutNanos, BooleanSupplier isWaiting) {
     channels.parkedClauses.removeInactive(name);
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
-    channels.core.poll(name, timeoutNanos, TakeOutcome.createHandler(outcome::complete));
+    channels.core.poll(name, timeoutNanos, isWaiting, TakeOutcome.createHandler(outcome::complete));
     return outcome;
   }
 

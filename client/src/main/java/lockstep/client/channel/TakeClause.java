@@ -71,7 +71,7 @@ final class TakeClause {
       if (!handler.isActive()) {
         return null;
       }
-      future = channel.startPoll(ShardProbes.TIMEOUT_NANOS);
+      future = channel.startPoll(ShardProbes.TIMEOUT_NANOS, handler::isActive);
       TakeOutcome outcome = ShardProbes.await(future, MAX_LOCKED_NANOS);
       if (outcome != null) {
         return isReady(outcome) ? new Selection(outcome, handler.commit()) : null;

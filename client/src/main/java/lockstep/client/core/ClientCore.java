@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -140,7 +141,16 @@ public final class ClientCore {
 
   /** Takes one value if the channel has one. */
   public void poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
-    commands.addBounded(new Poll(commands, channel, timeoutNanos, handler), 0);
+    poll(channel, timeoutNanos, () -> true, handler);
+  }
+
+  /**
+   * A poll that can be withdrawn. If {@code isWaiting}, which must not block, is false when a value
+   * arrives, the value goes to this client's next poll or take, or back to the channel.
+   */
+  public void poll(
+      ObjectName channel, long timeoutNanos, BooleanSupplier isWaiting, TakeHandler handler) {
+    commands.addBounded(new Poll(commands, channel, timeoutNanos, isWaiting, handler), 0);
   }
 
   /** Reserves room for one value; waits for room only if {@code canPark}. */

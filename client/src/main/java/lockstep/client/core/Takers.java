@@ -2,8 +2,10 @@ package lockstep.client.core;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
@@ -29,6 +31,9 @@ final class Takers {
 
   /** Takers whose demand may differ from their count of takes. */
   private final ArrayDeque<Taker> changedTakers = new ArrayDeque<>();
+
+  /** The polls in flight, oldest first. */
+  final Set<Poll> polls = new LinkedHashSet<>();
 
   private final Runnable sendDemandTask = this::sendDemand;
   private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
@@ -101,19 +106,25 @@ final class Takers {
       return;
     }
     Taker taker = takers.get(delivery.id().channel());
-    if (taker == null || taker.takes.isEmpty()) {
-      giveBack(delivery);
-    } else {
-      // One copy of a promised value serves every take.
-      do {
-        taker.takes.remove().complete(handler -> handler.handleDelivery(delivery, deliveryEpoch));
-      } while (isPromised(delivery) && !taker.takes.isEmpty());
-    }
     if (taker != null) {
       taker.demand = Math.max(0, taker.demand - 1);
-      if (taker.takes.isEmpty()) {
-        markChanged(taker);
-      }
+    }
+    handOver(delivery, deliveryEpoch);
+  }
+
+  /** Gives {@code delivery} to the oldest take on its channel, or back to the shard. */
+  void handOver(DeliveredValue delivery, TakerEpoch deliveryEpoch) {
+    Taker taker = takers.get(delivery.id().channel());
+    if (taker == null || taker.takes.isEmpty()) {
+      giveBack(delivery);
+      return;
+    }
+    // One copy of a promised value serves every take.
+    do {
+      taker.takes.remove().complete(handler -> handler.handleDelivery(delivery, deliveryEpoch));
+    } while (isPromised(delivery) && !taker.takes.isEmpty());
+    if (taker.takes.isEmpty() || taker.takes.size() != taker.demand) {
+      markChanged(taker);
     }
   }
 

@@ -130,6 +130,20 @@ class TakersTest {
   }
 
   @Test
+  void passesTheValueOfAWithdrawnPollToTheNextPoll() {
+    RecordingHandler withdrawnHandler = new RecordingHandler();
+    client.poll(CHANNEL, NO_TIMEOUT, () -> false, withdrawnHandler);
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    leader.drain();
+    leader.reply(1, new Result.Taken(createValue(4, 1)));
+    leader.reply(2, new Result.Taken(createValue(5, 1)));
+    assertThat(handler.events).containsExactly("value 4");
+    assertThat(withdrawnHandler.events).containsExactly("empty");
+    assertThat(leader.drainOperations()).containsExactly(createGiveBack(5));
+  }
+
+  @Test
   void pollsAgainIfTheRetainedResultWasRevoked() {
     client.poll(CHANNEL, NO_TIMEOUT, handler);
     leader.acceptAttach();
