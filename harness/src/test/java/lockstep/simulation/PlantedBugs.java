@@ -1,0 +1,123 @@
+package lockstep.simulation;
+
+import java.util.List;
+
+/** The protocol bugs that the simulator must catch. */
+final class PlantedBugs {
+  private PlantedBugs() {}
+
+  static List<PlantedBug> listBugs() {
+    return List.of(
+        new PlantedBug(
+            "the WAL is not synced", "storage.WalSegments", "segment.file().sync();", ""),
+        new PlantedBug(
+            "a follower acknowledges entries before they are synced",
+            "raft.Follower",
+            "acknowledgedIndex = Math.min(matchIndex, log.getSyncedIndex());",
+            "acknowledgedIndex = matchIndex;"),
+        new PlantedBug(
+            "the leader counts its own unsynced entries",
+            "raft.Leader",
+            "getQuorumValue(log.getSyncedIndex(),",
+            "getQuorumValue(log.getLastIndex(),"),
+        new PlantedBug(
+            "the directory is not synced after a rename",
+            "storage.AtomicFile",
+            "disk.syncDirectory();",
+            ""),
+        new PlantedBug(
+            "a snapshot is published unsynced", "storage.ChunkOutputStream", "file.sync();", ""),
+        new PlantedBug(
+            "a vote ignores the candidate's log",
+            "raft.RaftState",
+            "return request.lastTerm() > log.getLastTerm()",
+            "return true || request.lastTerm() > log.getLastTerm()"),
+        new PlantedBug(
+            "a read skips ReadIndex",
+            "replica.OutputQueue",
+            "&& barrier.readRound() <= confirmedReadRound",
+            ""),
+        new PlantedBug(
+            "a reply leaves before its entry commits",
+            "replica.OutputQueue",
+            "&& barrier.index() <= commitIndex",
+            ""),
+        new PlantedBug(
+            "a deposed leader keeps the state of truncated entries",
+            "replica.Replica",
+            "if (state.getAppliedIndex() >= firstRemovedIndex) {",
+            "if (false) {"),
+        new PlantedBug(
+            "a snapshot of uncommitted state is published",
+            "replica.Checkpointer",
+            "|| committed.prefix().index() > raft.getCommitIndex()",
+            ""),
+        new PlantedBug(
+            "a rolled-back disk ignores its witnesses",
+            "storage.NodeStorage",
+            "return metadata.isBehind(",
+            "return false && metadata.isBehind("),
+        new PlantedBug(
+            "a retry gets a new sequence number, and so is not deduplicated",
+            "client.core.Session",
+            "window.getUnanswered().forEach(this::send);",
+            """
+            for (Request request : window.getUnanswered()) {
+              send(request);
+              if (request.operation instanceof Operation.Transact && !request.isAbandoned) {
+                window.add(new Request(
+                    commands, request.operation, request.bundle, Scheduler.NEVER, IGNORING_HANDLER));
+              }
+            }"""),
+        new PlantedBug(
+            "an abandon answers \"not applied\" for a request that took effect",
+            "shard.RequestAdmission",
+            "} else { resendResult(state, sequence); } return true;",
+            "} else { gateway.sendResult(state, sequence, NOT_APPLIED); } return true;"),
+        new PlantedBug(
+            "a read ignores a key that is released to a coordinator",
+            "shard.ReleaseWaiters",
+            "Claim claim = findReleasedClaim(read.name());",
+            "Claim claim = null;"),
+        new PlantedBug(
+            "a shard does not raise its clock to the final timestamp",
+            "shard.transaction.ClaimTable",
+            "clock = Math.max(clock, timestamp);",
+            ""),
+        new PlantedBug(
+            "a coordinator accepts values from before Sequence",
+            "shard.CoordinatorLeader",
+            "|| report.receivedCount() < part.commandCount",
+            ""),
+        new PlantedBug(
+            "a transaction acknowledges a revoked delivery",
+            "shard.TransactionView",
+            "return !state.channels.isDeliveryValid(delivery);",
+            "return false;"),
+        new PlantedBug(
+            "a result is revealed before the transaction's puts are applied",
+            "shard.transaction.Coordinator",
+            "if (putPositions.isEmpty()) {",
+            "if (true) {"),
+        new PlantedBug(
+            "deliveries are not sent again after a failover",
+            "shard.channel.ChannelTable",
+            "if (held.number > firstNumber) {",
+            "if (false) {"),
+        new PlantedBug(
+            "a channel delivers the newest value first",
+            "shard.channel.ChannelMatcher",
+            "channel.values.removeFirst()",
+            "channel.values.removeLast()"),
+        new PlantedBug(
+            "a new leader grants takers no timeout",
+            "shard.SessionGateway",
+            "graceStartNanos = log.context.nanoTime();",
+            "graceStartNanos = log.context.nanoTime() - options.takerTimeout().toNanos();"),
+        new PlantedBug(
+            "a snapshot omits the transaction clock",
+            "shard.transaction.ClaimTable",
+            "clock = snapshot.read(CLOCK_CODEC);",
+            "snapshot.read(CLOCK_CODEC);"));
+  }
+}
