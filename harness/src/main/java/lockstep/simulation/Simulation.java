@@ -110,5 +110,6 @@ public final class Simulation {
                     && status.sumStatistic(ShardStatistics::sessionCount) == 0
                     && status.sumStatistic(Simulation::countUnfinishedWork) == 0);
     cluster.compareReplicas(finalStatus);
+    cluster.waitForStatus("the disks are trimmed", cluster::areDisksTrimmed);
   }
 }

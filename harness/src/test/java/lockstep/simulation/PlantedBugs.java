@@ -112,8 +112,8 @@ final class PlantedBugs {
         new PlantedBug(
             "a new leader grants takers no timeout",
             "shard.SessionGateway",
-            "graceStartNanos = log.context.nanoTime();",
-            "graceStartNanos = log.context.nanoTime() - options.takerTimeout().toNanos();"),
+            "measureSilence(session, nowNanos) > timeout.toNanos()",
+            "(session.client == null || measureSilence(session, nowNanos) > timeout.toNanos())"),
         new PlantedBug(
             "a snapshot omits the transaction clock",
             "shard.transaction.ClaimTable",

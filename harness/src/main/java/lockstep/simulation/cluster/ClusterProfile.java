@@ -5,6 +5,7 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 
 import java.time.Duration;
 import java.util.SplittableRandom;
+import lockstep.node.NodeOptions;
 import lockstep.shard.ShardOptions;
 import lockstep.simulation.environment.Scheduler;
 
@@ -22,6 +23,7 @@ public record ClusterProfile(
     int walSegmentBytes,
     long minWalBytes,
     int logCacheBytes,
+    Duration replacementDelay,
     ShardOptions shardOptions,
     long maxNetworkLatency,
     long socketBufferBytes,
@@ -45,6 +47,9 @@ public record ClusterProfile(
         walSegmentBytes,
         (long) walSegmentBytes << random.nextInt(4),
         (int) scheduler.drawLogUniform(64, 64 << 10),
+        random.nextBoolean()
+            ? NodeOptions.DEFAULT_REPLACEMENT_DELAY
+            : Duration.ofMillis(scheduler.drawLogUniform(100, 2000)),
         new ShardOptions(
             takerTimeout.plusMillis(scheduler.drawLogUniform(100, 6000)),
             takerTimeout,

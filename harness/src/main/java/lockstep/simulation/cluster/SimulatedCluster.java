@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminReply.NodeStatus;
@@ -15,6 +16,7 @@ import lockstep.admin.AdminRequest;
 import lockstep.checker.ViolationException;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.node.NodeOptions;
+import lockstep.shard.ShardStatistics;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
@@ -23,6 +25,7 @@ import lockstep.transport.Address;
 /** The servers of a simulation, as an operator sees them. */
 public final class SimulatedCluster {
   private static final int PORT = 7400;
+  private static final Pattern ABANDONED_FILE = Pattern.compile("quarantine-.*|snapshot-.*\\.tmp");
   private static final long MAX_POLL_INTERVAL = 500 * MILLISECOND;
 
   private final Scheduler scheduler;
@@ -53,7 +56,7 @@ public final class SimulatedCluster {
               "zone" + nodeId,
               addresses.get(nodeId),
               NodeOptions.DEFAULT_FAILURE_TIMEOUT,
-              NodeOptions.DEFAULT_REPLACEMENT_DELAY,
+              profile.replacementDelay(),
               profile.walSegmentBytes(),
               profile.minWalBytes(),
               profile.logCacheBytes());
@@ -95,15 +98,46 @@ public final class SimulatedCluster {
                         new ClusterDescriptor.NodeDescriptor(
                             node.nodeId(), addresses.get(node.nodeId()), node.zone()))
                 .toList());
-    admin.sendRequest(
-        scheduler.drawElement(addresses),
-        new AdminRequest.CreateCluster(descriptor),
-        reply -> {
-          if (!(reply instanceof AdminReply.Done)) {
-            throw new SimulationFailure("CreateCluster was answered with " + reply);
-          }
-        });
+    sendUntilDone(scheduler.drawElement(addresses), new AdminRequest.CreateCluster(descriptor));
+    if (scheduler.drawBoolean(0.1)) {
+      servers.forEach(this::interruptCreation);
+      scheduler.runFor(250 * MILLISECOND);
+    }
     waitForStatus("the new cluster is healthy", ClusterStatus::isHealthy);
+  }
+
+  private void interruptCreation(SimulatedServer server) {
+    scheduler.schedule(
+        scheduler.drawLogUniform(MILLISECOND / 4, 200 * MILLISECOND),
+        () -> {
+          scheduler.trace("fault: power loss of", server, "during the creation of the cluster");
+          server.startOutage(true);
+          scheduler.schedule(
+              scheduler.drawLogUniform(MILLISECOND, MAX_POLL_INTERVAL), server::endOutage);
+        });
+  }
+
+  /** Returns whether every WAL is near its budget, and no abandoned file is left. */
+  public boolean areDisksTrimmed(ClusterStatus status) {
+    for (NodeStatus node : status.nodes()) {
+      long stateBytes =
+          new ClusterStatus(profile, List.of(node)).sumStatistic(ShardStatistics::stateBytes);
+      long maxWalBytes =
+          2 * Math.max(profile.minWalBytes(), 2 * stateBytes) + 2L * profile.walSegmentBytes();
+      if (node.walBytes() > maxWalBytes
+          || servers.get(node.nodeId()).getDisk().listFileNames().stream()
+              .anyMatch(ABANDONED_FILE.asMatchPredicate())) {
+        scheduler.trace(
+            "node",
+            node.nodeId(),
+            "has",
+            node.walBytes(),
+            "WAL bytes in",
+            servers.get(node.nodeId()).getDisk().listFileNames());
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Asks {@code server} to hand {@code shard} over to {@code target}, and ignores the answer. */

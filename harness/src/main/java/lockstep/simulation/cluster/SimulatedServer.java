@@ -119,6 +119,11 @@ public final class SimulatedServer {
     isDamaged = true;
   }
 
+  /** Returns the incarnation in the last status that the server reported. */
+  public long getIncarnation() {
+    return incarnation;
+  }
+
   void checkIncarnation(long reportedIncarnation) {
     if (incarnation != 0 && reportedIncarnation != incarnation && !isDamaged) {
       throw new ViolationException("durability", host + " discarded an undamaged data directory");

@@ -27,7 +27,16 @@ public final class SimulatedDisk {
   public static final class Image {
     private final Map<String, Inode> files = new TreeMap<>();
 
-    private Image() {}
+    private final long logSyncCount;
+
+    private Image(long logSyncCount) {
+      this.logSyncCount = logSyncCount;
+    }
+
+    /** Returns {@link SimulatedDisk#getLogSyncCount} at the capture. */
+    public long getLogSyncCount() {
+      return logSyncCount;
+    }
   }
 
   /** An error that a fault injected. */
@@ -45,6 +54,7 @@ public final class SimulatedDisk {
   private final Map<String, Inode> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, Inode>>> unsyncedDirectoryChanges = new ArrayList<>();
   private long nextIdentity = 1;
+  private long logSyncCount;
   private long extraDelay;
   private boolean isFull;
   private int syncsUntilFailure;
@@ -134,8 +144,17 @@ public final class SimulatedDisk {
     unsyncedDirectoryChanges.clear();
   }
 
+  /** Returns how many syncs of files from {@link Disk#openFile} have ever succeeded. */
+  public long getLogSyncCount() {
+    return logSyncCount;
+  }
+
+  public List<String> listFileNames() {
+    return new ArrayList<>(files.keySet());
+  }
+
   public Image captureImage() {
-    Image image = new Image();
+    Image image = new Image(logSyncCount);
     files.forEach((name, inode) -> image.files.put(name, inode.copy(inode.identity)));
     return image;
   }
@@ -233,7 +252,7 @@ public final class SimulatedDisk {
     @Override
     public List<String> listFiles() {
       checkAlive();
-      return new ArrayList<>(files.keySet());
+      return listFileNames();
     }
 
     @Override
@@ -351,6 +370,7 @@ public final class SimulatedDisk {
         throw new InjectedException("Input/output error in a file sync");
       }
       inode.sync();
+      logSyncCount += isNew ? 0 : 1;
       mount.passInterruptionPoint();
     }
 

@@ -67,8 +67,12 @@ final class DiskFaults {
     images.computeIfAbsent(server, key -> new ArrayList<>()).add(server.getDisk().captureImage());
   }
 
-  private String restoreImage(SimulatedServer server, boolean isInPlace) {
-    SimulatedDisk.Image image = scheduler.drawElement(images.getOrDefault(server, List.of()));
+  private SimulatedDisk.Image selectImage(SimulatedServer server) {
+    return scheduler.drawElement(images.getOrDefault(server, List.of()));
+  }
+
+  private static String restoreImage(
+      SimulatedServer server, SimulatedDisk.Image image, boolean isInPlace) {
     server.getDisk().restoreImage(image, isInPlace);
     return isInPlace ? "rollback in place" : "old copy";
   }
@@ -82,11 +86,11 @@ final class DiskFaults {
                 server.getDisk().erase();
                 return "empty disk";
               };
-          case 1 -> server -> restoreImage(server, false);
+          case 1 -> server -> restoreImage(server, selectImage(server), false);
           case 2 -> server -> "flipped bit in " + server.getDisk().flipRandomBit(false);
           default -> server -> "truncated " + server.getDisk().truncateRandomFile();
         };
-    applyDamage(context.drawDuration(), damage);
+    applyDamage(context.selectServer(), context.drawDuration(), damage);
   }
 
   /**
@@ -96,23 +100,37 @@ final class DiskFaults {
   void damageDiskBeforeWitnesses() {
     context.endAllFaults();
     context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
+    SimulatedServer target = context.selectServer();
+    SimulatedDisk.Image image = selectImage(target);
+    boolean isRollback = scheduler.drawBoolean(0.7);
+    boolean isWitnessed =
+        isRollback && image.getLogSyncCount() < target.getDisk().getLogSyncCount();
+    long incarnation = target.getIncarnation();
     scheduler.runFor(WITNESS_DURATION);
     context.workload.startBursts();
     scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 20 * MILLISECOND));
     long duration = scheduler.drawLogUniform(MILLISECOND, SECOND);
-    applyDamage(
-        duration,
-        scheduler.drawBoolean(0.7)
-            ? server -> restoreImage(server, true)
-            : server -> "flipped bit in " + server.getDisk().flipRandomBit(true));
+    boolean isDamaged =
+        applyDamage(
+            target,
+            duration,
+            isRollback
+                ? server -> restoreImage(server, image, true)
+                : server -> "flipped bit in " + server.getDisk().flipRandomBit(true));
     scheduler.runFor(duration + WITNESS_DURATION);
+    if (isDamaged && isWitnessed) {
+      context.cluster.waitForStatus(
+          target + " has discarded its rolled-back files",
+          status -> target.getIncarnation() != incarnation);
+    }
   }
 
-  private void applyDamage(long duration, Function<SimulatedServer, String> damage) {
-    SimulatedServer server = context.selectServer();
+  /** Returns false, and does nothing, if the damage would exceed the fault model. */
+  private boolean applyDamage(
+      SimulatedServer server, long duration, Function<SimulatedServer, String> damage) {
     int maxDamagedCount = (context.cluster.getProfile().replicaCount() - 1) / 2;
     if (!damagedServers.contains(server) && damagedServers.size() == maxDamagedCount) {
-      return;
+      return false;
     }
     if (damagedServers.isEmpty()) {
       scheduleRepairPoll(null);
@@ -123,6 +141,7 @@ final class DiskFaults {
     server.recordDamage();
     context.recordServerFault(duration, damage.apply(server), server);
     context.scheduleUndo(duration, server::endOutage);
+    return true;
   }
 
   /** Polls until the cluster is healthy twice in a row, and has committed that membership. */

@@ -56,6 +56,13 @@ final class FaultContext {
     return scheduler.drawElement(workload.getActiveClients());
   }
 
+  /** Makes the clients start a few extra bursts of operations within {@code duration}. */
+  void scheduleBursts(long duration) {
+    for (int count = 0; count < 4; count++) {
+      scheduler.schedule(scheduler.getRandom().nextLong(duration), workload::startBursts);
+    }
+  }
+
   /** Runs {@code undo} once: after {@code duration}, or in {@link #endAllFaults}. */
   void scheduleUndo(long duration, Runnable undo) {
     pendingUndoActions.add(undo);

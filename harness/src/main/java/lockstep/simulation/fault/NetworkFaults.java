@@ -67,6 +67,22 @@ final class NetworkFaults {
     separateHosts(first, second, isOneWay, duration);
   }
 
+  /** Cuts a leader off for longer than an election, together with a client that only reads. */
+  void isolateLeaderWithReader() {
+    long duration = scheduler.drawLogUniform(300 * MILLISECOND, 1200 * MILLISECOND);
+    SimulatedClient reader = context.selectClient();
+    List<Host> first =
+        List.of(context.selectLeader(context.selectShard()).getHost(), reader.getHost());
+    List<Host> second = new ArrayList<>(getServerHosts());
+    context.workload.getActiveClients().forEach(client -> second.add(client.getHost()));
+    second.removeAll(first);
+    context.recordFaultOfAllClients(duration);
+    separateHosts(first, second, false, duration);
+    reader.setReadOnly(true);
+    context.scheduleUndo(duration, () -> reader.setReadOnly(false));
+    context.scheduleBursts(duration);
+  }
+
   /** Cuts the path between two servers, which both still reach the others. */
   void partitionPair() {
     Host first = context.selectServer().getHost();

@@ -62,6 +62,21 @@ final class ProcessFaults {
         context.selectServer(), () -> servers.forEach(server -> stopServer(server, true)));
   }
 
+  /** Lets unsynced entries pile up on most servers, and then cuts the power of all. */
+  void cutPowerAfterStall() {
+    long duration = scheduler.drawLogUniform(20 * MILLISECOND, 400 * MILLISECOND);
+    List<SimulatedServer> servers = context.cluster.getServers();
+    for (SimulatedServer server : servers) {
+      if (scheduler.drawBoolean(0.6)) {
+        context.recordServerFault(2 * duration, "disk stall", server);
+        server.getDisk().setExtraDelay(2 * duration);
+        context.scheduleUndo(duration, () -> server.getDisk().setExtraDelay(0));
+      }
+    }
+    context.scheduleBursts(duration);
+    context.scheduleUndo(duration, () -> servers.forEach(server -> stopServer(server, true)));
+  }
+
   /** Crashes a server, and stops it again during its recovery. */
   void interruptRecovery() {
     SimulatedServer server = context.selectServer();

@@ -47,6 +47,7 @@ final class ChannelActions {
 
   void createChannel(Channel channel) {
     submitWithoutEffects(
+        channel,
         new Operation.CreateChannel(channel.name(), channel.buffer()),
         List.of(new Result.ChannelOpened(channel.buffer())),
         ClientCore.NO_TIMEOUT);
@@ -54,13 +55,14 @@ final class ChannelActions {
 
   void awaitValue(Channel channel) {
     submitWithoutEffects(
+        channel,
         new Operation.AwaitValue(channel.name()),
         List.of(new Result.Done(), new Result.Closed(), new Result.NotApplied()),
         scheduler.drawLogUniform(MILLISECOND, SECOND));
   }
 
   private void submitWithoutEffects(
-      Operation operation, List<Result> expectedResults, long timeout) {
+      Channel channel, Operation operation, List<Result> expectedResults, long timeout) {
     long id = context.history.takeId();
     context.submitOperation(
         id,
@@ -69,7 +71,7 @@ final class ChannelActions {
         null,
         timeout,
         result -> {
-          if (!expectedResults.contains(result)) {
+          if (!expectedResults.contains(result) && !isAbsent(channel, result)) {
             throw ClientContext.createUnexpectedResult(id, result);
           }
         });
@@ -77,22 +79,23 @@ final class ChannelActions {
 
   void putValue(Channel channel, boolean isOffer) {
     long id = context.history.takeId();
-    byte[] value = ProgramRun.LONG_CODEC.encode(id);
+    byte[] value = ProgramRun.LONG_CODEC.encode(HistoryRecorder.convertToValue(channel, id));
     context.submitOperation(
         id,
-        List.of(new Effect.Put(channel.id(), id, !isOffer)),
+        List.of(
+            new Effect.Put(channel.id(), HistoryRecorder.convertToValue(channel, id), !isOffer)),
         isOffer
             ? new Operation.Offer(channel.name(), value)
             : new Operation.Put(channel.name(), value),
         null,
         context.drawTimeout(),
-        result -> recordPutResult(id, !isOffer, result));
+        result -> recordPutResult(id, channel, !isOffer, result));
   }
 
-  private void recordPutResult(long id, boolean canPark, Result result) {
+  private void recordPutResult(long id, Channel channel, boolean canPark, Result result) {
     if (result instanceof Result.Closed) {
       context.recordCommit(id, List.of(), List.of(id));
-    } else if (!canPark && result instanceof Result.WouldBlock) {
+    } else if ((!canPark && result instanceof Result.WouldBlock) || isAbsent(channel, result)) {
       context.recordNotApplied(id);
     } else {
       recordPlainResult(id, result);
@@ -104,10 +107,12 @@ final class ChannelActions {
     long id = context.history.takeId();
     boolean canPark = scheduler.drawBoolean(0.7);
     context.recordInvocation(
-        id, List.of(new Effect.Put(channel.id(), id, false)), "a reservation on " + channel.name());
+        id,
+        List.of(new Effect.Put(channel.id(), HistoryRecorder.convertToValue(channel, id), false)),
+        "a reservation on " + channel.name());
     ResultHandler handler =
         context.createHandler(
-            id, ClientCore.NO_TIMEOUT, result -> recordPutResult(id, canPark, result));
+            id, ClientCore.NO_TIMEOUT, result -> recordPutResult(id, channel, canPark, result));
     context.core.reserve(
         channel.name(),
         canPark,
@@ -122,7 +127,9 @@ final class ChannelActions {
                     reservation.cancel();
                     handler.handleResult(new Result.NotApplied());
                   } else {
-                    reservation.put(ProgramRun.LONG_CODEC.encode(id), handler);
+                    reservation.put(
+                        ProgramRun.LONG_CODEC.encode(HistoryRecorder.convertToValue(channel, id)),
+                        handler);
                   }
                 });
           }
@@ -147,7 +154,28 @@ final class ChannelActions {
         new Operation.CloseChannel(channel.name()),
         null,
         context.drawTimeout(),
-        result -> recordPlainResult(id, result));
+        result ->
+            recordPlainResult(id, isAbsent(channel, result) ? new Result.NotApplied() : result));
+  }
+
+  private static boolean isAbsent(Channel channel, Result result) {
+    return channel.isTemporary() && hasFailure(result, FailureKind.NOT_FOUND);
+  }
+
+  /** Deletes {@code channel} or creates it, if it is temporary. */
+  void recreateChannel(Channel channel) {
+    if (channel.isTemporary()) {
+      submitUnchecked(
+          scheduler.drawBoolean(0.3)
+              ? new Operation.DeleteChannel(channel.name())
+              : new Operation.CreateChannel(channel.name(), context.profile.drawBuffer(true)),
+          context.drawTimeout());
+    }
+  }
+
+  private void submitUnchecked(Operation operation, long timeout) {
+    context.submitOperation(
+        context.history.takeId(), List.of(), operation, null, timeout, result -> {});
   }
 
   private void recordPlainResult(long id, Result result) {
@@ -166,9 +194,17 @@ final class ChannelActions {
     }
   }
 
-  /** Takes from {@code channel} again and again, until {@link #stopDraining}. */
+  /**
+   * Takes from {@code channel}, or deletes a temporary one, again and again until {@link
+   * #stopDraining}.
+   */
   void drainChannel(Channel channel) {
-    startTake(channel, true);
+    if (!channel.isTemporary()) {
+      startTake(channel, true);
+    } else if (isDraining) {
+      submitUnchecked(new Operation.DeleteChannel(channel.name()), ClientCore.NO_TIMEOUT);
+      context.loop.schedule(SECOND, () -> drainChannel(channel));
+    }
   }
 
   void stopDraining() {
@@ -227,19 +263,28 @@ final class ChannelActions {
         null,
         context.drawTimeout(),
         result -> {
-          recordPlainResult(id, isRevoked(result) ? new Result.NotApplied() : result);
+          recordPlainResult(id, isRevoked(value, result) ? new Result.NotApplied() : result);
           handleSettlement(delivery, value, result);
         });
   }
 
-  private static boolean isRevoked(Result result) {
-    return result instanceof Result.Failed failed && failed.kind() == FailureKind.DELIVERY_REVOKED;
+  private static boolean hasFailure(Result result, FailureKind kind) {
+    return result instanceof Result.Failed failed && failed.kind() == kind;
+  }
+
+  /**
+   * A negative {@code value} belongs to a temporary channel, whose deletion ends its deliveries.
+   */
+  private static boolean isRevoked(long value, Result result) {
+    return hasFailure(result, FailureKind.DELIVERY_REVOKED)
+        || (value < 0 && hasFailure(result, FailureKind.NOT_FOUND));
   }
 
   private void handleSettlement(DeliveryId delivery, long value, Result result) {
-    if (isRevoked(result)) {
+    if (value >= 0 && isRevoked(value, result)) {
       context.recordRevocation();
-    } else if (result instanceof Result.Failed || result instanceof Result.NotApplied) {
+    } else if (!isRevoked(value, result)
+        && (result instanceof Result.Failed || result instanceof Result.NotApplied)) {
       holdDelivery(delivery, value);
     }
   }

@@ -2,6 +2,7 @@ package lockstep.simulation.workload;
 
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.simulation.environment.Scheduler;
 
@@ -20,8 +21,30 @@ final class HistoryRecorder {
     return ++lastId;
   }
 
+  /** Returns the value that stands for {@code id} on {@code channel}. */
+  static long convertToValue(WorkloadProfile.Channel channel, long id) {
+    return channel.isTemporary() ? -id : id;
+  }
+
+  /** Adds {@code event}, without what concerns a temporary channel. */
   void addEvent(HistoryEvent event) {
     scheduler.trace("history", event);
-    events.add(event);
+    if (event instanceof HistoryEvent.Invoked invoked) {
+      List<Effect> effects =
+          invoked.effects().stream().filter(effect -> !isTemporary(effect)).toList();
+      events.add(
+          new HistoryEvent.Invoked(
+              invoked.operationId(), invoked.clientId(), invoked.time(), effects));
+    } else if (!(event instanceof HistoryEvent.Delivered delivered && delivered.channel() < 0)
+        && !(event instanceof HistoryEvent.EndOfChannel end && end.channel() < 0)) {
+      events.add(event);
+    }
+  }
+
+  private static boolean isTemporary(Effect effect) {
+    return (effect instanceof Effect.Put put && put.value() < 0)
+        || (effect instanceof Effect.Ack ack && ack.value() < 0)
+        || (effect instanceof Effect.Nack nack && nack.value() < 0)
+        || (effect instanceof Effect.Close close && close.channel() < 0);
   }
 }

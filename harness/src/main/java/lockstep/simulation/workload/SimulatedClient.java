@@ -23,6 +23,9 @@ public final class SimulatedClient {
   private final Host host;
   private final SimulatedProcess process;
 
+  /** A deposed leader holds all replies behind its first write, so only a reader can expose it. */
+  private boolean isReadOnly;
+
   SimulatedClient(
       int clientId,
       Scheduler scheduler,
@@ -64,6 +67,10 @@ public final class SimulatedClient {
     var unused = context.core.close().whenComplete((result, error) -> process.kill());
   }
 
+  public void setReadOnly(boolean isReadOnly) {
+    this.isReadOnly = isReadOnly;
+  }
+
   boolean isActive() {
     return process.isAlive() && !context.isClosing;
   }
@@ -88,6 +95,14 @@ public final class SimulatedClient {
     }
   }
 
+  /** Tests real-time order where it is tightest: on what a transaction used, as soon as it ends. */
+  private void followTransaction(TransactionBuilder transaction) {
+    if (!context.isFinishing && !context.isClosing && scheduler.drawBoolean(0.4)) {
+      transaction.writtenKeys.forEach(key -> objects.readObject(key, key.name()));
+      transaction.putChannels.forEach(channel -> channels.putValue(channel, true));
+    }
+  }
+
   /** Puts that wait on a full channel must not keep the client from its other actions. */
   private static int getPendingLimit(WorkloadProfile.Action action) {
     return switch (action) {
@@ -99,7 +114,8 @@ public final class SimulatedClient {
 
   private void startAction() {
     WorkloadProfile profile = context.profile;
-    WorkloadProfile.Action action = profile.selectAction();
+    WorkloadProfile.Action action =
+        isReadOnly ? WorkloadProfile.Action.READ : profile.selectAction();
 
     if (context.isFinishing
         || context.isClosing
@@ -116,7 +132,7 @@ public final class SimulatedClient {
       case TRANSACT -> {
         TransactionBuilder transaction = new TransactionBuilder(context);
         transaction.addRandomSteps();
-        transaction.submitTransaction(result -> {});
+        transaction.submitTransaction(result -> followTransaction(transaction));
       }
       case WATCH -> objects.startWatch();
       case PUT -> channels.putValue(profile.selectChannel(), false);
@@ -125,6 +141,7 @@ public final class SimulatedClient {
       case TAKE -> channels.takeValue(profile.selectChannel());
       case POLL -> channels.pollValue(profile.selectChannel());
       case AWAIT_VALUE -> channels.awaitValue(profile.selectChannel());
+      case RECREATE_CHANNEL -> channels.recreateChannel(profile.selectChannel());
       case CANCEL_TAKE -> channels.cancelRandomTake();
       case CLOSE_CHANNEL -> {
         if (scheduler.drawBoolean(0.1)) {

@@ -21,6 +21,8 @@ import lockstep.simulation.workload.WorkloadProfile.Channel;
 
 /** Builds one random transaction, submits it and records its outcome. */
 final class TransactionBuilder {
+  final List<Key> writtenKeys = new ArrayList<>();
+  final List<Channel> putChannels = new ArrayList<>();
   private final ClientContext context;
   private final Scheduler scheduler;
   private final WorkloadProfile profile;
@@ -54,6 +56,7 @@ final class TransactionBuilder {
         };
     steps.add(new Program.Write(key, change));
     isWriteCertainByKey.put(key.id(), true);
+    writtenKeys.add(key);
     predictKey(key);
   }
 
@@ -88,7 +91,8 @@ final class TransactionBuilder {
   }
 
   private void addPut(Channel channel) {
-    long value = context.history.takeId();
+    long value = HistoryRecorder.convertToValue(channel, context.history.takeId());
+    putChannels.add(channel);
     steps.add(new Program.Put(channel.name(), value));
     effects.add(new Effect.Put(channel.id(), value, false));
     if (scheduler.drawBoolean(profile.keyPredictionProbability)) {
@@ -164,7 +168,8 @@ final class TransactionBuilder {
       case THROWN -> isThrowing || id % ProgramRun.REJECTED_WRITER_DIVISOR == 0;
       case FUNCTION_REJECTED -> isRefused;
       case DELIVERY_REVOKED -> !deliveries.isEmpty();
-      case LIMIT_EXCEEDED, NOT_FOUND -> false;
+      case NOT_FOUND -> putChannels.stream().anyMatch(Channel::isTemporary);
+      case LIMIT_EXCEEDED -> false;
     };
   }
 }

@@ -29,7 +29,8 @@ final class WorkloadProfile {
     POLL(3),
     AWAIT_VALUE(1),
     CANCEL_TAKE(1),
-    CLOSE_CHANNEL(1);
+    CLOSE_CHANNEL(1),
+    RECREATE_CHANNEL(2);
 
     private final int maxWeight;
 
@@ -39,9 +40,18 @@ final class WorkloadProfile {
   }
 
   record Channel(int id, ObjectName name, ChannelBuffer buffer) {
+    /**
+     * Returns whether the channel is deleted and created again, with any buffer. It and its values
+     * have negative ids, and the history leaves them out. It is subject to all other checks.
+     */
+    boolean isTemporary() {
+      return id < 0;
+    }
+
     boolean isLossless() {
-      return buffer.kind() == ChannelBuffer.Kind.FIXED
-          || buffer.kind() == ChannelBuffer.Kind.UNBUFFERED;
+      return !isTemporary()
+          && (buffer.kind() == ChannelBuffer.Kind.FIXED
+              || buffer.kind() == ChannelBuffer.Kind.UNBUFFERED);
     }
   }
 
@@ -65,7 +75,10 @@ final class WorkloadProfile {
     random = scheduler.getRandom();
     keys =
         IntStream.range(0, (int) scheduler.drawLogUniform(2, 32)).mapToObj(this::drawKey).toList();
-    channels = IntStream.range(0, random.nextInt(1, 4)).mapToObj(this::drawChannel).toList();
+    channels =
+        IntStream.range(random.nextInt(4) == 0 ? -1 : 0, random.nextInt(1, 4))
+            .mapToObj(this::drawChannel)
+            .toList();
     clientCount = random.nextInt(2, 5);
     maxBurstSize = (int) scheduler.drawLogUniform(2, 24);
     meanBurstInterval = maxBurstSize * scheduler.drawLogUniform(10, 60) * MILLISECOND;
@@ -74,7 +87,7 @@ final class WorkloadProfile {
     shortTimeoutProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
     hotKeyProbability = scheduler.drawElement(List.of(0.0, 0.3, 0.7));
     bundleCount = (int) scheduler.drawLogUniform(1, 64);
-    maxPaddingBytes = (int) scheduler.drawLogUniform(1, 4096);
+    maxPaddingBytes = (int) scheduler.drawLogUniform(1, random.nextInt(40) == 0 ? 256 << 10 : 2048);
     for (Action action : Action.values()) {
       if (scheduler.drawBoolean(action == Action.CLOSE_CHANNEL ? 0.3 : 0.8)) {
         weightedActions.addAll(Collections.nCopies(1 + random.nextInt(action.maxWeight), action));
@@ -91,15 +104,18 @@ final class WorkloadProfile {
   }
 
   private Channel drawChannel(int id) {
+    return new Channel(id, drawName("channel", id), drawBuffer(false));
+  }
+
+  ChannelBuffer drawBuffer(boolean canBePromise) {
     int size = (int) scheduler.drawLogUniform(1, 64);
-    ChannelBuffer buffer =
-        switch (random.nextInt(10)) {
-          case 0 -> new ChannelBuffer(ChannelBuffer.Kind.DROPPING, size);
-          case 1 -> new ChannelBuffer(ChannelBuffer.Kind.SLIDING, size);
-          case 2, 3 -> new ChannelBuffer(ChannelBuffer.Kind.UNBUFFERED, 0);
-          default -> new ChannelBuffer(ChannelBuffer.Kind.FIXED, size);
-        };
-    return new Channel(id, drawName("channel", id), buffer);
+    return switch (random.nextInt(canBePromise ? 13 : 10)) {
+      case 10, 11, 12 -> new ChannelBuffer(ChannelBuffer.Kind.PROMISE, 1);
+      case 0 -> new ChannelBuffer(ChannelBuffer.Kind.DROPPING, size);
+      case 1 -> new ChannelBuffer(ChannelBuffer.Kind.SLIDING, size);
+      case 2, 3 -> new ChannelBuffer(ChannelBuffer.Kind.UNBUFFERED, 0);
+      default -> new ChannelBuffer(ChannelBuffer.Kind.FIXED, size);
+    };
   }
 
   Action selectAction() {
