@@ -100,7 +100,8 @@ final class Exceptions {
     if (!exception.getClass().getName().equals(classNames.get(0))) {
       exception.addSuppressed(new OriginalClass(classNames));
     }
-    return exception;
+    // Drops the frames of the reflective constructor call, which a REPL would report as the source.
+    return exception.fillInStackTrace();
   }
 
   private static <T> @Nullable T readOptional(ValueReader reader, Class<T> type) {
