@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -95,7 +94,7 @@ public final class ChannelSnapshots {
   }
 
   private static void captureContent(Channel channel, SnapshotWriter snapshot) {
-    snapshot.addAll(VALUE_CODEC, Arrays.asList(channel.values.toArray(new BufferedValue[0])));
+    snapshot.addAll(VALUE_CODEC, new ArrayList<>(channel.values));
     List<BufferedValue> returnedValues = new ArrayList<>(channel.returnedValues);
     snapshot.addLazily(
         VALUE_CODEC,
