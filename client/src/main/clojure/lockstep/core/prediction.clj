@@ -161,7 +161,7 @@
 
       (if (or (keyword? head)
               (local? scope head)
-              (some-> (resolve-var scope head) meta :macro not))
+              (when-let [v (resolve-var scope head)] (not (:macro (meta v)))))
         (do (record-channel-use! scope form)
             (list* head (walk-forms scope arguments)))
         form))))

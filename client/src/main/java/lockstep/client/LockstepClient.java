@@ -214,7 +214,7 @@ public final class LockstepClient implements Store, Closeable {
   }
 
   boolean isSameCluster(LockstepClient other) {
-    return !Collections.disjoint(servers, other.servers);
+    return runtime.getCore().getClusterId() == other.runtime.getCore().getClusterId();
   }
 
   ClientRuntime getRuntime() {

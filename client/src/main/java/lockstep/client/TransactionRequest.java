@@ -1,7 +1,7 @@
 package lockstep.client;
 
 import clojure.lang.Counted;
-import clojure.lang.IPersistentCollection;
+import clojure.lang.Keyword;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One transaction on the client: predicts its keys, and claims the deliveries that it may
  * acknowledge until it ends. One thread at a time uses it.
  *
- * <p>A delivery is found from an {@code ack!} that the macro saw, else from a captured collection
+ * <p>A delivery is found from an {@code ack!} that the macro saw, else from a captured object
  * that is a delivered value. If the body acknowledges any other value, the run has no effect and
  * reports the value, and the transaction is submitted again with that value's delivery.
  */
@@ -36,6 +36,7 @@ final class TransactionRequest implements ResultHandler {
   /** Beyond this many, a key is discovered on the server if the body does use it. */
   private static final int MAX_PREDICTED_KEYS = 64;
 
+  private static final int MAX_SEARCHED_BATCH_SIZE = 256;
   private static final int MAX_SUBMISSIONS = 8;
 
   private final LockstepClient client;
@@ -128,24 +129,33 @@ final class TransactionRequest implements ResultHandler {
     return isComplete;
   }
 
-  /**
-   * Claims the deliveries whose values the body captures. Scalars and empty collections are shared
-   * instances, so capturing one says nothing about who took it.
-   */
+  /** Claims the deliveries whose values the body captures, directly or in a short list. */
   private void claimCapturedValues(CapturedCall call) {
     for (Handle handle : call.handles()) {
       if (!(handle instanceof RemoteChannel) || !heldDeliveries.holdsAny(handle.getName())) {
         continue;
       }
       for (Object value : call.capturedValues()) {
-        boolean hasIdentity =
-            value instanceof IPersistentCollection
-                && !(value instanceof Counted counted && counted.count() == 0);
-        if (hasIdentity && !isClaimed(handle.getName(), value)) {
-          addDelivery(heldDeliveries.claimIdentical(handle.getName(), value));
+        if (!claimIdenticalValue(handle.getName(), value)
+            && value instanceof List<?> batch
+            && batch.size() <= MAX_SEARCHED_BATCH_SIZE) {
+          batch.forEach(element -> claimIdenticalValue(handle.getName(), element));
         }
       }
     }
+  }
+
+  private boolean claimIdenticalValue(ObjectName channel, @Nullable Object value) {
+    // These are shared instances, so capturing one says nothing about who took it.
+    if (value == null
+        || value instanceof Number
+        || value instanceof Keyword
+        || value instanceof Boolean
+        || value instanceof Character
+        || (value instanceof Counted counted && counted.count() == 0)) {
+      return false;
+    }
+    return isClaimed(channel, value) || addDelivery(heldDeliveries.claimIdentical(channel, value));
   }
 
   @SuppressWarnings("ReferenceEquality")

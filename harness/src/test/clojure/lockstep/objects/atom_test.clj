@@ -1,0 +1,205 @@
+(ns lockstep.objects.atom-test
+  (:require [clojure.pprint :as pprint]
+            [clojure.string :as string]
+            [clojure.test :refer [deftest is testing use-fixtures]]
+            [lockstep.core :as ls]
+            [lockstep.objects.fixture :as fixture
+             :refer [catch-error-type catch-exception client create-atom create-ref generate-name
+                     wait-until]])
+  (:import (java.io IOException)
+           (lockstep.testing TestCluster)))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once fixture/with-client)
+
+(deftest core-functions
+  (let [a (create-atom 1)]
+    (is (= [2 4 9 19] [(swap! a inc) (swap! a + 2) (swap! a + 2 3) (swap! a + 1 2 3 4)]))
+    (is (= [[19 20] [20 30]] [(swap-vals! a inc) (swap-vals! a + 1 2 3 4)]))
+    (is (= {:a [1]} (reset! a {:a [1]})))
+    (is (= [false true] [(compare-and-set! a {:a [2]} 0) (compare-and-set! a {:a '(1)} 5)]))
+    (is (= [5 nil] (reset-vals! a nil)))
+    (is (nil? @a))))
+
+(deftest creation-attaches-to-an-existing-object
+  (let [object-name (generate-name)
+        a (ls/atom client object-name 1 :validator pos? :meta {:owner :first})]
+    (is (= a (ls/atom client object-name -5 :meta {:owner :second}) (ls/atom client object-name)))
+    (is (= [1 {:owner :first}] [@a (meta a)]))
+    (is (false? (ls/create! a 7)))
+    (is (thrown-with-msg? IllegalArgumentException #"belongs to atom" (ls/ref client object-name 0)))
+    (is (= :lockstep/not-found (catch-error-type @(ls/ref client object-name))))))
+
+(deftest deletion
+  (let [a (create-atom 1 :validator pos? :meta {:a 1})]
+    (is (nil? (ls/delete! a)))
+    (doseq [operation [deref meta ls/delete! #(swap! % inc) #(reset! % 1) #(add-watch % :k vector)]]
+      (is (= :lockstep/not-found (catch-error-type (operation a)))))
+    (is (true? (ls/create! a -1)))
+    (is (= [-1 nil nil] [@a (meta a) (get-validator a)]))))
+
+(deftest validators
+  (is (thrown-with-msg? IllegalStateException #"Invalid reference state"
+                        (create-atom -1 :validator pos?)))
+  (let [limit 10
+        a (create-atom 1 :validator #(< % limit))]
+    (with-open [other-client (fixture/connect)]
+      (is (thrown-with-msg? IllegalStateException #"Invalid reference state"
+                            (swap! (ls/atom other-client (str (.getName ^lockstep.value.Handle a)))
+                                   #(* % 10)))))
+    (is (= [true false] (map (get-validator a) [9 10])))
+    (is (thrown? IllegalStateException (set-validator! a even?)))
+    (set-validator! a #(or (odd? %) (throw (IOException. "even"))))
+    (let [e (catch-exception (reset! a 2))]
+      (is (= [IllegalStateException IOException] [(class e) (class (ex-cause e))])))
+    (set-validator! a nil)
+    (is (= 12 (reset! a 12)))))
+
+(defrecord Account [balance])
+
+(deftest validator-sees-records-of-its-own-bundle
+  (let [a (create-atom (->Account 1) :validator #(instance? Account %))]
+    (is (= (->Account 2) (swap! a #(update % :balance inc))))
+    (is (= (->Account 3) (reset! a (->Account 3))))
+    (is (thrown? IllegalStateException (reset! a {:balance 4})))))
+
+(deftest exceptions-keep-class-message-data-and-cause
+  (let [a (create-atom 1)
+        e (catch-exception (swap! a #(throw (ex-info "no" {:value %} (ArithmeticException. "why")))))]
+    (is (= ["no" {:value 1} ArithmeticException "why"]
+           [(ex-message e) (ex-data e) (class (ex-cause e)) (ex-message (ex-cause e))]))
+    (is (thrown? ArithmeticException (swap! a / 0)))
+    (is (= 1 @a))))
+
+(deftest metadata
+  (doseq [handle [(create-atom 0 :meta {:a 1}) (create-ref 0 :meta {:a 1})]]
+    (is (= {:a 1 :b 2} (alter-meta! handle assoc :b 2) (meta handle)))
+    (is (= {:c 3} (reset-meta! handle {:c 3}) (meta handle)))))
+
+(deftest handles-are-values
+  (let [inner (create-atom 1)
+        outer (create-atom {:child inner})]
+    (is (= {:child inner} @outer))
+    (is (= 2 (swap! (:child @outer) inc)))
+    (testing "an update function can read another object"
+      (is (= 2 (swap! outer #(deref (:child %))))))))
+
+(deftest printing-performs-no-io
+  (let [closed (doto (fixture/connect) .close)
+        handles [(ls/atom closed "a") (ls/ref closed "r")]]
+    (is (= "[#lockstep/atom \"a\" #lockstep/ref \"r\"]"
+           (pr-str handles)
+           (string/trim (with-out-str (pprint/pprint handles)))))
+    (is (= :lockstep/unavailable (catch-error-type @(first handles))))
+    (is (= :lockstep/unavailable (catch-error-type (swap! (first handles) inc))))))
+
+(deftest unshippable-functions-are-refused
+  (let [a (create-atom 0)
+        local (atom 0)]
+    (is (= :lockstep/function-rejected (catch-error-type (swap! a #(+ % @local)))))
+    (is (= :lockstep/function-rejected (catch-error-type (swap! a #(doto % println)))))
+    (is (= :lockstep/function-rejected (catch-error-type (swap! a #(ls/dosync %)))))
+    (is (= :lockstep/limit-exceeded (catch-error-type (swap! a #(iterate inc %)))))
+    (is (= 0 @a))))
+
+(deftest bad-arguments-name-the-cause
+  (is (thrown-with-msg? IllegalArgumentException #":validater" (create-atom 0 :validater pos?)))
+  (is (thrown-with-msg? IllegalArgumentException #"a string.*:a" (ls/atom client :a)))
+  (is (thrown-with-msg? IllegalArgumentException #"ls/connect" (ls/atom nil "a")))
+  (is (thrown-with-msg? IllegalArgumentException #":timeout" (fixture/connect {:timeout 1})))
+  (is (thrown-with-msg? IllegalArgumentException #"HOST:PORT" (ls/connect "localhost"))))
+
+(deftest asynchronous-forms
+  (let [a @(ls/atom-async client (generate-name) [])
+        results (mapv #(ls/swap-async! a conj %) (range 200))]
+    (is (= (range 1 201) (map (comp count deref) results)))
+    (is (= (range 200) @(ls/deref-async a)))
+    (is (= 1 @(ls/reset-async! a 1)))
+    (is (instance? ArithmeticException (ex-cause (catch-exception @(ls/swap-async! a / 0)))))
+    (testing "a callback can block on another operation"
+      (is (= 3 @(.thenApply (ls/swap-async! a inc) (fn [_] (swap! a inc))))))))
+
+(deftest concurrent-swaps-apply-once
+  (let [a (create-atom 0)
+        workers (mapv (fn [_] (future (mapv (fn [_] (swap! a inc)) (range 50)))) (range 8))]
+    (is (= (range 1 401) (sort (mapcat deref workers))))))
+
+(deftest watches
+  (let [a (create-atom 0)
+        events (atom [])]
+    (swap! a inc)
+    (is (= a (add-watch a :key (fn [& event] (swap! events conj event)))))
+    (swap! a inc)
+    (alter-meta! a assoc :ignored true)
+    (compare-and-set! a :other 9)
+    (reset! a 2)
+    (ls/dosync (swap! a inc) (swap! a inc))
+    (remove-watch a :key)
+    (swap! a inc)
+    (add-watch a :last (fn [& event] (swap! events conj event)))
+    (is (wait-until #(= 3 (count @events))))
+    (swap! a inc)
+    (is (wait-until #(= 4 (count @events))))
+    (is (= [[:key a 1 2] [:key a 2 2] [:key a 2 4] [:last a 5 6]] @events))))
+
+(deftest watch-that-removes-itself-runs-once
+  (let [a (create-atom 0)
+        values (atom [])
+        last-value (promise)]
+    (add-watch a :once (fn [k handle _ value] (remove-watch handle k) (swap! values conj value)))
+    (add-watch a :all (fn [_ _ _ value] (when (= 20 value) (deliver last-value value))))
+    (run! deref (mapv (fn [_] (ls/swap-async! a inc)) (range 20)))
+    (is (= 20 (deref last-value 30000 nil)))
+    (is (wait-until #(seq @values)))
+    (is (= [1] @values))))
+
+(deftest watch-survives-a-failover
+  (let [object-name (generate-name)
+        a (ls/atom client object-name 0)
+        ^TestCluster cluster fixture/cluster
+        events (atom [])
+        leader (.findLeader cluster object-name)]
+    (add-watch a :key (fn [_ _ old-value new-value] (swap! events conj [old-value new-value])))
+    (let [results (mapv (fn [_] (ls/swap-async! a inc)) (range 100))]
+      (.kill cluster leader)
+      (dotimes [_ 100] (swap! a inc))
+      (run! deref results))
+    (.restart cluster leader)
+    (.awaitHealthy cluster)
+    (is (wait-until #(= 200 (second (peek @events)))))
+    (is (= (partition 2 1 (range 201)) @events))))
+
+(deftest unknown-outcome-can-be-resolved
+  (let [^TestCluster cluster fixture/cluster
+        object-name (generate-name)
+        stored (ls/atom client object-name 0)
+        leader (.findLeader cluster object-name)
+        followers (remove #{leader} (range 3))]
+    (with-open [short-timeout-client (fixture/connect {:timeout-ms 2000})]
+      (let [a (doto (ls/atom short-timeout-client object-name) (swap! inc))
+            _ (run! #(.kill cluster (int %)) followers)
+            e (catch-exception (swap! a inc))]
+        (is (#{:lockstep/outcome-unknown :lockstep/unavailable} (:type (ex-data e))))
+        (is (= :lockstep/unavailable (catch-error-type @a)))
+        (run! #(.restart cluster (int %)) followers)
+        (.awaitHealthy cluster)
+        (let [outcome (if (= :lockstep/unavailable (:type (ex-data e)))
+                        :lockstep/not-applied
+                        (ls/resolve-outcome e))]
+          (is (#{[2 2] [:lockstep/not-applied 1]} [outcome @stored])))))))
+
+(deftest closed-client-leaves-no-thread
+  (let [get-threads (fn [] (->> (keys (Thread/getAllStackTraces))
+                                (filter #(#{"lockstep-client"} (.getName ^Thread %)))
+                                set))
+        earlier-threads (get-threads)
+        callback-thread (promise)]
+    (with-open [other-client (fixture/connect)]
+      (doto (ls/atom other-client (generate-name) 0)
+        (add-watch :key (fn [& _] (deliver callback-thread (Thread/currentThread))))
+        (swap! inc))
+      (is (= 1 (count (remove earlier-threads (get-threads)))))
+      (is (deref callback-thread 30000 nil)))
+    (is (wait-until #(and (every? earlier-threads (get-threads))
+                          (not (.isAlive ^Thread @callback-thread)))))))

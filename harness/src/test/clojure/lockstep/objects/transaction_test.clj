@@ -1,0 +1,155 @@
+(ns lockstep.objects.transaction-test
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is testing use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.core :as ls]
+            [lockstep.objects.fixture :as fixture
+             :refer [catch-error-type client create-atom create-ref generate-name]])
+  (:import (lockstep.testing TestCluster)))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once fixture/with-client)
+
+(defn- create-refs [values]
+  (mapv deref (mapv #(ls/ref-async client (generate-name) %) values)))
+
+(defn transfer! [from to amount]
+  (ls/dosync (alter from - amount)
+             (alter to + amount)))
+
+(deftest ref-operations
+  (let [[x y] (create-refs [1 2])]
+    (is (= [11 3 5 5] (ls/dosync [(alter x + 10) (commute y inc) (ref-set x 5) (ensure x)])))
+    (is (= [5 3] [@x @y]))
+    (is (= [5 3] @(ls/dosync-async [@x @y])))
+    (is (= 3 (ls/dosync (+ 1 2))))
+    (is (thrown-with-msg? IllegalStateException #"Can't set after commute"
+                          (ls/dosync (commute x inc) (alter x inc))))
+    (is (thrown-with-msg? IllegalStateException #"I/O in transaction"
+                          (ls/dosync (alter x inc) (io! :effect))))
+    (is (thrown-with-msg? IllegalStateException #"No transaction running" (alter x inc)))
+    (is (thrown-with-msg? IllegalStateException #"No transaction running"
+                          (ls/dosync (map #(alter % inc) [x y]))))
+    (doseq [operation [#(dosync (alter x inc)) #(dosync @x) #(dosync (ls/dosync (alter x inc)))]]
+      (is (thrown-with-msg? IllegalStateException #"ls/dosync" (operation))))
+    (is (= [5 3] [@x @y]))))
+
+(deftest nested-transactions-join
+  (let [[x y z] (create-refs [10 0 0])]
+    (ls/dosync (transfer! x y 3) (transfer! y z 1))
+    (is (thrown? ArithmeticException (ls/dosync (transfer! x y 3) (/ @x 0))))
+    (is (= [7 2 1] (map deref [x y z])))))
+
+(deftest ref-validators-run-at-the-commit-and-atom-validators-at-once
+  (let [x (create-ref 1 :validator nat-int?)
+        y (create-ref 0)
+        counter (create-atom 1 :validator nat-int?)]
+    (is (= 2 (ls/dosync (alter x - 5) (alter x + 6))))
+    (is (thrown? IllegalStateException (ls/dosync (swap! counter inc) (transfer! x y 3))))
+    (is (thrown? IllegalStateException (ls/dosync (swap! counter - 5) (swap! counter + 6))))
+    (is (= [2 0 1] (map deref [x y counter])))))
+
+(deftest creation-and-deletion-are-atomic
+  (let [old (create-atom :old)
+        new-name (generate-name)
+        limit 5]
+    (is (thrown? ArithmeticException
+                 (ls/dosync (ls/delete! old) (ls/ref client new-name 1) (/ limit 0))))
+    (is (= [:old :lockstep/not-found] [@old (catch-error-type @(ls/ref client new-name))]))
+    (let [created (ls/dosync (ls/delete! old)
+                             (doto (ls/ref client new-name 1 :validator #(< % limit)) (alter inc)))]
+      (is (= [2 :lockstep/not-found] [@created (catch-error-type @old)]))
+      (is (thrown? IllegalStateException (ls/dosync (ref-set created limit))))
+      (is (= :lockstep/not-found (ls/dosync (catch-error-type @old)))))))
+
+(deftest keys-chosen-from-what-the-body-reads
+  (let [head (reduce (fn [next-node index] (create-ref {:index index :next next-node}))
+                     nil (range 6))]
+    (is (= [5 4 3 2 1 0]
+           (ls/dosync (loop [node head indexes []]
+                        (if node (recur (:next @node) (conj indexes (:index @node))) indexes)))))))
+
+(deftest missed-key-has-no-effect-even-if-the-body-catches-everything
+  (let [names (vec (repeatedly 20 generate-name))
+        refs (mapv #(ls/ref client % 1) names)
+        total (create-ref 0)]
+    (ls/dosync (doseq [object-name names]
+                 (try (alter total + @(ls/ref client object-name))
+                      (catch Throwable _ (alter total + 1000)))))
+    (is (= (count refs) @total))))
+
+(deftest hundreds-of-refs
+  (let [refs (create-refs (range 600))]
+    (ls/dosync (doseq [r refs] (alter r inc)))
+    (is (= (reduce + (range 1 601)) (ls/dosync (reduce #(+ %1 @%2) 0 refs))))
+    (is (= 4 (ls/dosync (some #(when (= 4 @%) @%) refs))))))
+
+(deftest too-many-keys-are-refused
+  (let [prefix (generate-name)]
+    (is (= :lockstep/limit-exceeded
+           (catch-error-type (ls/dosync (dotimes [index 3000]
+                                          (ls/atom client (str prefix "/" index) 0))))))
+    (is (= :lockstep/not-found (catch-error-type @(ls/atom client (str prefix "/0")))))))
+
+(deftest concurrent-transfers-conserve-the-total
+  (let [refs (create-refs (repeat 6 100))
+        workers (mapv (fn [seed]
+                        (let [random (java.util.Random. seed)]
+                          (future (dotimes [_ 50]
+                                    (let [from (.nextInt random 6) to (.nextInt random 6)]
+                                      (ls/dosync (transfer! (refs from) (refs to) 7)))))))
+                      (range 6))]
+    (dotimes [_ 50]
+      (is (= 600 (ls/dosync (reduce + (map deref refs))))))
+    (run! deref workers)
+    (is (= 600 (reduce + (map deref refs))))))
+
+(deftest handles-of-two-clusters-are-refused
+  (with-open [other-cluster (TestCluster/start)
+              other-client (ls/connect (.getServerList other-cluster))]
+    (let [local (ls/ref client "shared-name" 1)
+          foreign (ls/ref other-client "shared-name" 2)]
+      (is (= :lockstep/function-rejected (catch-error-type (ls/dosync (+ @local @foreign))))))))
+
+(defn finish! [channel task]
+  (lsa/ack! channel task))
+
+(deftest acknowledgement-is-part-of-the-transaction
+  (doseq [[label transact!]
+          {"in the body" (fn [tasks task done] (ls/dosync (swap! done inc) (lsa/ack! tasks task)))
+           "in a helper" (fn [tasks task done] (ls/dosync (swap! done inc) (finish! tasks task)))
+           "in a collection" (fn [tasks task done]
+                               (let [batch [task]]
+                                 (ls/dosync (swap! done inc) (run! #(finish! tasks %) batch))))}
+          value [{:id 1} 7 (byte-array [1 2])]]
+    (testing [label value]
+      (let [tasks (lsa/chan client (generate-name) 4)
+            _ (a/>!! tasks value)
+            task (a/<!! tasks)
+            done (create-atom 0 :validator zero?)]
+        (is (thrown? IllegalStateException (transact! tasks task done)))
+        (set-validator! done nil)
+        (transact! tasks task done)
+        (is (= :lockstep/delivery-revoked (catch-error-type (transact! tasks task done))))
+        (is (= :lockstep/delivery-revoked (catch-error-type (lsa/nack! tasks task))))
+        (is (= 1 @done))))))
+
+(deftest caught-revocation-still-aborts
+  (let [tasks (lsa/chan client (generate-name) 4)
+        done (create-atom 0)]
+    (is (= :lockstep/delivery-revoked
+           (catch-error-type (ls/dosync (swap! done inc)
+                                        (try (lsa/ack! tasks :never-taken)
+                                             (catch Exception _ nil))))))
+    (is (= 0 @done))))
+
+(deftest put-is-part-of-the-transaction
+  (let [output (lsa/chan client (generate-name) 4)
+        counter (create-atom 0)]
+    (is (thrown? ArithmeticException (ls/dosync (lsa/put! output :aborted) (/ @counter 0))))
+    (is (true? (ls/dosync (lsa/put! output (swap! counter inc)))))
+    (ls/dosync (when (pos? @counter) (lsa/put! output 2) (lsa/put! output 3)))
+    (a/close! output)
+    (is (false? (ls/dosync (lsa/put! output 4))))
+    (is (= [1 2 3] (a/<!! (a/into [] (lsa/auto-ack output)))))))
