@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * One transaction on the client: predicts its keys, and claims the deliveries that it may
  * acknowledge until it ends. One thread at a time uses it.
  *
- * <p>A delivery is found from an {@code ack!} that the macro saw, else from a captured object
- * that is a delivered value. If the body acknowledges any other value, the run has no effect and
- * reports the value, and the transaction is submitted again with that value's delivery.
+ * <p>A delivery is found from an {@code ack!} that the macro saw, else from a captured object that
+ * is a delivered value. If the body acknowledges any other value, the run has no effect and reports
+ * the value, and the transaction is submitted again with that value's delivery.
  */
 final class TransactionRequest implements ResultHandler {
   /** Beyond this many, a key is discovered on the server if the body does use it. */

@@ -77,7 +77,8 @@ class JavaApiTest {
     Store store = client;
     assertThat(transfer(store, from, 7)).isEqualTo(7);
     assertThatThrownBy(() -> transfer(store, from, 7)).isInstanceOf(IllegalStateException.class);
-    assertThat(client.transactAsync(() -> from.getValue() + store.<Long>ref("to").getValue()).join())
+    assertThat(
+            client.transactAsync(() -> from.getValue() + store.<Long>ref("to").getValue()).join())
         .isEqualTo(10);
     assertThatThrownBy(() -> from.update(balance -> 0L)).hasMessage("No transaction running");
   }
@@ -102,7 +103,7 @@ class JavaApiTest {
 
   @Test
   void failsToConnectToAServerThatNeverAnswers() throws IOException {
-    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String address = "127.0.0.1:" + silent.getLocalPort();
       ClientOptions options = ClientOptions.DEFAULTS.withTimeout(Duration.ofMillis(200));
       assertErrorType(() -> LockstepClient.connect(address, options), ErrorType.UNAVAILABLE);
