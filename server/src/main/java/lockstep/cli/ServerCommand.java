@@ -37,7 +37,7 @@ final class ServerCommand implements Callable<Integer> {
   boolean exitsOnStdinClose;
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // Server.start waits for the sandbox.
+  @SuppressWarnings("FutureReturnValueIgnored") // The second call waits for the sandbox.
   public Integer call() throws IOException, InterruptedException {
     if (!isCheckOnly) {
       SandboxEvaluator.startInitialization();
@@ -51,6 +51,7 @@ final class ServerCommand implements Callable<Integer> {
       configuration.createNetwork();
       return ExitCode.OK;
     }
+    SandboxEvaluator.startInitialization().join();
     Server server = Server.start(configuration, ServerCommand::haltProcess);
     // The hook only saves time: the server is built to be killed at any moment.
     Runtime.getRuntime().addShutdownHook(new Thread(server::handOverShards, "lockstep-shutdown"));

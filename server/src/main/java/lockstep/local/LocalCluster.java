@@ -7,11 +7,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
+import lockstep.sandbox.SandboxEvaluator;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.NettyNetwork;
@@ -58,6 +60,11 @@ public class LocalCluster implements Closeable {
   /** Starts all servers and waits for leaders. Closes the cluster if that fails. */
   protected final void startServers() throws IOException {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+    // The sandbox loads while the servers start and elect.
+    CompletableFuture<?> sandbox =
+        options.isInProcess
+            ? SandboxEvaluator.startInitialization()
+            : CompletableFuture.completedFuture(null);
     try {
       for (int nodeId = 0; nodeId < addresses.size(); nodeId++) {
         launchServer(nodeId);
@@ -70,6 +77,7 @@ public class LocalCluster implements Closeable {
           "a leader on every shard",
           WAIT_TIMEOUT,
           status -> status.hasAllLeaders() || hasFailedServer());
+      sandbox.join();
       for (int nodeId = 0; nodeId < addresses.size(); nodeId++) {
         requireNoFailure(nodeId);
       }

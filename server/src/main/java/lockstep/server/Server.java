@@ -49,21 +49,22 @@ public final class Server implements Closeable {
   }
 
   /**
-   * Returns once the server listens.
+   * Returns once the server listens. Before clients can connect, the caller awaits {@link
+   * SandboxEvaluator#startInitialization}, or else the first call stalls its event loop.
    *
    * @param failureHandler called on the failing thread when a sync fails or an invariant is
    *     violated. It must halt the process, or have another thread close the server.
    */
   public static Server start(ServerConfiguration configuration, Consumer<Throwable> failureHandler)
       throws IOException {
-    CompletableFuture<?> sandboxInitialization = SandboxEvaluator.startInitialization();
+
     Network network = configuration.createNetwork();
     FileDisk disk = FileDisk.open(configuration.dataDirectory());
     Server server = new Server(configuration, network, disk, failureHandler);
     try {
       requireFreePort(configuration.nodeOptions().listenAddress());
       writePidFile(configuration);
-      sandboxInitialization.join();
+
       server.startNode();
       return server;
     } catch (IOException | RuntimeException failure) {
