@@ -118,6 +118,11 @@ final class PlantedBugs {
             "a snapshot omits the transaction clock",
             "shard.transaction.ClaimTable",
             "clock = snapshot.read(CLOCK_CODEC);",
-            "snapshot.read(CLOCK_CODEC);"));
+            "snapshot.read(CLOCK_CODEC);"),
+        new PlantedBug(
+            "transactions wait in their queues for a dead shard",
+            "replica.Leadership",
+            "|| context.isShardReachable(otherShard)",
+            "|| true"));
   }
 }

@@ -41,6 +41,14 @@ public record ClusterStatus(ClusterProfile profile, List<NodeStatus> nodes) {
         .filter(replica -> replica.shard() == shard);
   }
 
+  /** Returns the nodes that host a replica of {@code shard}. */
+  public List<Integer> getNodeIds(int shard) {
+    return nodes.stream()
+        .filter(node -> node.replicas().stream().anyMatch(replica -> replica.shard() == shard))
+        .map(NodeStatus::nodeId)
+        .toList();
+  }
+
   private Optional<ReplicaStatus> findLeader(int shard) {
     return getReplicas(shard).filter(replica -> replica.role() == ReplicaRole.LEADER).findFirst();
   }

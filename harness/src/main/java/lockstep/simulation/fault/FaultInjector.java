@@ -7,6 +7,7 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -84,6 +85,10 @@ public final class FaultInjector {
       }
     }
     scheduler.runFor(scheduler.getRandom().nextLong(maxInterval));
+    ClusterProfile profile = context.cluster.getProfile();
+    if (profile.nodeCount() > profile.replicaCount() && scheduler.drawBoolean(0.25)) {
+      MajorityLoss.runOutage(context);
+    }
     context.endAllFaults();
   }
 }

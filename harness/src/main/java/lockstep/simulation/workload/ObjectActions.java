@@ -35,8 +35,8 @@ final class ObjectActions {
     readObject(key, selectName(key));
   }
 
-  /** Reads {@code name}, which is {@code key} or its mirror. */
-  void readObject(Key key, ObjectName name) {
+  /** Reads {@code name}, which is {@code key} or its mirror. Returns the id of the operation. */
+  long readObject(Key key, ObjectName name) {
     long id = context.history.takeId();
     long timeout = context.drawTimeout();
     context.recordInvocation(id, List.of(), name);
@@ -60,6 +60,7 @@ final class ObjectActions {
             context.recordNotApplied(id);
           }
         });
+    return id;
   }
 
   /** Starts a watch, after cancelling one if there are many. */

@@ -26,7 +26,7 @@ final class TransactionBuilder {
   private final ClientContext context;
   private final Scheduler scheduler;
   private final WorkloadProfile profile;
-  private final long id;
+  final long id;
   private final List<Program.Step> steps = new ArrayList<>();
   private final List<Effect> effects = new ArrayList<>();
   private final Map<Long, Boolean> isWriteCertainByKey = new LinkedHashMap<>();
@@ -34,6 +34,7 @@ final class TransactionBuilder {
   private final Set<ObjectName> predictedChannels = new LinkedHashSet<>();
   private final List<DeliveryId> deliveries = new ArrayList<>();
   private boolean isThrowing;
+  private boolean usesBundle = true;
 
   TransactionBuilder(ClientContext context) {
     this.context = context;
@@ -58,6 +59,16 @@ final class TransactionBuilder {
     isWriteCertainByKey.put(key.id(), true);
     writtenKeys.add(key);
     predictKey(key);
+  }
+
+  /** Writes {@code keys}, all predicted, with built-in code and no validator, so it cannot fail. */
+  void addPredictedWrites(List<Key> keys) {
+    usesBundle = false;
+    for (Key key : keys) {
+      steps.add(new Program.Write(key, ValidatorChange.KEEP));
+      isWriteCertainByKey.put(key.id(), true);
+      predictedKeys.add(key.name());
+    }
   }
 
   void addRandomSteps() {
@@ -124,7 +135,7 @@ final class TransactionBuilder {
   /** Submits the transaction, and passes its result to {@code onResult} after recording it. */
   void submitTransaction(Consumer<Result> onResult) {
     isWriteCertainByKey.forEach((key, isCertain) -> effects.add(new Effect.Write(key, isCertain)));
-    byte[] bundle = profile.selectBundle();
+    byte[] bundle = usesBundle ? profile.selectBundle() : null;
     boolean isRefused = bundle != null && bundle[0] == ProgramEvaluator.REFUSED_BUNDLE_MARKER;
     Program program = new Program(id, steps, profile.drawPaddingBytes());
     Call call =

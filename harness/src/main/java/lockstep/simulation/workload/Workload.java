@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import lockstep.checker.HistoryEvent;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -87,6 +88,14 @@ public final class Workload {
   /** Makes every client start some operations now, so that a fault finds them in flight. */
   public void startBursts() {
     getActiveClients().forEach(SimulatedClient::startBurst);
+  }
+
+  /**
+   * Runs the simulation until a new client has used {@code liveShards}; see {@link
+   * AvailabilityProbe}.
+   */
+  public void checkAvailability(int shardCount, Set<Integer> liveShards) {
+    new AvailabilityProbe(createClient(), shardCount).checkShards(liveShards);
   }
 
   /** Stops new actions, starts a client that empties the channels, and waits for the rest. */

@@ -1,0 +1,43 @@
+package lockstep.simulation.fault;
+
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import lockstep.simulation.cluster.ClusterProfile;
+import lockstep.simulation.cluster.ClusterStatus;
+import lockstep.simulation.cluster.SimulatedServer;
+
+/** Stops enough servers for some shards to lose their majority, and checks the other shards. */
+final class MajorityLoss {
+  private static final long MAX_DURATION = 12 * SECOND;
+
+  private MajorityLoss() {}
+
+  /** Runs the simulation with no other fault until the check is complete. */
+  static void runOutage(FaultContext context) {
+    context.endAllFaults();
+    ClusterStatus status =
+        context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
+    ClusterProfile profile = context.cluster.getProfile();
+    int majority = profile.replicaCount() / 2 + 1;
+    Set<Integer> stoppedNodeIds = new HashSet<>();
+    while (stoppedNodeIds.size() < majority) {
+      SimulatedServer server = context.selectServer();
+      if (stoppedNodeIds.add(server.getOptions().nodeId())) {
+        context.recordServerFault(MAX_DURATION, "outage until the probe ends", server);
+        server.startOutage(context.scheduler.drawBoolean(0.5));
+        context.scheduleUndo(MAX_DURATION, server::endOutage);
+      }
+    }
+    Set<Integer> liveShards =
+        IntStream.range(0, profile.shardCount())
+            .filter(shard -> !status.getNodeIds(shard).containsAll(stoppedNodeIds))
+            .boxed()
+            .collect(Collectors.toSet());
+    context.workload.checkAvailability(profile.shardCount(), liveShards);
+    context.endAllFaults();
+  }
+}

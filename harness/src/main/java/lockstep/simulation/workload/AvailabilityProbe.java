@@ -1,0 +1,87 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import lockstep.checker.ViolationException;
+import lockstep.protocol.ObjectName;
+import lockstep.simulation.environment.Scheduler;
+
+/**
+ * Checks, with a new client and new keys, that shards without a majority answer nothing and that
+ * the others keep working, also on keys that a pending transaction shares with a dead shard.
+ */
+final class AvailabilityProbe {
+  private static final long TIMEOUT = 8 * SECOND;
+
+  /** Above the ids of the workload's keys. */
+  private static final long FIRST_KEY_ID = 1_000_000;
+
+  private final SimulatedClient client;
+  private final Scheduler scheduler;
+  private final int shardCount;
+  private final Set<Long> liveOperationIds = new TreeSet<>();
+  private final Set<Long> deadOperationIds = new TreeSet<>();
+
+  AvailabilityProbe(SimulatedClient client, int shardCount) {
+    this.client = client;
+    this.scheduler = client.context.scheduler;
+    this.shardCount = shardCount;
+    client.context.isFinishing = true;
+  }
+
+  /** Runs the simulation until the operations on {@code liveShards} have completed. */
+  void checkShards(Set<Integer> liveShards) {
+    List<Key> liveKeys = new ArrayList<>();
+    List<Key> deadKeys = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      (liveShards.contains(shard) ? liveKeys : deadKeys).add(createKey(shard));
+    }
+    for (Key deadKey : deadKeys) {
+      deadOperationIds.add(client.objects.readObject(deadKey, deadKey.name()));
+      for (Key liveKey : liveKeys) {
+        deadOperationIds.add(writeKeys(liveKey, deadKey, scheduler.drawElement(liveKeys)));
+      }
+    }
+    scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 2 * SECOND));
+    for (Key key : liveKeys) {
+      liveOperationIds.add(writeKeys(key));
+      liveOperationIds.add(writeKeys(key, scheduler.drawElement(liveKeys)));
+      liveOperationIds.add(client.objects.readObject(key, key.name()));
+    }
+
+    Set<Long> pendingIds = client.context.pendingOperations.keySet();
+    if (!scheduler.runUntil(
+        () -> liveOperationIds.stream().noneMatch(pendingIds::contains), TIMEOUT)) {
+      liveOperationIds.retainAll(pendingIds);
+      throw new ViolationException(
+          "availability", "operations " + liveOperationIds + " wait on live shards " + liveShards);
+    }
+    deadOperationIds.removeAll(pendingIds);
+    if (!deadOperationIds.isEmpty()) {
+      throw new ViolationException(
+          "availability", "operations " + deadOperationIds + " ended without a majority");
+    }
+  }
+
+  private Key createKey(int shard) {
+    while (true) {
+      long id = FIRST_KEY_ID + client.context.history.takeId();
+      ObjectName name = ObjectName.of("probe" + id);
+      if (name.getShard(shardCount) == shard) {
+        return new Key(id, name, null);
+      }
+    }
+  }
+
+  private long writeKeys(Key... keys) {
+    TransactionBuilder transaction = new TransactionBuilder(client.context);
+    transaction.addPredictedWrites(List.of(keys));
+    transaction.submitTransaction(result -> {});
+    return transaction.id;
+  }
+}
