@@ -49,11 +49,6 @@ public final class ClientTransactions {
   /** Returns null if {@code body} reaches no cluster. */
   private static @Nullable TransactionRequest createRequest(
       @Nullable LockstepClient givenClient, Object body, @Nullable Prediction givenPrediction) {
-    if (LockingTransaction.isRunning()) {
-      throw new IllegalStateException(
-          "ls/dosync cannot run inside clojure.core/dosync, whose retries would repeat it;"
-              + " use ls/dosync alone");
-    }
     Prediction prediction = givenPrediction == null ? Prediction.EMPTY : givenPrediction;
     return TransactionRequest.create(givenClient, body, prediction);
   }

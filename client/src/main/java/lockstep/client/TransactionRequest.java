@@ -2,6 +2,7 @@ package lockstep.client;
 
 import clojure.lang.Counted;
 import clojure.lang.Keyword;
+import clojure.lang.LockingTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -178,6 +179,11 @@ final class TransactionRequest implements ResultHandler {
 
   PendingResult<@Nullable Object> submit() {
     try {
+      if (LockingTransaction.isRunning()) {
+        throw new IllegalStateException(
+            "ls/dosync cannot run inside clojure.core/dosync, whose retries would repeat it;"
+                + " use ls/dosync alone");
+      }
       CapturedCall call = captured != null ? captured : encodeWithDeliveries();
       Calls.requireOneCluster(client, call);
       runtime

@@ -43,7 +43,7 @@
             `[(fnil dec 0)]
             `[(comp inc (partial max ~n))]
             `[(fn [v#] (if (odd? v#) (throw (ex-info "odd" {:value v#})) (+ v# ~'captured)))]
-            `[(fn [v#] (count (take-while #(< % (mod v# 20)) (range))))]
+            `[(fn [v#] (long (count (take-while #(< % (mod v# 20)) (range)))))]
             `[(fn [v#] (assert (< v# ~n)) v#)])))
 
 (defn- generate-validator []

@@ -23,7 +23,7 @@
     (is (= [11 3 5 5] (ls/dosync [(alter x + 10) (commute y inc) (ref-set x 5) (ensure x)])))
     (is (= [5 3] [@x @y]))
     (is (= [5 3] @(ls/dosync-async [@x @y])))
-    (is (= 3 (ls/dosync (+ 1 2))))
+    (is (= 3 (ls/dosync (+ 1 (ls/dosync 2)))))
     (is (thrown-with-msg? IllegalStateException #"Can't set after commute"
                           (ls/dosync (commute x inc) (alter x inc))))
     (is (thrown-with-msg? IllegalStateException #"I/O in transaction"
