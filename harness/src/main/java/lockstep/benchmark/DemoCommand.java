@@ -23,11 +23,11 @@ public final class DemoCommand implements Callable<Integer> {
     int coreCount = Math.min(MAX_USED_CORE_COUNT, Runtime.getRuntime().availableProcessors());
     List<String> arguments =
         List.of(
-            "--rate=" + 150 * coreCount,
+            "--rate=" + 100 * coreCount,
             "--scale=" + coreCount * 3 / 1000.0,
-            "--clients=" + Math.max(4, coreCount),
+            "--clients=8",
             "--worker-processes=2",
-            "--concurrency=32",
+            "--concurrency=64",
             "--warmup-s=15",
             "--duration-s=30",
             "--kill-server-at=12",

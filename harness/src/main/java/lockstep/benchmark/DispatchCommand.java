@@ -24,7 +24,7 @@ final class DispatchCommand extends WorkloadCommand {
   private static final int MAX_TASK_COUNT = 1_000_000_000;
 
   /** The default concurrency sustains the rate while handlers wait this long for the cluster. */
-  private static final int HANDLER_ALLOWANCE_MILLIS = 30;
+  private static final int HANDLER_ALLOWANCE_MILLIS = 100;
 
   private static final int MIN_DEFAULT_CONCURRENCY = 4;
 
@@ -46,8 +46,8 @@ final class DispatchCommand extends WorkloadCommand {
   @Option(
       names = "--clients",
       paramLabel = "N",
-      description = "A quarter are producers, the rest workers (default 400).")
-  int clientCount = 400;
+      description = "A quarter are producers, the rest workers (default 16).")
+  int clientCount = 16;
 
   @Option(
       names = "--worker-processes",
