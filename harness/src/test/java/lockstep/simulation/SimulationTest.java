@@ -2,12 +2,29 @@ package lockstep.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 200;
+
+  private final PrintStream standardError = System.err;
+
+  /** The nodes log tens of thousands of lines, which are of use only in the trace of one seed. */
+  @BeforeEach
+  void discardLogs() {
+    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+  }
+
+  @AfterEach
+  void restoreLogs() {
+    System.setErr(standardError);
+  }
 
   @Test
   void passesTheFirstSeeds() throws InterruptedException {

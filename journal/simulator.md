@@ -1,0 +1,101 @@
+# The simulator and the history checkers
+
+## Problem
+
+The guarantees depend on Raft, storage, sessions, transactions and channels together, under faults that real processes
+meet too rarely to test. A failure must replay exactly.
+
+## Decisions
+
+**Whole nodes, not cores.** The simulator supplies the event loops, executors, network and disk, and runs `Node.start`
+and `ClientCore` unchanged. None of the bugs below is in the Raft core or the transaction ordering alone. They are in
+the code between the layers, which a simulation of the cores would have replaced.
+
+**Blocking disk calls on one thread.** Java 17 has no continuations. The options were:
+
+| Option | Outcome |
+|---|---|
+| A sync takes no time | Nothing can happen between a write and its sync |
+| Let the sync take effect later | Rejected: the synced position is shared state, so a correct node would acknowledge early |
+| A real thread per simulated thread | Rejected without measuring: a hand-off per event costs more than the event |
+| Run other events on top of the syncing task's stack | Chosen, one level deep and only for WAL segments, where no lock is held |
+
+A power loss inside any other storage call unwinds the task with an error.
+
+**Versions, not lists.** Each key holds `(version number, writer id)`. Appending to a list, as Elle does, reveals every
+unknown write, but values grow with the history. With numbers, two unknown writes in a row leave a version without a
+known writer. The checker bounds those from both sides: no more than the unknown writes of the key, and no fewer than
+the observed transactions that must have written it.
+
+**Redelivery needs a fault of the holder.** With faults everywhere, "some fault happened" would excuse every redelivery.
+Half of the seeds use the production taker timeout, and in those only a fault of the client, its connections or a clock
+counts. Server crashes, pauses and elections do not.
+
+## Bugs found
+
+| # | Where | Bug | Seen as |
+|---|---|---|---|
+| 1 | `ReplicaState` | Loading a snapshot did not read its final chunk. Damage there surfaced when a peer with a lost disk fetched it, so two of three replicas were lost at once | A repaired node discarded its directory |
+| 2 | `ReplicaPlanner` | The surplus replica depended on the member order, which a hand-over changes. Two leaders passed a shard back and forth forever | Term 122 after 30 s without a fault |
+| 3 | `Replicator`, `WalCompactor` | A learner fetched snapshots forever when the WAL turned over faster than a fetch and a heartbeat | Never healthy |
+| 4 | `ReplicaPlanner` | A learner on a draining node was removed with no node to replace it | A shard stayed at two replicas |
+| 5 | `WalSegments` | After a failed manifest write, the node could halt with a message that hid the disk error | A halt with no injected cause |
+| 6 | client `Watches` | With several `Watch` and `Unwatch` requests for one name resent after a failover, the client dropped the events that followed the first result | Skipped events |
+| 7 | client `Watches` | An abandoned `Watch` that had taken effect started the watch, but the shard never sent it events | A watch stayed behind forever |
+| 8 | client `Watches` | After a session expired, a watch reported an unchanged value as a change | A repeated event |
+
+Bugs 1 to 5 were found with a trivial state machine, before the real one existed, each in fewer than 1 of
+5,000 seeds. Bugs 6 to 8 failed 11 of the first 3,000 full seeds. No seed has shown a lost or repeated write.
+
+Three failures were errors in the simulator: the client that empties the channels kept a closed channel's log moving;
+a client dropped a delivery when only the coordinator's session had expired; and a take that ends on a closed channel
+can make the library return a delivery unseen.
+
+## Planted bugs
+
+The first workload missed 6 of 22 planted bugs in 60 seeds each, among them both early acknowledgements and the read
+without ReadIndex.
+
+- A read without ReadIndex went unnoticed because a deposed leader holds every reply behind its first uncommitted write.
+  It takes a client that only reads, cut off together with the leader.
+- An acknowledgement before the sync needs stalled disks and then a power loss on all nodes. That is now one fault.
+- Ignoring witnesses is harmless until the other holder of a write is lost too. The simulator now requires the node to
+  discard files that a peer has seen past.
+- A result revealed before its puts needs a second put right after the reply. Clients now follow up their transactions.
+- The sixth change was undone by the code around it, and was rewritten.
+
+All 23 are now caught. The seeds are those of commit db15fcc, counting from 1.
+
+| Planted bug | First failing seed | Caught by |
+|---|---|---|
+| The WAL is not synced | 1 | An undamaged directory is discarded |
+| A follower acknowledges entries before they are synced | 9 | The shard stops: a client has seen lost entries |
+| The leader counts its own unsynced entries | 10 | Replicas apply different entries |
+| The directory is not synced after a rename | 4 | An undamaged directory is discarded |
+| A snapshot is published unsynced | 1 | No progress |
+| A vote ignores the candidate's log | 3 | Invariant in Raft |
+| A read skips ReadIndex | 16 | A shard answers without a majority |
+| A reply leaves before its entry commits | 3 | No progress |
+| A deposed leader keeps the state of truncated entries | 3 | Replicas apply different entries |
+| A snapshot of uncommitted state is published | 3 | Invariant in Raft |
+| A rolled-back disk ignores its witnesses | 9 | The node keeps its rolled-back files |
+| A retry gets a new sequence number, and so is not deduplicated | 1 | Exactly-once checker |
+| An abandon answers "not applied" for a request that took effect | 4 | Exactly-once checker |
+| A read ignores a key that is released to a coordinator | 3 | Linearizability checker |
+| A shard does not raise its clock to the final timestamp | 3 | Invariant in the key queues |
+| A coordinator accepts values from before Sequence | 5 | Unexpected result |
+| A transaction acknowledges a revoked delivery | 264 | One-holder checker |
+| A result is revealed before the transaction's puts are applied | 3 | FIFO checker |
+| Deliveries are not sent again after a failover | 2 | A delivery is never settled |
+| A channel delivers the newest value first | 1 | FIFO checker |
+| A new leader grants takers no timeout | 34 | Redelivery checker |
+| A snapshot omits the transaction clock | 1 | Replicas have different states |
+| Transactions wait in their queues for a dead shard | 33 | Live shards do not answer |
+
+## Runs
+
+No seed failed in these runs. A change to the code or the simulator gives every seed a new execution.
+
+| Code | Seeds | Committed operations | Virtual time | Wall time |
+|---|---|---|---|---|
+| 1c3643b, before the faults above were added | 12,000 | 6.1 million | 41 h | 391 s on 9 threads |
