@@ -15,6 +15,7 @@ import lockstep.client.channel.Channels;
 import lockstep.client.core.ClientCore;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
+import lockstep.client.runtime.SharedEventLoops;
 import lockstep.function.CapturedCall;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ErrorType;
@@ -69,12 +70,7 @@ public final class LockstepClient implements Store, Closeable {
   private LockstepClient(List<Address> servers, ClientOptions options) {
     this.servers = servers;
     NettyNetwork network = createNetwork(options);
-    loop =
-        new NettyEventLoop(
-            "lockstep-client",
-            NettyEventLoop.DEFAULT_STACK_BYTES,
-            /* isDaemon= */ true,
-            Watches::reportUncaughtException);
+    loop = SharedEventLoops.acquire();
     runtime =
         new ClientRuntime(
             new ClientCore(loop, network, servers, new SecureRandom()),
@@ -148,7 +144,7 @@ public final class LockstepClient implements Store, Closeable {
       channels.close();
       runtime.getCore().close().join();
     } finally {
-      loop.close();
+      SharedEventLoops.release(loop);
       runtime.shutDown();
     }
   }

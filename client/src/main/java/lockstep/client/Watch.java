@@ -11,6 +11,7 @@ import lockstep.client.core.RequestFailure;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
+import lockstep.client.runtime.SharedEventLoops;
 import lockstep.handle.Handles;
 import lockstep.handle.ReferenceHandle;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +181,7 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
         event.callback.invoke(
             key, target, runtime.decodeValue(event.oldValue), runtime.decodeValue(event.newValue));
       } catch (Throwable e) {
-        Watches.reportUncaughtException(e);
+        SharedEventLoops.reportFailure(e);
       }
     }
     return true;

@@ -64,11 +64,6 @@ final class Watches {
     return callbacks;
   }
 
-  static void reportUncaughtException(Throwable exception) {
-    Thread thread = Thread.currentThread();
-    thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
-  }
-
   private @Nullable Watch findWatch(ReferenceHandle<?> target, @Nullable Object key) {
     return (Watch) watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY).valAt(key);
   }

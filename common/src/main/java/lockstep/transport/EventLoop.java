@@ -16,4 +16,7 @@ public interface EventLoop extends Executor {
 
   /** Runs {@code task} on this loop once {@code delayNanos} have passed. Thread-safe. */
   void schedule(long delayNanos, Runnable task);
+
+  /** Tells the loop, on its thread, that it has sent a message. It may batch more when busy. */
+  default void countMessage() {}
 }

@@ -28,6 +28,7 @@ public final class MessageSender<M> {
       loop.execute(flushTask);
     }
     codec.write(frame, message);
+    loop.countMessage();
     if (frame.size() >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }

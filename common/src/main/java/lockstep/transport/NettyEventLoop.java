@@ -23,6 +23,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
+  private final PollPacer pacer = new PollPacer();
   private final SingleThreadIoEventLoop executor;
   private final Consumer<Throwable> failureHandler;
   private final byte[] frameBuffer = new byte[MAX_READ_BYTES];
@@ -48,7 +49,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             NioIoHandler.newFactory(),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+            TASK_QUANTUM_MILLIS) {
+          @Override
+          protected int runIo() {
+            pacer.awaitNextPoll();
+            return super.runIo();
+          }
+        };
+  }
+
+  @Override
+  public void countMessage() {
+    pacer.countMessage();
   }
 
   @Override

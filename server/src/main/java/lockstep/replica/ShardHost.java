@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * Confined to the shard's event loop, except for {@link #getUsage}.
  */
 public final class ShardHost {
+  /** The estimate visits every session and link, so it is not repeated on each tick. */
+  private static final int TICKS_PER_SIZE_ESTIMATE = 20;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
 
   /**
@@ -59,6 +62,8 @@ public final class ShardHost {
   private long pinnedPosition;
   private long logBytes;
   private long inputCount;
+  private long stateBytes;
+  private long tickCount;
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
   private boolean hasStaleSnapshot;
@@ -322,12 +327,15 @@ public final class ShardHost {
         && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
       pinnedPosition = Math.min(identityPosition, entryPosition);
     }
-    StateMachine machine = replica == null ? null : replica.getMachine();
+    if (tickCount++ % TICKS_PER_SIZE_ESTIMATE == 0) {
+      StateMachine machine = replica == null ? null : replica.getMachine();
+      stateBytes = machine == null ? 0 : machine.getStatistics().stateBytes();
+    }
     usage =
         new Usage(
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
-            machine == null ? 0 : machine.getStatistics().stateBytes(),
+            stateBytes,
             logBytes,
             inputCount,
             (identity != null && identityPosition >= syncedPosition)

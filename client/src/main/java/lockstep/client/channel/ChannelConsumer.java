@@ -101,11 +101,15 @@ public final class ChannelConsumer implements Closeable {
             () -> processor.process(taken, executor, verdict -> finish(taken, verdict)));
       }
     }
-    int capacity = options.concurrency() + options.prefetch();
-    while (!isStopping
+    int expectedTakeCount =
+        options.concurrency() + options.prefetch() - prefetched.size() - runningCount;
+    // Each refill is a logged request, so it waits until half of the demand has been used.
+    boolean isRefillDue = 2 * takes.size() <= expectedTakeCount;
+    while (isRefillDue
+        && !isStopping
         && !isDrained
         && delayed.size() < MAX_DELAYED_COUNT
-        && takes.size() + prefetched.size() + runningCount < capacity) {
+        && takes.size() < expectedTakeCount) {
       PendingTake take = new PendingTake();
       takes.add(take);
       take.request = channel.startTake(outcome -> handleTake(take, outcome));

@@ -1,0 +1,50 @@
+package lockstep.client.runtime;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lockstep.transport.NettyEventLoop;
+
+/**
+ * The I/O threads of all clients in this JVM. Clients that share one also share its wake-ups. A
+ * thread ends when its last client is closed.
+ */
+public final class SharedEventLoops {
+  private static final int MAX_LOOP_COUNT =
+      Integer.getInteger("cloops", Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
+  private static final Map<NettyEventLoop, Integer> CLIENT_COUNTS = new LinkedHashMap<>();
+
+  private SharedEventLoops() {}
+
+  /** Returns the loop with the fewest clients, for one more. */
+  public static synchronized NettyEventLoop acquire() {
+    NettyEventLoop loop =
+        CLIENT_COUNTS.size() < MAX_LOOP_COUNT
+            ? new NettyEventLoop(
+                "lockstep-client",
+                NettyEventLoop.DEFAULT_STACK_BYTES,
+                /* isDaemon= */ true,
+                SharedEventLoops::reportFailure)
+            : Collections.min(CLIENT_COUNTS.entrySet(), Map.Entry.comparingByValue()).getKey();
+    CLIENT_COUNTS.merge(loop, 1, Integer::sum);
+    return loop;
+  }
+
+  public static void release(NettyEventLoop loop) {
+    if (removeClient(loop)) {
+      loop.close();
+    }
+  }
+
+  /** Returns whether that was the last client of {@code loop}. */
+  private static synchronized boolean removeClient(NettyEventLoop loop) {
+    return CLIENT_COUNTS.computeIfPresent(loop, (unused, count) -> count == 1 ? null : count - 1)
+        == null;
+  }
+
+  /** Passes {@code failure} to the current thread's handler of uncaught exceptions. */
+  public static void reportFailure(Throwable failure) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+  }
+}
