@@ -99,3 +99,7 @@ No seed failed in these runs. A change to the code or the simulator gives every 
 | Code | Seeds | Committed operations | Virtual time | Wall time |
 |---|---|---|---|---|
 | 1c3643b, before the faults above were added | 12,000 | 6.1 million | 41 h | 391 s on 9 threads |
+| db15fcc, seeds 1 to about 30,500, stopped early | 30,471 | 16.4 million | 105 h | 640 s on 8 threads |
+
+Both shared a 32-core machine with a load average of 30 to 140. The goal of 100,000 seeds on one commit has not been
+run; at this rate it takes about 35 minutes.
