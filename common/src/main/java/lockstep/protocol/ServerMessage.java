@@ -10,6 +10,16 @@ import org.jspecify.annotations.Nullable;
  * state. When its term ends, the rest are dropped and a {@link RouteChanged} follows.
  */
 public sealed interface ServerMessage {
+  /** Returns the size of the value that a reply or a watch event carries. */
+  default int countValueBytes() {
+    if (this instanceof Reply reply) {
+      return reply.result() instanceof Result.Returned returned ? returned.value().length : 0;
+    } else if (this instanceof ReadReply reply) {
+      return reply.object() == null ? 0 : reply.object().countBytes();
+    }
+    return this instanceof WatchEvent event && event.value() != null ? event.value().length : 0;
+  }
+
   /** Answers {@link ClientMessage.Heartbeat}. */
   @Tag(0)
   record HeartbeatReply() implements ServerMessage {}
@@ -89,6 +99,14 @@ public sealed interface ServerMessage {
   record WatchEvent(
       int shard, long sessionId, ObjectName name, long version, byte @Nullable [] value)
       implements ServerMessage {}
+
+  /** Answers a {@link ClientMessage.Read} that would have to wait behind too many others. */
+  @Tag(20)
+  record ReadRefused(int shard, long readId, String reason) implements ServerMessage {}
+
+  /** Answers a {@link ClientMessage.Attach} that would open one session too many. */
+  @Tag(21)
+  record AttachRefused(int shard, String reason) implements ServerMessage {}
 
   /** How contended a key is. The shard of the key with the highest load should coordinate. */
   record KeyLoad(ObjectName name, int load) {}

@@ -22,6 +22,11 @@ public interface Connection {
   /** Returns the subject of the peer's certificate, or null without TLS. */
   @Nullable String getPeerPrincipal();
 
+  /** Returns the IP address of the peer, or an empty string if it is unknown. */
+  default String getPeerIpAddress() {
+    return "";
+  }
+
   /** Closes the connection, after handing the socket whatever queued frames it accepts at once. */
   void close();
 }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -124,6 +125,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public @Nullable String getPeerPrincipal() {
     return peerPrincipal;
+  }
+
+  @Override
+  public String getPeerIpAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "";
   }
 
   @Override

@@ -32,6 +32,11 @@ public final class WireReader {
     return offset;
   }
 
+  /** Returns a reader of a copy of the unread bytes, which outlives this reader's buffer. */
+  public WireReader copyRemainder() {
+    return new WireReader(Arrays.copyOfRange(buffer, offset, limit));
+  }
+
   public boolean hasRemaining() {
     return offset < limit;
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.protocol.ShardRoute;
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.inspection.ShardReport;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public sealed interface AdminReply {
    * @param incarnation identifies the node's data directory; it changes when that is discarded
    * @param descriptor null until the cluster is created
    * @param walBytes size of the retained write-ahead log
+   * @param health null until the cluster is created
    */
   @Tag(2)
   record NodeStatus(
@@ -32,8 +34,13 @@ public sealed interface AdminReply {
       @Nullable ClusterDescriptor descriptor,
       long walBytes,
       List<ShardRoute> routes,
-      List<ReplicaStatus> replicas)
+      List<ReplicaStatus> replicas,
+      @Nullable NodeHealth health)
       implements AdminReply {}
+
+  /** Describes committed state. */
+  @Tag(30)
+  record Inspected(ShardReport report) implements AdminReply {}
 
   /**
    * A replica on the answering node.

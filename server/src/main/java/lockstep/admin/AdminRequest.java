@@ -1,6 +1,7 @@
 package lockstep.admin;
 
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.shard.inspection.ShardQuery;
 import lockstep.wire.Tag;
 
 /**
@@ -25,6 +26,10 @@ public sealed interface AdminRequest {
    */
   @Tag(3)
   record UpdateNode(ClusterDescriptor.NodeDescriptor node) implements AdminRequest {}
+
+  /** Asks the leader of {@code shard}. Answered with {@link AdminReply.Inspected}. */
+  @Tag(30)
+  record Inspect(int shard, ShardQuery query) implements AdminRequest {}
 
   /** Asks the leader of {@code shard} to hand over to {@code targetNodeId}; does not wait. */
   @Tag(2)

@@ -1,15 +1,11 @@
 package lockstep.node;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import lockstep.admin.AdminReply;
-import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.AdminRequest;
+import lockstep.replica.Leadership;
 import lockstep.replica.ShardHost;
+import lockstep.shard.inspection.ShardQuery;
 import lockstep.transport.Connection;
 import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
@@ -37,7 +33,7 @@ final class AdminSession implements Session {
           .controlLoop()
           .execute(() -> sendOutcome(node.joinCluster(create.descriptor())));
     } else if (request instanceof AdminRequest.GetStatus) {
-      sendStatus(cluster);
+      node.collectStatus(this::send);
     } else if (cluster == null) {
       sendOutcome(Node.NO_CLUSTER_MESSAGE);
     } else if (request instanceof AdminRequest.UpdateNode update) {
@@ -48,6 +44,10 @@ final class AdminSession implements Session {
                 cluster.getControl().mergeNodes(List.of(update.node()));
                 sendOutcome(null);
               });
+    } else if (request instanceof AdminRequest.Inspect inspect) {
+      cluster
+          .getOwner(inspect.shard())
+          .execute(() -> inspectShard(cluster.getHost(inspect.shard()), inspect.query()));
     } else if (request instanceof AdminRequest.TransferLeadership transfer) {
       cluster
           .getOwner(transfer.shard())
@@ -60,35 +60,21 @@ final class AdminSession implements Session {
     }
   }
 
-  private void sendStatus(@Nullable ClusterNode cluster) {
-    if (cluster == null) {
-      send(createStatus(null, List.of()));
-      return;
+  private void inspectShard(ShardHost host, ShardQuery query) {
+    AdminReply refusal =
+        new AdminReply.Refused(
+            "node "
+                + node.getOptions().nodeId()
+                + " does not lead shard "
+                + host.getShard()
+                + "; try again");
+    Leadership leadership = host.getLeadership();
+    if (leadership == null) {
+      send(refusal);
+    } else {
+      leadership.inspect(
+          query, report -> send(report == null ? refusal : new AdminReply.Inspected(report)));
     }
-    List<ReplicaStatus> replicas = Collections.synchronizedList(new ArrayList<>());
-    AtomicInteger pendingLoopCount = new AtomicInteger(cluster.getLoops().size());
-    cluster.executeOnAll(
-        loop -> {
-          loop.getHosts().stream()
-              .map(ShardHost::getStatus)
-              .filter(Objects::nonNull)
-              .forEach(replicas::add);
-          if (pendingLoopCount.decrementAndGet() == 0) {
-            replicas.sort(Comparator.comparingInt(ReplicaStatus::shard));
-            send(createStatus(cluster, replicas));
-          }
-        });
-  }
-
-  private AdminReply createStatus(@Nullable ClusterNode cluster, List<ReplicaStatus> replicas) {
-    return new AdminReply.NodeStatus(
-        node.getOptions().nodeId(),
-        node.getStorage().getIncarnation(),
-        node.getOptions().zone(),
-        cluster == null ? null : cluster.getServices().directory().getDescriptor(),
-        node.getStorage().getWal().getEndPosition() - node.getStorage().getWal().getStartPosition(),
-        cluster == null ? List.of() : cluster.getClients().createView().routes(),
-        replicas);
   }
 
   private void sendOutcome(@Nullable String refusal) {

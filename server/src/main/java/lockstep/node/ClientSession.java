@@ -1,69 +1,154 @@
 package lockstep.node;
 
+import java.time.Duration;
+import java.util.ArrayDeque;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ServerMessage;
-import lockstep.replica.ShardHost;
 import lockstep.shard.ClientEndpoint;
 import lockstep.transport.Connection;
-import lockstep.transport.MessageSender;
 import lockstep.wire.Codec;
+import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A client's connection. Its own loop reads it and forwards messages; every loop writes to it. */
+/**
+ * A client's connection. Its own loop reads it and forwards messages; every loop writes to it.
+ * Reading pauses while too many of its messages have not been handled.
+ */
 final class ClientSession implements Session, ClientEndpoint {
-  /** Unsent bytes above which watch events are collapsed. */
-  private static final long CONGESTED_BYTES = 4L << 20;
+  /** How often a connection that waits for its client or for a shard is checked. */
+  static final long RETRY_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Unsent bytes above which the connection is closed; the client then attaches again. */
-  private static final long MAX_QUEUED_BYTES = 256L << 20;
+  /**
+   * Cost of unhandled messages above which reading pauses. A message costs its size plus an
+   * overhead.
+   */
+  private static final long MAX_UNHANDLED_COST = 4L << 20;
 
-  /** Inputs waiting for one shard above which a client that adds more is disconnected. */
-  private static final int MAX_WAITING_INPUTS = 500_000;
+  private static final int MESSAGE_OVERHEAD_COST = 128;
 
   private static final Codec<ClientMessage> INPUT_CODEC = Codec.of(ClientMessage.class);
-  private static final Codec<ServerMessage> OUTPUT_CODEC = Codec.of(ServerMessage.class);
   private static final ServerMessage HEARTBEAT_REPLY = new ServerMessage.HeartbeatReply();
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientSession.class);
 
   private final Connection connection;
+  private final String host;
   private final ShardLoop homeLoop;
   private final ShardLoops loops;
   private final ClientRegistry registry;
-
-  /** Element {@code i} is used only by loop {@code i}. */
-  private final @Nullable MessageSender<ServerMessage>[] senders;
-
+  private final ClientOutput output;
   private volatile long lastActivityNanos;
   private volatile boolean isOpen = true;
 
-  @SuppressWarnings({"unchecked", "rawtypes"})
+  // Used only on the home loop.
+  private final @Nullable ClientInbox[] inboxes;
+  private final ArrayDeque<WireReader> unreadFrames = new ArrayDeque<>(0);
+  private long receivedCost;
+  private long knownHandledCost;
+  private boolean isPaused;
+
   ClientSession(
       Connection connection, ShardLoop homeLoop, ShardLoops loops, ClientRegistry registry) {
     this.connection = connection;
     this.homeLoop = homeLoop;
     this.loops = loops;
     this.registry = registry;
-    senders = new MessageSender[loops.getLoops().size()];
+    host = connection.getPeerIpAddress();
+    int loopCount = loops.getLoops().size();
+    inboxes = new ClientInbox[loopCount];
     lastActivityNanos = homeLoop.readClock();
+    output =
+        new ClientOutput(
+            connection,
+            loopCount,
+            lastActivityNanos,
+            this::isOpen,
+            () -> disconnect("it does not read its replies"));
   }
 
   @Override
   public void handleFrame(WireReader frame) {
     lastActivityNanos = homeLoop.readClock();
+    if (!isPaused && !readMessages(frame)) {
+      isPaused = true;
+      connection.setReadingPaused(true);
+      homeLoop.schedule(RETRY_DELAY_NANOS, this::resumeReading);
+    }
+    if (frame.hasRemaining()) {
+      unreadFrames.add(frame.copyRemainder());
+    }
+  }
+
+  /** Returns false if it stopped at the limit of unhandled messages. */
+  private boolean readMessages(WireReader frame) {
     while (frame.hasRemaining()) {
+      if (isBacklogged()) {
+        return false;
+      }
+      int startOffset = frame.getOffset();
       if (INPUT_CODEC.read(frame) instanceof ClientMessage.ShardMessage message) {
-        ShardLoop owner = loops.getOwner(message.shard());
-        if (owner == homeLoop) {
-          dispatch(message);
-        } else {
-          homeLoop.forward(owner, () -> dispatch(message));
-        }
+        routeMessage(message, MESSAGE_OVERHEAD_COST + frame.getOffset() - startOffset);
       } else {
         send(homeLoop, HEARTBEAT_REPLY);
       }
+    }
+    return true;
+  }
+
+  private void routeMessage(ClientMessage.ShardMessage message, int cost) {
+    ShardLoop owner = loops.getOwner(message.shard());
+    ClientInbox inbox = getInbox(owner);
+    receivedCost += cost;
+    if (owner == homeLoop) {
+      inbox.addMessage(message, cost);
+    } else {
+      homeLoop.forward(owner, () -> inbox.addMessage(message, cost));
+    }
+  }
+
+  private ClientInbox getInbox(ShardLoop loop) {
+    ClientInbox inbox = inboxes[loop.getIndex()];
+    if (inbox == null) {
+      inbox = new ClientInbox(this, output, loop, loops);
+      inboxes[loop.getIndex()] = inbox;
+    }
+    return inbox;
+  }
+
+  /** Reads the other loops' counters only when the last known values are not enough. */
+  private boolean isBacklogged() {
+    if (receivedCost - knownHandledCost <= MAX_UNHANDLED_COST) {
+      return false;
+    }
+    knownHandledCost = 0;
+    for (ClientInbox inbox : inboxes) {
+      knownHandledCost += inbox == null ? 0 : inbox.getHandledCost();
+    }
+    return receivedCost - knownHandledCost > MAX_UNHANDLED_COST;
+  }
+
+  private void resumeReading() {
+    // The client's heartbeats are not being read, so it counts as active unless it is the cause.
+    if (isOpen
+        && (!output.isOverloaded() || output.getLastProgressNanos() - lastActivityNanos > 0)) {
+      lastActivityNanos = homeLoop.nanoTime();
+    }
+    try {
+      while (!unreadFrames.isEmpty() && readMessages(unreadFrames.element())) {
+        unreadFrames.remove();
+      }
+    } catch (MalformedDataException malformed) {
+      disconnect("it sent a malformed frame: " + malformed.getMessage());
+      unreadFrames.clear();
+      return;
+    }
+    isPaused = !unreadFrames.isEmpty();
+    if (isPaused) {
+      homeLoop.schedule(RETRY_DELAY_NANOS, this::resumeReading);
+    } else {
+      connection.setReadingPaused(false);
     }
   }
 
@@ -86,42 +171,36 @@ final class ClientSession implements Session, ClientEndpoint {
 
   @Override
   public boolean isCongested() {
-    return connection.getQueuedBytes() > CONGESTED_BYTES;
+    return output.isCongested();
   }
 
-  /** Adds {@code message} to the frame that {@code loop}, the calling one, is building. */
+  @Override
+  public String getHost() {
+    return host;
+  }
+
+  @Override
+  public void addHeldBytes(long bytes) {
+    output.addWaitingBytes(bytes);
+  }
+
+  /** Sends {@code message} after the earlier ones of {@code loop}, the calling one. */
   void send(ShardLoop loop, ServerMessage message) {
-    MessageSender<ServerMessage> sender = senders[loop.getIndex()];
-    if (sender == null) {
-      sender = new MessageSender<>(loop.getEventLoop(), connection, OUTPUT_CODEC);
-      senders[loop.getIndex()] = sender;
-    }
-    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-      disconnect("it does not read its replies");
-    } else if (isOpen) {
-      sender.send(message);
+    if (isOpen) {
+      output.send(loop, message);
     }
   }
 
   /** Sends {@code message} in a frame of its own. Thread-safe. */
   void sendNow(ServerMessage message) {
-    byte[] frame = OUTPUT_CODEC.encode(message);
+    byte[] frame = ClientOutput.CODEC.encode(message);
     connection.send(frame, frame.length);
-  }
-
-  private void dispatch(ClientMessage.ShardMessage message) {
-    ShardHost host = loops.getHost(message.shard());
-    if (host.getWaitingInputCount() > MAX_WAITING_INPUTS) {
-      disconnect("shard " + message.shard() + " is overloaded");
-    } else {
-      host.handleClientMessage(this, message);
-    }
   }
 
   private void disconnect(String reason) {
     if (isOpen) {
       isOpen = false;
-      LOGGER.warn("disconnecting a client, because {}", reason);
+      LOGGER.warn("disconnecting a client at {}, because {}", host, reason);
       connection.close();
     }
   }

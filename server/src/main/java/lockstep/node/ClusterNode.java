@@ -58,7 +58,7 @@ final class ClusterNode implements ShardLoops {
             environment.stateMachineFactory(),
             new RaftTimeouts(options.failureTimeout().toNanos()),
             options.logCacheBytes());
-    clients = new ClientRegistry(services.directory(), services.routes());
+    clients = new ClientRegistry(services.directory(), services.routes(), options.limits());
     owners = new ShardLoop[descriptor.shardCount()];
     control = new ControlPlane(options, environment, this, storage, services);
     for (int index = 0; index < environment.shardLoops().size(); index++) {

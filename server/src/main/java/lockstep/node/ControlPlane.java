@@ -39,6 +39,7 @@ final class ControlPlane implements PeerEvents {
   private final NodeServices services;
   private final PeerDirectory directory;
   private final FailureDetector failureDetector;
+  private final ResourceGuard resources;
   private final WalCompactor compactor;
   private final Balancer balancer;
 
@@ -64,7 +65,8 @@ final class ControlPlane implements PeerEvents {
     this.services = services;
     directory = services.directory();
     failureDetector = new FailureDetector(loop, environment.network(), directory, this);
-    compactor = new WalCompactor(services.wal(), node, options.minWalBytes());
+    resources = new ResourceGuard(options, environment.freeDiskBytes(), node, services);
+    compactor = new WalCompactor(services.wal(), node, options);
     balancer = new Balancer(options, environment, node, services, failureDetector);
     lastReachableTicks = new AtomicLongArray(directory.getDescriptor().shardCount());
     hasQuarantine = storage.hasQuarantine();
@@ -79,7 +81,8 @@ final class ControlPlane implements PeerEvents {
     detectStalledDisk();
     if (tick % TICKS_PER_UPKEEP == 0) {
       refreshReachability(tick);
-      compactor.handleTick();
+      resources.handleTick();
+      compactor.handleTick(resources.getDiskSpace());
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {
       services.wal().handleTick();
@@ -91,6 +94,10 @@ final class ControlPlane implements PeerEvents {
     tickCount = tick;
     loop.schedule(
         services.timeouts().failureNanos() / FailureDetector.TICKS_PER_TIMEOUT, this::handleTick);
+  }
+
+  ResourceGuard getResources() {
+    return resources;
   }
 
   /** Thread-safe. */

@@ -102,10 +102,18 @@ final class InboundConnection implements ConnectionHandler {
     } else if (lane == ControlMessage.LANE) {
       refuse("lane " + lane + " is reserved for servers; clients use lanes 1 to 255");
     } else {
-      accept();
-      session =
-          cluster.openClientSession(getConnection(), getLoopIndex(node.getEnvironment(), lane));
+      admitClient(cluster);
     }
+  }
+
+  private void admitClient(ClusterNode cluster) {
+    String refusal = cluster.getClients().admitConnection(getConnection().getPeerIpAddress());
+    if (refusal != null) {
+      refuse(refusal);
+      return;
+    }
+    accept();
+    session = cluster.openClientSession(getConnection(), getLoopIndex(node.getEnvironment(), lane));
   }
 
   private void handlePeerHello(PeerHello hello) {

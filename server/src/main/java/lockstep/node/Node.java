@@ -4,6 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import lockstep.admin.AdminReply;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.replica.RecoveredShard;
 import lockstep.replica.WalReplay;
@@ -73,6 +75,14 @@ public final class Node {
     if (current != null) {
       current.getControl().startShutdown();
     }
+  }
+
+  /**
+   * Calls {@code onStatus} once every shard loop has answered, unless the node stops first.
+   * Thread-safe.
+   */
+  public void collectStatus(Consumer<AdminReply.NodeStatus> onStatus) {
+    StatusCollector.collectStatus(this, onStatus);
   }
 
   /** Returns whether this node leads any shard. Thread-safe. */

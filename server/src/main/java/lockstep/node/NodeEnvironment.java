@@ -2,6 +2,7 @@ package lockstep.node;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.Disk;
@@ -16,6 +17,8 @@ import lockstep.transport.Network;
  * @param shardLoops run the replicas and the client connections
  * @param walExecutor one thread, which writes and syncs the WAL
  * @param backgroundExecutor runs the other blocking work, on any number of threads
+ * @param freeDiskBytes a recent reading of the space that the data directory may still use; never
+ *     blocks
  * @param random used on one thread at a time
  */
 public record NodeEnvironment(
@@ -25,6 +28,7 @@ public record NodeEnvironment(
     Executor backgroundExecutor,
     Network network,
     Disk disk,
+    LongSupplier freeDiskBytes,
     RandomGenerator random,
     StateMachineFactory stateMachineFactory,
     Supervisor supervisor) {

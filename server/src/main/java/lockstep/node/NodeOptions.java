@@ -23,7 +23,8 @@ public record NodeOptions(
     Duration replacementDelay,
     int walSegmentBytes,
     long minWalBytes,
-    int logCacheBytes) {
+    int logCacheBytes,
+    ResourceLimits limits) {
   public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMillis(250);
   public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofMinutes(5);
   public static final int DEFAULT_WAL_SEGMENT_BYTES = 64 << 20;

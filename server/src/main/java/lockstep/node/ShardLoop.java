@@ -1,13 +1,17 @@
 package lockstep.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
+import lockstep.cluster.Shortage;
+import lockstep.metrics.Activity;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerLane;
 import lockstep.peer.WitnessedCodec;
@@ -26,6 +30,9 @@ import lockstep.transport.EventLoop;
  * by closing one entry per shard, requesting one sync and sending one batch to each other loop.
  */
 final class ShardLoop implements ReplicaContext {
+  /** Work for one client or one input after which the loop serves the others. */
+  static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
+
   private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
   private static final int MAX_CONCURRENT_FETCHES = 2;
 
@@ -37,6 +44,7 @@ final class ShardLoop implements ReplicaContext {
   private final Random random;
   private final PeerLane<ReplicaMessage> lane;
   private final LogWriter logWriter;
+  private final Activity activity = new Activity();
   private final List<ShardHost> hosts = new ArrayList<>();
   private final List<Leadership> unflushedLeaders = new ArrayList<>();
 
@@ -218,6 +226,7 @@ final class ShardLoop implements ReplicaContext {
 
   @Override
   public void sendToClient(ClientEndpoint client, ServerMessage message) {
+    activity.countOutput(message);
     ((ClientSession) client).send(this, message);
   }
 
@@ -229,6 +238,21 @@ final class ShardLoop implements ReplicaContext {
   @Override
   public boolean isShardReachable(int shard) {
     return node.getControl().isShardReachable(shard);
+  }
+
+  @Override
+  public Map<Integer, Shortage> getShortages() {
+    return node.getControl().getResources().getShortagesByShard();
+  }
+
+  @Override
+  public boolean isTimeSliceUsed() {
+    return eventLoop.nanoTime() - nowNanos > TIME_SLICE_NANOS;
+  }
+
+  @Override
+  public Activity getActivity() {
+    return activity;
   }
 
   @Override
@@ -255,7 +279,7 @@ final class ShardLoop implements ReplicaContext {
     forward(owner, () -> node.getHost(message.shard()).handleMessage(sourceNodeId, message));
   }
 
-  private void schedule(long delayNanos, Runnable task) {
+  void schedule(long delayNanos, Runnable task) {
     eventLoop.schedule(delayNanos, () -> runTask(task));
   }
 

@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import java.util.List;
 import lockstep.replica.ShardHost;
 import lockstep.replica.ShardHost.Usage;
 import lockstep.storage.WriteAheadLog;
@@ -7,10 +8,11 @@ import lockstep.storage.WriteAheadLog;
 /**
  * Bounds the write-ahead log. It checkpoints the shard that pins the oldest record, at a pace that
  * spreads one round of snapshots over the time in which the log grows by its budget: twice the size
- * of the state, and at least {@link NodeOptions#minWalBytes}. Runs on the control loop.
+ * of the state, and at least {@link NodeOptions#minWalBytes}. On a disk with little space the
+ * budget is smaller. Runs on the control loop.
  */
 final class WalCompactor {
-  private static final int MAX_CONCURRENT_CHECKPOINTS = 2;
+  static final int MAX_CONCURRENT_CHECKPOINTS = 2;
 
   /** A shard is checkpointed early at this fraction of the minimum, to bound its reload time. */
   private static final int BUSY_SHARD_DIVISOR = 8;
@@ -21,18 +23,30 @@ final class WalCompactor {
    */
   private static final int FOLLOWER_BUDGET_COUNT = 4;
 
+  /** Ticks between two rounds of snapshots during a disk shortage. */
+  private static final int SWEEP_PAUSE_TICKS = 20;
+
   private final WriteAheadLog wal;
   private final ShardLoops loops;
   private final long minWalBytes;
+  private final long segmentBytes;
   private long lastCheckpointPosition;
+  private long freeDiskBytes;
 
-  WalCompactor(WriteAheadLog wal, ShardLoops loops, long minWalBytes) {
+  /** Shards visited since the disk shortage began, and ticks until the next visit. */
+  private long sweptCount;
+
+  private int sweepDelayTicks;
+
+  WalCompactor(WriteAheadLog wal, ShardLoops loops, NodeOptions options) {
     this.wal = wal;
     this.loops = loops;
-    this.minWalBytes = minWalBytes;
+    minWalBytes = options.minWalBytes();
+    segmentBytes = options.walSegmentBytes();
   }
 
-  void handleTick() {
+  void handleTick(ResourceGuard.DiskSpace disk) {
+    freeDiskBytes = disk.freeBytes();
     long pinnedPosition = Long.MAX_VALUE;
     long followerPosition = Long.MAX_VALUE;
     long stateBytes = 0;
@@ -55,12 +69,23 @@ final class WalCompactor {
         oldest = host;
       }
     }
-    long budgetBytes = Math.max(minWalBytes, 2 * stateBytes);
-    long lowestFollowerPosition = wal.getEndPosition() - FOLLOWER_BUDGET_COUNT * budgetBytes;
+    long preferredBytes = Math.max(minWalBytes, 2 * stateBytes);
+    long availableBytes = wal.getEndPosition() - wal.getStartPosition() + disk.spareBytes();
+    long budgetBytes = Math.min(preferredBytes, Math.max(segmentBytes, availableBytes / 3));
+    wal.setSpaceScarce(budgetBytes < preferredBytes || disk.isShort());
+    long followerBytes =
+        Math.min(
+            FOLLOWER_BUDGET_COUNT * budgetBytes, Math.max(segmentBytes, availableBytes / 3 * 2));
+    long lowestFollowerPosition = wal.getEndPosition() - followerBytes;
     long retainedPosition =
         Math.min(pinnedPosition, Math.max(followerPosition, lowestFollowerPosition));
     if (retainedPosition > wal.getStartPosition()) {
       wal.deleteBefore(retainedPosition);
+    }
+    if (!disk.isShort()) {
+      sweptCount = 0;
+    } else if (checkpointCount == 0 && sweepNextShard()) {
+      return;
     }
     if (checkpointCount >= MAX_CONCURRENT_CHECKPOINTS) {
       return;
@@ -74,6 +99,31 @@ final class WalCompactor {
     }
   }
 
+  /**
+   * Rewrites the next snapshot that may be out of date, and returns whether there was one.
+   * Deletions add too little to the log to make a checkpoint due, and free no space until there is
+   * one.
+   */
+  private boolean sweepNextShard() {
+    List<ShardHost> hosts = loops.getHosts();
+    if (sweepDelayTicks > 0) {
+      sweepDelayTicks--;
+      return false;
+    }
+    while (sweepDelayTicks == 0) {
+      ShardHost host = hosts.get((int) (sweptCount % hosts.size()));
+      boolean isFirstRound = sweptCount < hosts.size();
+      if (++sweptCount % hosts.size() == 0) {
+        sweepDelayTicks = SWEEP_PAUSE_TICKS;
+      }
+      if (isFirstRound || host.getUsage().logBytes() > 0) {
+        startCheckpoint(host);
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isDue(Usage usage, long budgetBytes, int activeCount) {
     long endPosition = wal.getEndPosition();
     long pinnedBytes = endPosition - usage.pinnedPosition();
@@ -83,7 +133,11 @@ final class WalCompactor {
     return pinnedBytes > budgetBytes * 3 / 2 || (pinnedBytes > budgetBytes / 2 && isTurn);
   }
 
+  /** A snapshot that does not fit is left out, because a failed write stops the server. */
   private void startCheckpoint(ShardHost host) {
-    loops.getOwner(host.getShard()).execute(host::startCheckpoint);
+    long neededBytes = MAX_CONCURRENT_CHECKPOINTS * host.getUsage().stateBytes();
+    if (neededBytes < freeDiskBytes) {
+      loops.getOwner(host.getShard()).execute(host::startCheckpoint);
+    }
   }
 }

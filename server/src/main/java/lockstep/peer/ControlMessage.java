@@ -4,9 +4,11 @@ import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
+import lockstep.cluster.Shortage;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** A message between the control loops of two nodes. */
 public sealed interface ControlMessage {
@@ -26,7 +28,11 @@ public sealed interface ControlMessage {
    * @param observations what the answering node has seen of the caller's earlier boots
    */
   @Tag(1)
-  record Pong(long incarnation, boolean isDegraded, List<Observation> observations)
+  record Pong(
+      long incarnation,
+      boolean isDegraded,
+      @Nullable Shortage shortage,
+      List<Observation> observations)
       implements ControlMessage {}
 
   /** Routes that changed, or all of them on a new connection. */

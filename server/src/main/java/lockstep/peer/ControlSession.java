@@ -36,6 +36,7 @@ public final class ControlSession {
             new Pong(
                 directory.getOwnIncarnation(),
                 directory.isDegraded(),
+                directory.getShortage(),
                 witness.getObservations(boot)));
       } else {
         events.handleMessage(boot.nodeId(), message);

@@ -1,5 +1,6 @@
 package lockstep.peer;
 
+import lockstep.cluster.Shortage;
 import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ public final class Peer {
   private volatile boolean isAlive;
   private volatile boolean hasAnswered;
   private volatile boolean isDegraded;
+  private volatile @Nullable Shortage shortage;
   private volatile long incarnation;
   private volatile long healthySinceNanos;
   private volatile long connectionEpoch;
@@ -31,6 +33,11 @@ public final class Peer {
 
   public boolean isAlive() {
     return isAlive;
+  }
+
+  /** Returns what the peer lacks, or null if it lacks nothing or is down. */
+  public @Nullable Shortage getShortage() {
+    return isAlive ? shortage : null;
   }
 
   /** Returns whether the peer has compared this node's disk with what it saw earlier. */
@@ -68,6 +75,7 @@ public final class Peer {
     }
     incarnation = pong.incarnation();
     isDegraded = pong.isDegraded();
+    shortage = pong.shortage();
     hasAnswered = true;
     isAlive = true;
   }

@@ -2,10 +2,14 @@ package lockstep.peer;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
+import lockstep.cluster.Shortage;
 import org.jspecify.annotations.Nullable;
 
 /** This node and the others of its cluster. The control loop writes; any thread reads. */
@@ -16,6 +20,7 @@ public final class PeerDirectory {
   private volatile ClusterDescriptor descriptor;
   private volatile Map<Integer, Peer> peers = Map.of();
   private volatile boolean isDegraded;
+  private volatile @Nullable Shortage shortage;
 
   public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
     this.clusterName = clusterName;
@@ -74,6 +79,22 @@ public final class PeerDirectory {
 
   public void setDegraded(boolean degraded) {
     isDegraded = degraded;
+  }
+
+  /** Returns what this node lacks, or null. */
+  public @Nullable Shortage getShortage() {
+    return shortage;
+  }
+
+  public void setShortage(@Nullable Shortage newShortage) {
+    shortage = newShortage;
+  }
+
+  /** Returns the shortages of this node and of its live peers. */
+  public List<Shortage> findShortages() {
+    return Stream.concat(Stream.ofNullable(shortage), getPeers().stream().map(Peer::getShortage))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   PeerHello createHello(int targetNodeId) {

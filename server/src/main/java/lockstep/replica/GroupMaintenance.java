@@ -60,7 +60,7 @@ final class GroupMaintenance {
 
   private void addReplica(int nodeId) {
     Peer peer = directory.findPeer(nodeId);
-    if (peer != null && peer.isAlive()) {
+    if (peer != null && peer.isAlive() && peer.getShortage() == null) {
       LOGGER.info("shard {}: adding a replica on node {}", shard, nodeId);
       leadership.changeMembership(raft.getMembership().withLearner(nodeId, peer.getIncarnation()));
     }

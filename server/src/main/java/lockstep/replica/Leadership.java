@@ -1,10 +1,15 @@
 package lockstep.replica;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import lockstep.cluster.Route;
+import lockstep.cluster.Shortage;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.ShardMessage;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.raft.Leader;
 import lockstep.raft.Membership;
@@ -14,6 +19,8 @@ import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.StateMachine;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +39,30 @@ public final class Leadership implements LeaderContext {
 
   private static final int OUTPUT_OVERHEAD_BYTES = 64;
 
-  /** A message for {@code client}, or for another shard if that is null. */
-  private record Output(@Nullable ClientEndpoint client, Object message) {}
+  /** Size from which a value counts against its client while it is held. */
+  private static final int MIN_COUNTED_VALUE_BYTES = 1024;
+
+  /**
+   * A message for {@code client} or, if that is null, for another shard or a {@link Completion}.
+   */
+  private record Output(@Nullable ClientEndpoint client, Object message, int countedBytes) {
+    void endHold() {
+      if (client != null && countedBytes > 0) {
+        client.addHeldBytes(-countedBytes);
+      }
+    }
+  }
+
+  /**
+   * Runs in its turn among the inputs or the outputs; {@code onDropped} runs if the term ends
+   * first.
+   */
+  private record Completion(Runnable onReached, Runnable onDropped) implements Runnable {
+    @Override
+    public void run() {
+      onReached.run();
+    }
+  }
 
   private final int shard;
   private final RaftReplica raft;
@@ -41,7 +70,7 @@ public final class Leadership implements LeaderContext {
   private final ReplicaState state;
   private final ReplicaContext context;
   private final ShardLeader shardLeader;
-  private final OutputQueue<Output> outputs = new OutputQueue<>();
+  private final OutputQueue<Output> outputs;
   private final Consumer<Output> outputSink = this::deliver;
   private final ArrayDeque<Runnable> waitingInputs = new ArrayDeque<>();
   private final long term;
@@ -66,6 +95,8 @@ public final class Leadership implements LeaderContext {
     this.state = state;
     this.context = context;
     term = raft.getTerm();
+    outputs = new OutputQueue<>(context::nanoTime, context.getActivity().getCommitLatencies());
+    context.getActivity().countTerm();
     state.applyThrough(getLastIndex(), Long.MAX_VALUE);
     shardLeader = machine.startLeading(this);
     finishInput();
@@ -114,8 +145,33 @@ public final class Leadership implements LeaderContext {
   }
 
   /** Returns how many inputs wait for a hand-over to end or for the log to drain. */
-  int getWaitingInputCount() {
+  public int getWaitingInputCount() {
     return waitingInputs.size();
+  }
+
+  /** Runs {@code task} once the inputs that wait now have been handled or dropped. */
+  public void runAfterWaitingInputs(Runnable task) {
+    waitingInputs.add(new Completion(task, task));
+  }
+
+  public List<ObjectName> findStuckKeys(int limit) {
+    return shardLeader.findStuckKeys(limit);
+  }
+
+  /**
+   * Answers {@code query} once the state that it saw has committed, and passes {@code onReport}
+   * null if the term ends first.
+   */
+  public void inspect(ShardQuery query, Consumer<@Nullable ShardReport> onReport) {
+    Supplier<ShardReport> report = shardLeader.inspect(query);
+    Completion completion =
+        new Completion(
+            () ->
+                context.runInBackground(
+                    report::get, (ShardReport result) -> onReport.accept(result)),
+            () -> onReport.accept(null));
+    outputs.add(new Output(null, completion, 0), OUTPUT_OVERHEAD_BYTES);
+    finishInput();
   }
 
   /** Releases the outputs that Raft's progress allows, and resumes the inputs that waited. */
@@ -161,6 +217,13 @@ public final class Leadership implements LeaderContext {
   void stop() {
     isStopped = true;
     shardLeader.stop();
+    waitingInputs.forEach(Leadership::dropCompletion);
+    waitingInputs.clear();
+    outputs.forEachHeld(
+        output -> {
+          output.endHold();
+          dropCompletion(output.message());
+        });
     if (route != null) {
       context.publishRoute(route.withoutLeader());
     }
@@ -183,17 +246,20 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void sendToClient(ClientEndpoint client, ServerMessage message) {
-    int valueBytes =
-        message instanceof ServerMessage.ReadReply reply && reply.object() != null
-            ? reply.object().value().length
-            : 0;
-    outputs.add(new Output(client, message), OUTPUT_OVERHEAD_BYTES + valueBytes);
+    int valueBytes = message.countValueBytes();
+    int countedBytes = valueBytes < MIN_COUNTED_VALUE_BYTES ? 0 : valueBytes;
+    if (countedBytes > 0) {
+      client.addHeldBytes(countedBytes);
+    }
+    // Only the reply to a read has a copy of its own.
+    int copiedBytes = message instanceof ServerMessage.ReadReply ? valueBytes : 0;
+    outputs.add(new Output(client, message, countedBytes), OUTPUT_OVERHEAD_BYTES + copiedBytes);
   }
 
   @Override
   public void sendToShard(int targetShard, LinkMessage message) {
     outputs.add(
-        new Output(null, new ReplicaMessage.Link(targetShard, shard, message)),
+        new Output(null, new ReplicaMessage.Link(targetShard, shard, message), 0),
         OUTPUT_OVERHEAD_BYTES);
   }
 
@@ -203,8 +269,24 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public Map<Integer, Shortage> getShortages() {
+    return context.getShortages();
+  }
+
+  @Override
+  public boolean isInputOverdue() {
+    return context.isTimeSliceUsed();
+  }
+
+  @Override
   public void execute(Runnable task) {
-    context.execute(() -> handleInput(task));
+    context.executeAfterIo(() -> handleInput(task));
+  }
+
+  private static void dropCompletion(Object element) {
+    if (element instanceof Completion completion) {
+      completion.onDropped().run();
+    }
   }
 
   private void handleInput(Runnable input) {
@@ -242,6 +324,10 @@ public final class Leadership implements LeaderContext {
   private void deliver(Output output) {
     if (output.client() != null) {
       context.sendToClient(output.client(), (ServerMessage) output.message());
+      output.endHold();
+      return;
+    } else if (output.message() instanceof Completion completion) {
+      completion.run();
       return;
     }
     ReplicaMessage.Link link = (ReplicaMessage.Link) output.message();

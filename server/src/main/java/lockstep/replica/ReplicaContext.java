@@ -1,8 +1,11 @@
 package lockstep.replica;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
+import lockstep.cluster.Shortage;
+import lockstep.metrics.Activity;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 
@@ -70,6 +73,14 @@ public interface ReplicaContext {
   void publishRoute(Route route);
 
   boolean isShardReachable(int shard);
+
+  /** Returns the shards that must not grow, each with the reason. */
+  Map<Integer, Shortage> getShortages();
+
+  /** Returns whether so much time has passed since {@link #nanoTime} that other work should run. */
+  boolean isTimeSliceUsed();
+
+  Activity getActivity();
 
   /** Returns whether a leader may move for balance now; a true result uses the allowance up. */
   boolean tryStartRebalance();

@@ -17,6 +17,7 @@ import lockstep.replica.WalRecord.Identity;
 import lockstep.replica.WalRecord.Tombstone;
 import lockstep.replica.WalRecord.Vote;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,11 @@ import org.slf4j.LoggerFactory;
 public final class ShardHost {
   /** The estimate visits every session and link, so it is not repeated on each tick. */
   private static final int TICKS_PER_SIZE_ESTIMATE = 20;
+
+  /**
+   * Growth of the log after which the size is estimated early, so that a shortage is seen in time.
+   */
+  private static final long LOG_BYTES_PER_SIZE_ESTIMATE = 128 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
 
@@ -46,6 +52,7 @@ public final class ShardHost {
       long pinnedPosition,
       long followerPosition,
       long stateBytes,
+      long heapBytes,
       long logBytes,
       long inputCount,
       boolean isCheckpointing,
@@ -63,13 +70,15 @@ public final class ShardHost {
   private long logBytes;
   private long inputCount;
   private long stateBytes;
+  private long heapBytes;
+  private long logBytesAtEstimate;
   private long tickCount;
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
   private boolean hasStaleSnapshot;
 
   private boolean isDeletingSnapshot;
-  private volatile Usage usage = new Usage(0, 0, 0, 0, 0, false, false);
+  private volatile Usage usage = new Usage(0, 0, 0, 0, 0, 0, false, false);
 
   public ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -189,12 +198,6 @@ public final class ShardHost {
     return replica != null && replica.getCheckpointer().isFetching();
   }
 
-  /** Returns how many inputs wait for the shard's leader. */
-  public int getWaitingInputCount() {
-    Leadership leadership = getLeadership();
-    return leadership == null ? 0 : leadership.getWaitingInputCount();
-  }
-
   /** Makes {@code nodeId} the shard's leader; returns why that is impossible, or null. */
   public @Nullable String transferLeadership(int nodeId) {
     GroupMaintenance maintenance = replica == null ? null : replica.getMaintenance();
@@ -231,7 +234,8 @@ public final class ShardHost {
     }
   }
 
-  private @Nullable Leadership getLeadership() {
+  /** Returns null unless this node leads the shard. */
+  public @Nullable Leadership getLeadership() {
     return replica == null ? null : replica.getLeadership();
   }
 
@@ -327,15 +331,20 @@ public final class ShardHost {
         && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
       pinnedPosition = Math.min(identityPosition, entryPosition);
     }
-    if (tickCount++ % TICKS_PER_SIZE_ESTIMATE == 0) {
+    if (tickCount++ % TICKS_PER_SIZE_ESTIMATE == 0
+        || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_SIZE_ESTIMATE) {
       StateMachine machine = replica == null ? null : replica.getMachine();
-      stateBytes = machine == null ? 0 : machine.getStatistics().stateBytes();
+      ShardStatistics statistics = machine == null ? null : machine.getStatistics();
+      stateBytes = statistics == null ? 0 : statistics.stateBytes();
+      heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();
+      logBytesAtEstimate = logBytes;
     }
     usage =
         new Usage(
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
             stateBytes,
+            heapBytes,
             logBytes,
             inputCount,
             (identity != null && identityPosition >= syncedPosition)

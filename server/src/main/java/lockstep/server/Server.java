@@ -162,9 +162,12 @@ public final class Server implements Closeable {
     private final NodeThreads threads =
         new NodeThreads(
             configuration.nodeOptions().nodeId(), configuration.eventLoopCount(), this::halt);
+    private @Nullable DiskSpaceSampler diskSpace;
     private @Nullable Node node;
 
     void start() throws IOException {
+      diskSpace =
+          new DiskSpaceSampler(configuration.dataDirectory(), configuration.diskQuotaBytes());
       SandboxEvaluator evaluator =
           new SandboxEvaluator(configuration.sandboxLimits(), threads.getBackgroundExecutor());
       NodeEnvironment environment =
@@ -175,6 +178,7 @@ public final class Server implements Closeable {
               threads.getBackgroundExecutor(),
               network,
               disk,
+              diskSpace,
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
               this);
@@ -183,6 +187,9 @@ public final class Server implements Closeable {
 
     void stop() throws IOException {
       isEnding.set(true);
+      if (diskSpace != null) {
+        diskSpace.close();
+      }
       threads.stop();
       if (node != null) {
         node.close();

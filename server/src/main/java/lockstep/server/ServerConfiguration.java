@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import lockstep.node.NodeOptions;
+import lockstep.node.ResourceLimits;
 import lockstep.sandbox.SandboxLimits;
 import lockstep.shard.ShardOptions;
 import lockstep.transport.Address;
@@ -22,6 +23,7 @@ public record ServerConfiguration(
     Path dataDirectory,
     @Nullable Path pidFile,
     @Nullable Path tlsCredentialFile,
+    @Nullable Long diskQuotaBytes,
     int eventLoopCount,
     NodeOptions nodeOptions,
     ShardOptions shardOptions,
@@ -39,6 +41,7 @@ public record ServerConfiguration(
         file.getRequiredValue(Setting.DATA_DIRECTORY, file::resolvePath, "/var/lib/lockstep"),
         file.findValue(Setting.PID_FILE, file::resolvePath),
         file.findValue(Setting.TLS_CREDENTIAL_FILE, file::resolvePath),
+        file.findValue(Setting.DISK_QUOTA, createSizeParser("1MiB", "1048576GiB")),
         file.getValue(
             Setting.EVENT_LOOP_COUNT,
             createIntParser(1, 128),
@@ -80,7 +83,30 @@ public record ServerConfiguration(
         file.getValue(
             Setting.LOG_CACHE_SIZE,
             createSizeParser("1KiB", "1GiB").andThen(Long::intValue),
-            NodeOptions.DEFAULT_LOG_CACHE_BYTES));
+            NodeOptions.DEFAULT_LOG_CACHE_BYTES),
+        parseResourceLimits(file));
+  }
+
+  private static ResourceLimits parseResourceLimits(ConfigurationFile file)
+      throws ConfigurationException {
+    ResourceLimits defaults = ResourceLimits.createDefaults(Runtime.getRuntime().maxMemory());
+    return new ResourceLimits(
+        file.getValue(
+            Setting.DISK_RESERVE,
+            createSizeParser("1MiB", "1048576GiB"),
+            defaults.diskReserveBytes()),
+        file.getValue(
+            Setting.MAX_STATE_SIZE,
+            createSizeParser("1MiB", "1048576GiB"),
+            defaults.maxStateBytes()),
+        file.getValue(
+            Setting.MAX_CLIENT_CONNECTIONS,
+            createIntParser(1, 1_000_000),
+            defaults.maxClientConnections()),
+        file.getValue(
+            Setting.MAX_CONNECTIONS_PER_HOST,
+            createIntParser(1, 1_000_000),
+            defaults.maxConnectionsPerHost()));
   }
 
   private static Address parseListenAddress(ConfigurationFile file) throws ConfigurationException {

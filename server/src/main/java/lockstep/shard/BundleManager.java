@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.BundleId;
+import lockstep.protocol.Limits;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.state.Command;
 
@@ -140,13 +141,17 @@ final class BundleManager {
             .filter(id -> !store.isReferenced(id))
             .sorted(Comparator.comparingLong(id -> nowNanos - getUsage(id).lastUseNanos))
             .toList();
+    long maxBytes =
+        log.context.getShortages().containsKey(log.state.shard)
+            ? Limits.MAX_BUNDLE_BYTES
+            : MAX_UNREFERENCED_BYTES;
     int count = addedCount;
     long byteCount = addedBytes;
     for (BundleId id : recentFirst) {
       count++;
       byteCount += store.getContent(id).length;
       if (count > MAX_UNREFERENCED_BUNDLES
-          || byteCount > MAX_UNREFERENCED_BYTES
+          || byteCount > maxBytes
           || nowNanos - getUsage(id).lastUseNanos > IDLE_TIMEOUT.toNanos()) {
         log.appendCommand(new Command.EvictBundle(id));
         usages.remove(id);

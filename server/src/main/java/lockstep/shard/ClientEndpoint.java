@@ -7,6 +7,14 @@ public interface ClientEndpoint {
   /** Returns when the last frame arrived or, if the connection is closed, when it closed. */
   long getLastActivityNanos();
 
-  /** Returns whether the client reads too slowly to be sent further watch events. */
+  /** Returns whether the client reads too slowly to be sent further watch events and values. */
   boolean isCongested();
+
+  /** Returns the client's IP address, by which its sessions are counted. */
+  default String getHost() {
+    return "";
+  }
+
+  /** Counts values for this client that await a commit; a negative {@code bytes} undoes that. */
+  default void addHeldBytes(long bytes) {}
 }

@@ -121,10 +121,13 @@ final class CoordinatorLeader {
 
   private Evaluation evaluateCall(Call call, TransactionView view) {
     Evaluation evaluation = evaluator.evaluate(call, view);
-    Result.Failed violation =
-        evaluation instanceof Evaluation.Completed completed
-            ? Outcomes.findViolation(completed, call, view)
-            : null;
+    if (!(evaluation instanceof Evaluation.Completed completed)) {
+      return evaluation;
+    }
+    Result.Failed violation = Outcomes.findViolation(completed, call, view);
+    if (violation == null) {
+      violation = ShortageChecks.findViolation(log, completed, view);
+    }
     return violation == null ? evaluation : new Evaluation.Failed(violation);
   }
 

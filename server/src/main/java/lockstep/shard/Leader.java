@@ -1,6 +1,7 @@
 package lockstep.shard;
 
 import java.util.List;
+import java.util.function.Supplier;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveredValue;
@@ -8,6 +9,10 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.inspection.KeySampler;
+import lockstep.shard.inspection.ShardInspector;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
 import lockstep.shard.transaction.ClaimTable;
@@ -18,6 +23,8 @@ final class Leader implements ShardLeader {
   private final SessionGateway gateway;
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
+  private final ReadResponder reads;
+  private final KeySampler keySampler;
   private final WatchStreams watches;
   private final LinkTransport transport;
   private final ProbeResponder probeResponder;
@@ -32,6 +39,8 @@ final class Leader implements ShardLeader {
     gateway = new SessionGateway(log, options);
     bundles = new BundleManager(log, evaluator);
     releaseWaiters = new ReleaseWaiters(log);
+    reads = new ReadResponder(log, releaseWaiters);
+    keySampler = new KeySampler(context::nanoTime);
     watches = new WatchStreams(log, gateway);
     transport = new LinkTransport(log);
     probeResponder = new ProbeResponder(log, this::sendProbeReply);
@@ -63,8 +72,9 @@ final class Leader implements ShardLeader {
   @Override
   public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
     startTerm();
+    keySampler.observeMessage(message);
     if (message instanceof ClientMessage.Read read) {
-      releaseWaiters.handleRead(client, read);
+      reads.handleRead(client, read);
     } else if (message instanceof ClientMessage.Attach attach) {
       LeaderSession session = gateway.attachSession(client, attach);
       if (session != null) {
@@ -118,6 +128,7 @@ final class Leader implements ShardLeader {
     startTerm();
     gateway.handleTick();
     watches.handleTick();
+    reads.handleTick();
     bundles.handleTick();
     transport.handleTick();
     participant.handleTick();
@@ -128,6 +139,11 @@ final class Leader implements ShardLeader {
   @Override
   public List<ObjectName> findStuckKeys(int limit) {
     return participant.findStuckKeys(limit);
+  }
+
+  @Override
+  public Supplier<ShardReport> inspect(ShardQuery query) {
+    return ShardInspector.captureReport(query, log.state, keySampler, gateway::findHost);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package lockstep.shard;
 
+import java.util.Map;
+import lockstep.cluster.Shortage;
 import lockstep.protocol.ServerMessage;
 
 /**
@@ -29,6 +31,12 @@ public interface LeaderContext {
 
   /** Returns false once {@code shard} has had no reachable leader for longer than an election. */
   boolean isShardReachable(int shard);
+
+  /** Returns the shards that must not grow, each with the reason. Normally empty. */
+  Map<Integer, Shortage> getShortages();
+
+  /** Returns whether the current input has kept the thread for so long that it should end. */
+  boolean isInputOverdue();
 
   /** Runs {@code task} as an input of its own, unless the term ends first. Thread-safe. */
   void execute(Runnable task);

@@ -76,7 +76,10 @@ final class LeaderLog {
       if (tasks.isEmpty()) {
         return;
       }
-      if (taskCount > 0 && (taskCount >= MAX_TASKS_PER_INPUT || entry.size() >= MAX_ENTRY_BYTES)) {
+      if (taskCount > 0
+          && (taskCount >= MAX_TASKS_PER_INPUT
+              || entry.size() >= MAX_ENTRY_BYTES
+              || context.isInputOverdue())) {
         scheduleContinuation();
         return;
       }

@@ -19,6 +19,9 @@ final class LeaderSession {
   /** The connection of the last attach, whose activity keeps the session alive. */
   @Nullable ClientEndpoint client;
 
+  /** The host that opened the session, if it did so in this term. */
+  @Nullable String host;
+
   long attachId = Long.MIN_VALUE;
 
   /** Whether messages from {@link #client} are handled, and outputs are sent to it. */

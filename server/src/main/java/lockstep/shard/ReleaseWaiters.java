@@ -4,9 +4,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import lockstep.protocol.ClientMessage;
-import lockstep.protocol.ServerMessage;
-import lockstep.protocol.StoredObject;
 import lockstep.shard.transaction.Claim;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * its values have not left this shard, so it cannot have committed.
  */
 final class ReleaseWaiters {
-  /** Further reads of released keys are dropped, and time out at their clients. */
-  static final int MAX_WAITING_READS = 262_144;
 
   private static final class Waiter implements RunningRequest, Runnable {
     final Set<Waiter> queue;
@@ -50,7 +45,6 @@ final class ReleaseWaiters {
 
   private final LeaderLog log;
   private final Map<Claim, Set<Waiter>> waitersByClaim = new HashMap<>();
-  private int waitingReadCount;
 
   ReleaseWaiters(LeaderLog log) {
     this.log = log;
@@ -75,27 +69,5 @@ final class ReleaseWaiters {
     if (waiters != null) {
       waiters.forEach(log::scheduleUrgently);
     }
-  }
-
-  void handleRead(ClientEndpoint client, ClientMessage.Read read) {
-    Claim claim = findReleasedClaim(read.name());
-    if (claim == null) {
-      answerRead(client, read);
-    } else if (waitingReadCount < MAX_WAITING_READS) {
-      waitingReadCount++;
-      addWaiter(
-          claim,
-          () -> {
-            waitingReadCount--;
-            answerRead(client, read);
-          });
-    }
-  }
-
-  private void answerRead(ClientEndpoint client, ClientMessage.Read read) {
-    StoredObject object = log.state.objects.findObject(read.name());
-    log.context.sendToClient(
-        client,
-        new ServerMessage.ReadReply(log.state.shard, read.readId(), log.getStateIndex(), object));
   }
 }

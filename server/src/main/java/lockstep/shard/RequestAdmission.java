@@ -192,6 +192,9 @@ final class RequestAdmission {
       return true;
     }
     Result.Failed violation = OperationChecks.findViolation(log.state, session, operation);
+    if (violation == null) {
+      violation = ShortageChecks.findViolation(log, operation);
+    }
     if (violation != null) {
       log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
     } else if (operation instanceof Operation.Transact transact) {

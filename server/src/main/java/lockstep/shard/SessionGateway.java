@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds sessions to connections, sends their outputs, and expires the silent ones. */
 final class SessionGateway {
   static final int MAX_SESSIONS = 65_536;
+  static final int MAX_SESSIONS_PER_HOST = 8192;
 
   /** The number of ticks in which every session is checked once. */
   private static final int SWEEP_TICK_COUNT = 32;
@@ -41,6 +44,7 @@ final class SessionGateway {
   /** The connections without a session that have been told so. */
   private final Set<ClientEndpoint> notifiedClients = new LinkedHashSet<>();
 
+  private final Map<String, Integer> sessionCountsByHost = new HashMap<>();
   private long graceStartNanos;
   private long lastTickNanos;
 
@@ -52,6 +56,12 @@ final class SessionGateway {
     for (Session session : log.state.sessions.getSessions()) {
       sessions.put(session.getId(), new LeaderSession(session, graceStartNanos));
     }
+  }
+
+  /** Returns the host of the connection that a session last used in this term, or null. */
+  @Nullable String findHost(long sessionId) {
+    LeaderSession session = sessions.get(sessionId);
+    return session == null || session.client == null ? null : session.client.getHost();
   }
 
   @Nullable LeaderSession findSession(long sessionId) {
@@ -77,12 +87,15 @@ final class SessionGateway {
       refuseAttach(client, new ServerMessage.SessionExpired(shard, attach.sessionId()));
       return null;
     }
-    if (existing == null && sessions.size() >= MAX_SESSIONS) {
-      refuseAttach(client, new ServerMessage.Detached(shard, attach.attachId(), null));
+    String refusal = existing == null ? findSessionRefusal(client.getHost()) : null;
+    if (refusal != null) {
+      refuseAttach(client, new ServerMessage.AttachRefused(shard, refusal));
       return null;
     }
     LeaderSession session =
-        existing == null ? openSession(attach.nonce()) : sessions.get(existing.getId());
+        existing == null
+            ? openSession(attach.nonce(), client.getHost())
+            : sessions.get(existing.getId());
     if (attach.attachId() < session.attachId) {
       notifiedClients.add(client);
       return null;
@@ -105,11 +118,27 @@ final class SessionGateway {
     log.context.sendToClient(client, reply);
   }
 
-  private LeaderSession openSession(SessionNonce nonce) {
+  private @Nullable String findSessionRefusal(String host) {
+    boolean isShardFull = sessions.size() >= MAX_SESSIONS;
+    if (!isShardFull && sessionCountsByHost.getOrDefault(host, 0) < MAX_SESSIONS_PER_HOST) {
+      return null;
+    }
+    return "shard "
+        + log.state.shard
+        + " has its limit of "
+        + (isShardFull
+            ? MAX_SESSIONS + " sessions"
+            : MAX_SESSIONS_PER_HOST + " sessions from " + host)
+        + "; share one client per process, and close the clients that are no longer used";
+  }
+
+  private LeaderSession openSession(SessionNonce nonce, String host) {
     log.appendCommand(new Command.OpenSession(nonce));
     Session session = requireNonNull(log.state.sessions.findSession(nonce));
     LeaderSession opened = new LeaderSession(session, log.context.nanoTime());
     sessions.put(session.getId(), opened);
+    opened.host = host;
+    sessionCountsByHost.merge(host, 1, Integer::sum);
     return opened;
   }
 
@@ -135,6 +164,10 @@ final class SessionGateway {
     unbindClient(session.client);
     session.stopAllRequests();
     sessions.remove(session.getId());
+    if (session.host != null) {
+      sessionCountsByHost.computeIfPresent(
+          session.host, (host, count) -> count == 1 ? null : count - 1);
+    }
     log.appendCommand(new Command.CloseSession(session.getId()));
   }
 

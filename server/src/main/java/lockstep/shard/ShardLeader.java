@@ -1,8 +1,11 @@
 package lockstep.shard;
 
 import java.util.List;
+import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
 
 /**
  * Turns a leader's inputs into commands. Each command is applied to the state at once and added to
@@ -22,6 +25,9 @@ public interface ShardLeader {
 
   /** Returns up to {@code limit} objects that are released to a shard that is unreachable. */
   List<ObjectName> findStuckKeys(int limit);
+
+  /** Captures the answer to {@code query}. Any thread may then compute it, which can take long. */
+  Supplier<ShardReport> inspect(ShardQuery query);
 
   /** Returns the size of the open entry, 0 if it has no command. */
   int getEntryBytes();

@@ -16,4 +16,13 @@ public record ShardStatistics(
     long heldDeliveryCount,
     int pendingTransactionCount,
     long outboxMessageCount,
-    int bundleCount) {}
+    int bundleCount) {
+  /** Returns {@link #stateBytes} plus the approximate size of the JVM objects that hold them. */
+  public long estimateHeapBytes() {
+    return stateBytes
+        + 40 * objectCount
+        + 64 * (bufferedValueCount + retainedResultCount)
+        + 256 * (heldDeliveryCount + outboxMessageCount)
+        + 1024L * (sessionCount + channelCount + pendingTransactionCount);
+  }
+}

@@ -164,13 +164,24 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
     scheduleMaintenance();
   }
 
+  @Override
+  public void setSpaceScarce(boolean isScarce) {
+    segments.setSpaceScarce(isScarce);
+    if (segments.hasSurplusFiles()) {
+      scheduleMaintenance();
+    }
+  }
+
   /** Starts preparing or releasing segments in the background, if either is due. */
   void scheduleMaintenance() {
-    boolean isDue =
-        !segments.hasSpareSegment(syncedPosition) || segments.canReleaseBefore(getReleaseLimit());
+    boolean isDue = !segments.hasSpareSegment(syncedPosition) || canRelease();
     if (isDue && !isStopped.get() && isMaintenanceScheduled.compareAndSet(false, true)) {
       backgroundExecutor.execute(this::maintainSegments);
     }
+  }
+
+  private boolean canRelease() {
+    return segments.canReleaseBefore(getReleaseLimit()) || segments.hasSurplusFiles();
   }
 
   private long getReleaseLimit() {
@@ -182,7 +193,7 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
       return;
     }
     try {
-      if (segments.canReleaseBefore(getReleaseLimit())) {
+      if (canRelease()) {
         segments.releaseBefore(getReleaseLimit());
       }
       segments.prepareSpareSegment(syncedPosition);

@@ -50,6 +50,8 @@ final class WalSegments implements Closeable {
   private boolean isUsable = true;
   private @Nullable IOException manifestFailure;
   private volatile List<Segment> segments = List.of();
+  private volatile int freeFileCount;
+  private volatile int maxFreeFileCount = MAX_FREE_FILE_COUNT;
 
   WalSegments(Disk disk, FileNames names, int segmentBytes) {
     this.disk = disk;
@@ -132,6 +134,15 @@ final class WalSegments implements Closeable {
     return current.size() > 1 && current.get(0).endPosition() <= position;
   }
 
+  void setSpaceScarce(boolean isScarce) {
+    maxFreeFileCount = isScarce ? 1 : MAX_FREE_FILE_COUNT;
+  }
+
+  /** Returns whether {@link #releaseBefore} would delete a file that was kept for reuse. */
+  boolean hasSurplusFiles() {
+    return freeFileCount > maxFreeFileCount;
+  }
+
   synchronized void prepareSpareSegment(long position) throws IOException {
     while (!hasSpareSegment(position)) {
       addSegment(getCapacityPosition());
@@ -186,9 +197,12 @@ final class WalSegments implements Closeable {
       SegmentFile file = activeFiles.remove(0);
       startPosition += file.size();
       releasedFiles.add(file);
-      if (file.size() == segmentBytes && freeFiles.size() < MAX_FREE_FILE_COUNT) {
+      if (file.size() == segmentBytes && freeFiles.size() < maxFreeFileCount) {
         freeFiles.add(file);
       }
+    }
+    while (freeFiles.size() > maxFreeFileCount) {
+      releasedFiles.add(freeFiles.remove(0));
     }
     commit(new Manifest(startPosition, activeFiles, freeFiles));
     for (SegmentFile file : releasedFiles) {
@@ -227,6 +241,7 @@ final class WalSegments implements Closeable {
       position += file.size();
     }
     manifest = next;
+    freeFileCount = next.freeFiles().size();
     segments = nextSegments;
   }
 

@@ -33,6 +33,9 @@ public interface WriteAheadLog {
   /** Frees the segments that hold only records below {@code position}, in the background. */
   void deleteBefore(long position);
 
+  /** While {@code isScarce}, at most one freed segment is kept for reuse. */
+  void setSpaceScarce(boolean isScarce);
+
   /**
    * Called about every 100 ms. If the last write is not yet covered by a later one, writes an empty
    * one, so that damage to it is distinguishable from a torn write.

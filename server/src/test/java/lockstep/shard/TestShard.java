@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import lockstep.cluster.Shortage;
 import lockstep.protocol.ServerMessage;
 
 /** A leader and one follower. Outputs are held until {@link #commit}, as on a node. */
@@ -145,5 +147,15 @@ final class TestShard implements LeaderContext {
   @Override
   public void execute(Runnable task) {
     tasks.addLast(task);
+  }
+
+  @Override
+  public Map<Integer, Shortage> getShortages() {
+    return Map.of();
+  }
+
+  @Override
+  public boolean isInputOverdue() {
+    return false;
   }
 }

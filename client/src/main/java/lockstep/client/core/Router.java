@@ -107,6 +107,11 @@ final class Router implements ConnectionPool.Listener {
     } else if (message instanceof ServerMessage.ReadReply reply) {
       getCheckedShard(reply.shard()).handleReadReply(reply);
       progressListener.run();
+    } else if (message instanceof ServerMessage.ReadRefused refusal) {
+      getCheckedShard(refusal.shard()).handleReadRefusal(refusal);
+      progressListener.run();
+    } else if (message instanceof ServerMessage.AttachRefused refusal) {
+      getCheckedShard(refusal.shard()).handleAttachRefusal(source, refusal.reason());
     } else if (message instanceof ServerMessage.Delivered delivered) {
       getCheckedShard(delivered.shard()).handleSessionMessage(source, message);
     } else if (message instanceof ServerMessage.WatchEvent event) {

@@ -37,6 +37,10 @@ final class ShardClient {
   private @Nullable ServerConnection connection;
 
   private @Nullable Session session;
+
+  /** Why the leader refused the last attach, until it accepts one. */
+  private @Nullable String attachRefusal;
+
   private long highestIndex;
   private long nextReadId = 1;
   private boolean wasUsed;
@@ -203,6 +207,7 @@ final class ShardClient {
 
   void handleSessionMessage(ServerConnection source, ServerMessage message) {
     if (session != null && source.equals(connection)) {
+      attachRefusal = message instanceof ServerMessage.Attached ? null : attachRefusal;
       session.handleMessage(message);
     }
   }
@@ -243,6 +248,22 @@ final class ShardClient {
     }
   }
 
+  void handleReadRefusal(ServerMessage.ReadRefused refusal) {
+    Read read = unansweredReads.remove(refusal.readId());
+    if (read != null) {
+      read.fail(RequestFailure.createLimitExceeded(refusal.reason()));
+      sendWaitingReads();
+    }
+  }
+
+  /** Tries again after a delay, because other sessions may end. */
+  void handleAttachRefusal(ServerConnection source, String reason) {
+    if (source.equals(connection)) {
+      attachRefusal = reason;
+      disconnect();
+    }
+  }
+
   void scanDeadlines(long now) {
     List<Read> expired = new ArrayList<>();
     commands.scheduler.removeExpired(unansweredReads.values(), now, expired);
@@ -255,6 +276,9 @@ final class ShardClient {
   }
 
   String describeTimeout(Command command) {
+    if (attachRefusal != null) {
+      return command.describeTimeout() + ": " + attachRefusal;
+    }
     String state =
         connection == null
             ? " has no reachable leader; check that a majority of nodes " + replicas + " is running"

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
@@ -17,6 +18,8 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
 import lockstep.simulation.environment.Checksums;
 import lockstep.simulation.environment.Scheduler;
 
@@ -203,6 +206,11 @@ final class CheckedStateMachine implements StateMachine {
     @Override
     public List<ObjectName> findStuckKeys(int limit) {
       return leader.findStuckKeys(limit);
+    }
+
+    @Override
+    public Supplier<ShardReport> inspect(ShardQuery query) {
+      return leader.inspect(query);
     }
 
     @Override

@@ -16,6 +16,7 @@ import lockstep.admin.AdminRequest;
 import lockstep.checker.ViolationException;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.node.NodeOptions;
+import lockstep.node.ResourceLimits;
 import lockstep.shard.ShardStatistics;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -59,7 +60,8 @@ public final class SimulatedCluster {
               profile.replacementDelay(),
               profile.walSegmentBytes(),
               profile.minWalBytes(),
-              profile.logCacheBytes());
+              profile.logCacheBytes(),
+              ResourceLimits.createDefaults(64L << 30));
       servers.add(new SimulatedServer(scheduler, network, profile, comparator, options));
     }
   }

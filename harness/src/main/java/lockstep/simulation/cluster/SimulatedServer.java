@@ -172,6 +172,7 @@ public final class SimulatedServer {
             background,
             network.attachProcess(host, started),
             disk.mount(started),
+            () -> 1L << 40,
             scheduler.getRandom().split(),
             new CheckedFactory(
                 new ShardStateMachineFactory(

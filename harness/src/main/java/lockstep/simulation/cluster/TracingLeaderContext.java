@@ -1,5 +1,7 @@
 package lockstep.simulation.cluster;
 
+import java.util.Map;
+import lockstep.cluster.Shortage;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
@@ -44,5 +46,15 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   @Override
   public void execute(Runnable task) {
     delegate.execute(task);
+  }
+
+  @Override
+  public Map<Integer, Shortage> getShortages() {
+    return delegate.getShortages();
+  }
+
+  @Override
+  public boolean isInputOverdue() {
+    return delegate.isInputOverdue();
   }
 }

@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.LongFunction;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
@@ -74,6 +76,32 @@ public final class Channel {
   /** Returns how many times a value was handed to a taker. */
   public long getMatchCount() {
     return matchCount;
+  }
+
+  /** {@code hostFinder} maps a session id to the client's host. */
+  public ChannelSummary createSummary(LongFunction<@Nullable String> hostFinder) {
+    List<ChannelSummary.Holder> holders =
+        subscriptions.values().stream()
+            .map(
+                holder ->
+                    new ChannelSummary.Holder(
+                        holder.taker.sessionId,
+                        hostFinder.apply(holder.taker.sessionId),
+                        holder.deliveries.size(),
+                        holder.getDemand()))
+            .toList();
+    return new ChannelSummary(
+        buffer,
+        isClosed,
+        countValues(),
+        parkedWrites.size(),
+        deliveries.size(),
+        byteCount,
+        holders);
+  }
+
+  public long getByteCount() {
+    return byteCount;
   }
 
   public int getParkedWriteCount() {

@@ -42,6 +42,10 @@ public final class ChannelTable {
     return channels.get(name);
   }
 
+  public Collection<Channel> getChannels() {
+    return channels.values();
+  }
+
   public Collection<Taker> getTakers() {
     return takers.values();
   }

@@ -53,6 +53,13 @@ final class ObjectRecords {
     return readAttributes(readAfterName(record)).validator();
   }
 
+  static ObjectSummary createSummary(byte[] record) {
+    WireReader reader = readAfterName(record);
+    ObjectKind kind = readAttributes(reader).kind();
+    ObjectName name = new ObjectName(Arrays.copyOfRange(record, NAME_OFFSET, getNameEnd(record)));
+    return new ObjectSummary(name, kind, record.length - reader.getOffset());
+  }
+
   static boolean hasName(byte[] record, byte[] name) {
     return Arrays.equals(record, NAME_OFFSET, getNameEnd(record), name, 0, name.length);
   }

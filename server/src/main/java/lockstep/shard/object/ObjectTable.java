@@ -1,6 +1,8 @@
 package lockstep.shard.object;
 
 import java.io.IOException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.snapshot.SnapshotReader;
@@ -73,6 +75,12 @@ public final class ObjectTable {
       records.removeRecord(slot);
       watches.recordWrite(write.name(), null);
     }
+  }
+
+  /** Returns a supplier of all present objects, which any thread may use. */
+  public Supplier<Stream<ObjectSummary>> captureSummaries() {
+    Supplier<Stream<byte[]>> captured = records.captureUnorderedRecords();
+    return () -> captured.get().map(ObjectRecords::createSummary);
   }
 
   public void capture(SnapshotWriter snapshot) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +85,14 @@ final class RecordTable {
 
   /** Returns a supplier of the present records in an order that does not depend on the layout. */
   Supplier<List<byte[]>> captureRecords() {
+    Supplier<Stream<byte[]>> captured = captureUnorderedRecords();
+    return () -> captured.get().sorted(Arrays::compare).toList();
+  }
+
+  /** Returns a supplier of the present records in any order. */
+  Supplier<Stream<byte[]>> captureUnorderedRecords() {
     byte[][] slots = records.clone();
-    return () -> Arrays.stream(slots).filter(Objects::nonNull).sorted(Arrays::compare).toList();
+    return () -> Arrays.stream(slots).filter(Objects::nonNull);
   }
 
   private void storeRecord(byte[] record, int hash) {

@@ -1,0 +1,38 @@
+package lockstep.admin;
+
+import java.util.List;
+import lockstep.cluster.Shortage;
+import lockstep.metrics.Activity;
+import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's resources and load, and what it knows of its peers.
+ *
+ * @param isDegraded whether it hands its shards over, because its disk has stalled or it is
+ *     stopping
+ * @param liveNodeIds this node and the peers that answer it
+ * @param shortages those of this node and of its live peers
+ * @param spareDiskBytes space that data may still use before writes are refused
+ * @param stateHeapBytes estimated heap of its replicas
+ * @param stuckKeys on the shards that it leads, at most {@link #MAX_STUCK_KEYS_PER_SHARD} of each
+ */
+public record NodeHealth(
+    boolean isDegraded,
+    List<Integer> liveNodeIds,
+    List<Shortage> shortages,
+    long spareDiskBytes,
+    long stateHeapBytes,
+    long maxStateBytes,
+    int clientCount,
+    List<ObjectName> stuckKeys,
+    Activity.Totals activity) {
+  public static final int MAX_STUCK_KEYS_PER_SHARD = 100;
+
+  public @Nullable Shortage findShortage(int nodeId) {
+    return shortages.stream()
+        .filter(shortage -> shortage.nodeId() == nodeId)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,88 @@
+package lockstep.metrics;
+
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+
+/** Counts what the leaders on one event loop have done. Confined to that loop. */
+public final class Activity {
+  /**
+   * The counts since the node started.
+   *
+   * @param refusalCount requests, reads and sessions that were refused because of a limit
+   * @param termCount terms that were started as leader
+   */
+  public record Totals(
+      long requestCount,
+      long readCount,
+      long deliveryCount,
+      long redeliveryCount,
+      long refusalCount,
+      long termCount,
+      LatencyHistogram.Counts commitLatencies) {
+    public static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
+
+    public Totals add(Totals other) {
+      return new Totals(
+          requestCount + other.requestCount,
+          readCount + other.readCount,
+          deliveryCount + other.deliveryCount,
+          redeliveryCount + other.redeliveryCount,
+          refusalCount + other.refusalCount,
+          termCount + other.termCount,
+          commitLatencies.add(other.commitLatencies));
+    }
+  }
+
+  private final LatencyHistogram commitLatencies = new LatencyHistogram();
+  private long requestCount;
+  private long readCount;
+  private long deliveryCount;
+  private long redeliveryCount;
+  private long refusalCount;
+  private long termCount;
+
+  public LatencyHistogram getCommitLatencies() {
+    return commitLatencies;
+  }
+
+  public void countTerm() {
+    termCount++;
+  }
+
+  public void countOutput(ServerMessage message) {
+    if (message instanceof ServerMessage.Reply reply) {
+      requestCount++;
+      if (reply.result() instanceof Result.Taken taken) {
+        countDelivery(taken.delivery());
+      } else if (reply.result() instanceof Result.Failed failed
+          && failed.kind() == FailureKind.LIMIT_EXCEEDED) {
+        refusalCount++;
+      }
+    } else if (message instanceof ServerMessage.ReadReply) {
+      readCount++;
+    } else if (message instanceof ServerMessage.Delivered delivered) {
+      countDelivery(delivered.delivery());
+    } else if (message instanceof ServerMessage.ReadRefused
+        || message instanceof ServerMessage.AttachRefused) {
+      refusalCount++;
+    }
+  }
+
+  private void countDelivery(DeliveredValue delivery) {
+    deliveryCount++;
+    redeliveryCount += delivery.deliveryCount() > 1 ? 1 : 0;
+  }
+
+  public Totals getTotals() {
+    return new Totals(
+        requestCount,
+        readCount,
+        deliveryCount,
+        redeliveryCount,
+        refusalCount,
+        termCount,
+        commitLatencies.getCounts());
+  }
+}

@@ -1,0 +1,123 @@
+package lockstep.node;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import lockstep.cluster.Route;
+import lockstep.cluster.Shortage;
+import lockstep.replica.NodeServices;
+import lockstep.replica.ShardHost;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node is short of disk or heap, and which shards must therefore not grow:
+ * those with a replica on any live node that is short. Runs on the control loop.
+ */
+final class ResourceGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResourceGuard.class);
+
+  /**
+   * The disk at the last tick.
+   *
+   * @param spareBytes free space beyond the reserve; negative if the reserve is in use
+   */
+  record DiskSpace(long freeBytes, long spareBytes, boolean isShort) {}
+
+  private final NodeOptions options;
+  private final LongSupplier freeDiskBytes;
+  private final ShardLoops loops;
+  private final NodeServices services;
+  private boolean isDiskShort;
+  private boolean isHeapShort;
+  private volatile DiskSpace diskSpace = new DiskSpace(0, 0, false);
+  private volatile long stateHeapBytes;
+  private volatile Map<Integer, Shortage> shortagesByShard = Map.of();
+
+  ResourceGuard(
+      NodeOptions options, LongSupplier freeDiskBytes, ShardLoops loops, NodeServices services) {
+    this.options = options;
+    this.freeDiskBytes = freeDiskBytes;
+    this.loops = loops;
+    this.services = services;
+  }
+
+  /** Thread-safe. */
+  DiskSpace getDiskSpace() {
+    return diskSpace;
+  }
+
+  /** Thread-safe. */
+  long getStateHeapBytes() {
+    return stateHeapBytes;
+  }
+
+  /** Thread-safe. */
+  Map<Integer, Shortage> getShortagesByShard() {
+    return shortagesByShard;
+  }
+
+  void handleTick() {
+    long heapBytes = 0;
+    long largestShardBytes = 0;
+    for (ShardHost host : loops.getHosts()) {
+      heapBytes += host.getUsage().heapBytes();
+      largestShardBytes = Math.max(largestShardBytes, host.getUsage().stateBytes());
+    }
+    ResourceLimits limits = options.limits();
+    long freeBytes = freeDiskBytes.getAsLong();
+    long workingBytes =
+        WalCompactor.MAX_CONCURRENT_CHECKPOINTS * largestShardBytes
+            + 2L * options.walSegmentBytes();
+    long spareBytes = freeBytes - limits.diskReserveBytes() - workingBytes;
+    // A shortage ends only with a margin, so that it does not start again with the next write.
+    isDiskShort = spareBytes < (isDiskShort ? limits.diskReserveBytes() / 8 : 0);
+    isHeapShort =
+        heapBytes > limits.maxStateBytes() - (isHeapShort ? limits.maxStateBytes() / 16 : 0);
+    diskSpace = new DiskSpace(freeBytes, spareBytes, isDiskShort);
+    stateHeapBytes = heapBytes;
+    publishOwnShortage();
+    shortagesByShard = findShortagesByShard();
+  }
+
+  private void publishOwnShortage() {
+    Shortage shortage =
+        isDiskShort || isHeapShort
+            ? new Shortage(
+                options.nodeId(), isDiskShort ? Shortage.Resource.DISK : Shortage.Resource.HEAP)
+            : null;
+    if (Objects.equals(shortage, services.directory().getShortage())) {
+      return;
+    }
+    services.directory().setShortage(shortage);
+    if (shortage == null) {
+      LOGGER.info("node {} accepts all writes again", options.nodeId());
+    } else {
+      LOGGER.warn(
+          "node {} is {} and refuses writes that add data: {} MiB of disk are free (disk-reserve is {} MiB), and the state takes {} MiB (max-state-size is {} MiB)",
+          options.nodeId(),
+          shortage.describeResource(),
+          diskSpace.freeBytes() >> 20,
+          options.limits().diskReserveBytes() >> 20,
+          stateHeapBytes >> 20,
+          options.limits().maxStateBytes() >> 20);
+    }
+  }
+
+  private Map<Integer, Shortage> findShortagesByShard() {
+    Map<Integer, Shortage> shortages = new HashMap<>();
+    for (Shortage shortage : services.directory().findShortages()) {
+      for (Route route : services.routes().getRoutes()) {
+        if (route.membership().findMemberOnNode(shortage.nodeId()) != null) {
+          // A disk shortage refuses more than a heap shortage does.
+          shortages.merge(
+              route.shard(),
+              shortage,
+              (first, second) -> first.resource() == Shortage.Resource.DISK ? first : second);
+        }
+      }
+    }
+    return shortages;
+  }
+}

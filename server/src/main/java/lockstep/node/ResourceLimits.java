@@ -1,0 +1,25 @@
+package lockstep.node;
+
+/**
+ * What a node lets its data and its clients use.
+ *
+ * @param diskReserveBytes free space that growth may not use, besides the room for snapshots
+ * @param maxStateBytes estimated heap of all replicas above which they may not grow
+ */
+public record ResourceLimits(
+    long diskReserveBytes,
+    long maxStateBytes,
+    int maxClientConnections,
+    int maxConnectionsPerHost) {
+  /** Heap that a server needs without any state. */
+  private static final long BASE_HEAP_BYTES = 64L << 20;
+
+  /** The garbage collector can need twice the size of a large value to store it. */
+  private static final int STATE_HEAP_PERCENT = 40;
+
+  /** Returns the defaults for a maximum heap of {@code heapBytes}. */
+  public static ResourceLimits createDefaults(long heapBytes) {
+    long usableBytes = Math.max(heapBytes - BASE_HEAP_BYTES, heapBytes / 4);
+    return new ResourceLimits(512L << 20, usableBytes / 100 * STATE_HEAP_PERCENT, 16_384, 4096);
+  }
+}

@@ -1,0 +1,93 @@
+package lockstep.node;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.NodeHealth;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.metrics.Activity;
+import lockstep.peer.PeerDirectory;
+import lockstep.protocol.ObjectName;
+import lockstep.replica.Leadership;
+import lockstep.replica.ShardHost;
+import lockstep.storage.WriteAheadLog;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers one {@link NodeStatus} from all the shard loops of a node. */
+final class StatusCollector {
+  private final Node node;
+  private final Consumer<NodeStatus> onStatus;
+  private final List<ReplicaStatus> replicas = new ArrayList<>();
+  private final List<ObjectName> stuckKeys = new ArrayList<>();
+  private Activity.Totals activity = Activity.Totals.ZERO;
+  private int visitedLoopCount;
+
+  private StatusCollector(Node node, Consumer<NodeStatus> onStatus) {
+    this.node = node;
+    this.onStatus = onStatus;
+  }
+
+  /** Calls {@code onStatus} on any thread, unless the node stops first. Thread-safe. */
+  static void collectStatus(Node node, Consumer<NodeStatus> onStatus) {
+    StatusCollector collector = new StatusCollector(node, onStatus);
+    ClusterNode cluster = node.getCluster();
+    if (cluster == null) {
+      collector.reportStatus(null);
+    } else {
+      cluster.executeOnAll(loop -> collector.visitLoop(cluster, loop));
+    }
+  }
+
+  private synchronized void visitLoop(ClusterNode cluster, ShardLoop loop) {
+    for (ShardHost host : loop.getHosts()) {
+      ReplicaStatus replica = host.getStatus();
+      if (replica != null) {
+        replicas.add(replica);
+      }
+      Leadership leadership = host.getLeadership();
+      if (leadership != null) {
+        stuckKeys.addAll(leadership.findStuckKeys(NodeHealth.MAX_STUCK_KEYS_PER_SHARD));
+      }
+    }
+    activity = activity.add(loop.getActivity().getTotals());
+    if (++visitedLoopCount == cluster.getLoops().size()) {
+      replicas.sort(Comparator.comparingInt(ReplicaStatus::shard));
+      reportStatus(cluster);
+    }
+  }
+
+  private void reportStatus(@Nullable ClusterNode cluster) {
+    WriteAheadLog wal = node.getStorage().getWal();
+    onStatus.accept(
+        new NodeStatus(
+            node.getOptions().nodeId(),
+            node.getStorage().getIncarnation(),
+            node.getOptions().zone(),
+            cluster == null ? null : cluster.getServices().directory().getDescriptor(),
+            wal.getEndPosition() - wal.getStartPosition(),
+            cluster == null ? List.of() : cluster.getClients().createView().routes(),
+            replicas,
+            cluster == null ? null : createHealth(cluster)));
+  }
+
+  private NodeHealth createHealth(ClusterNode cluster) {
+    PeerDirectory directory = cluster.getServices().directory();
+    ResourceGuard resources = cluster.getControl().getResources();
+    return new NodeHealth(
+        directory.isDegraded(),
+        directory.getDescriptor().getCurrentNodes().stream()
+            .map(ClusterDescriptor.NodeDescriptor::nodeId)
+            .filter(directory::isAlive)
+            .toList(),
+        directory.findShortages(),
+        Math.max(0, resources.getDiskSpace().spareBytes()),
+        resources.getStateHeapBytes(),
+        node.getOptions().limits().maxStateBytes(),
+        cluster.getClients().getClients().size(),
+        stuckKeys,
+        activity);
+  }
+}

@@ -1,0 +1,114 @@
+package lockstep.shard;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.transaction.Claim;
+
+/**
+ * Answers reads. A read waits while its key is released to another shard, and while its client has
+ * not read the earlier replies, because each reply holds a copy of the value.
+ */
+final class ReadResponder {
+  static final int MAX_WAITING_READS = 262_144;
+  static final int MAX_WAITING_READS_PER_CLIENT = 16_384;
+
+  private final LeaderLog log;
+  private final ReleaseWaiters releaseWaiters;
+  private final Map<ClientEndpoint, ArrayDeque<ClientMessage.Read>> delayedReads =
+      new LinkedHashMap<>();
+  private final Map<ClientEndpoint, Integer> waitingCounts = new HashMap<>();
+  private int waitingCount;
+
+  ReadResponder(LeaderLog log, ReleaseWaiters releaseWaiters) {
+    this.log = log;
+    this.releaseWaiters = releaseWaiters;
+  }
+
+  void handleRead(ClientEndpoint client, ClientMessage.Read read) {
+    ArrayDeque<ClientMessage.Read> queue = delayedReads.isEmpty() ? null : delayedReads.get(client);
+    if (queue != null && resumeReads(client, queue)) {
+      delayedReads.remove(client);
+    }
+    if (client.isCongested()) {
+      delayRead(client, read);
+    } else {
+      startRead(client, read);
+    }
+  }
+
+  void handleTick() {
+    delayedReads.entrySet().removeIf(entry -> resumeReads(entry.getKey(), entry.getValue()));
+  }
+
+  private void delayRead(ClientEndpoint client, ClientMessage.Read read) {
+    if (tryStartWaiting(client, read)) {
+      delayedReads.computeIfAbsent(client, unused -> new ArrayDeque<>()).add(read);
+    }
+  }
+
+  /** Returns whether {@code queue} is empty afterwards. */
+  private boolean resumeReads(ClientEndpoint client, ArrayDeque<ClientMessage.Read> queue) {
+    while (!queue.isEmpty() && !(client.isOpen() && client.isCongested())) {
+      ClientMessage.Read read = queue.remove();
+      endWaiting(client);
+      if (client.isOpen()) {
+        startRead(client, read);
+      }
+    }
+    return queue.isEmpty();
+  }
+
+  private void startRead(ClientEndpoint client, ClientMessage.Read read) {
+    Claim claim = releaseWaiters.findReleasedClaim(read.name());
+    if (claim == null) {
+      answerRead(client, read);
+    } else if (tryStartWaiting(client, read)) {
+      releaseWaiters.addWaiter(
+          claim,
+          () -> {
+            endWaiting(client);
+            if (client.isCongested()) {
+              delayRead(client, read);
+            } else {
+              answerRead(client, read);
+            }
+          });
+    }
+  }
+
+  private boolean tryStartWaiting(ClientEndpoint client, ClientMessage.Read read) {
+    boolean isShardFull = waitingCount >= MAX_WAITING_READS;
+    if (isShardFull || waitingCounts.getOrDefault(client, 0) >= MAX_WAITING_READS_PER_CLIENT) {
+      String reason =
+          (isShardFull
+                  ? MAX_WAITING_READS + " reads"
+                  : MAX_WAITING_READS_PER_CLIENT + " reads of this client")
+              + " already wait on shard "
+              + log.state.shard
+              + "; `lockstep status` lists the keys that are stuck";
+      log.context.sendToClient(
+          client, new ServerMessage.ReadRefused(log.state.shard, read.readId(), reason));
+      return false;
+    }
+    waitingCount++;
+    waitingCounts.merge(client, 1, Integer::sum);
+    return true;
+  }
+
+  private void endWaiting(ClientEndpoint client) {
+    waitingCount--;
+    waitingCounts.computeIfPresent(client, (unused, count) -> count == 1 ? null : count - 1);
+  }
+
+  private void answerRead(ClientEndpoint client, ClientMessage.Read read) {
+    StoredObject object = log.state.objects.findObject(read.name());
+    log.context.sendToClient(
+        client,
+        new ServerMessage.ReadReply(log.state.shard, read.readId(), log.getStateIndex(), object));
+  }
+}

@@ -1,0 +1,95 @@
+package lockstep.shard;
+
+import java.util.Map;
+import lockstep.cluster.Shortage;
+import lockstep.evaluation.Evaluation;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses what would add data to a shard that has a replica on a node short of disk or heap. */
+final class ShortageChecks {
+  /** Growth allowed per acknowledged delivery, so that workers can drain a backlog. */
+  static final int BYTES_PER_ACKNOWLEDGEMENT = 256;
+
+  private ShortageChecks() {}
+
+  /**
+   * Returns why {@code operation} may not run now, or null. A transaction is checked by its
+   * outcome.
+   */
+  static Result.@Nullable Failed findViolation(LeaderLog log, Operation operation) {
+    Map<Integer, Shortage> shortages = log.context.getShortages();
+    Shortage shortage = shortages.isEmpty() ? null : shortages.get(log.state.shard);
+    if (shortage == null) {
+      return null;
+    }
+    boolean addsData =
+        operation instanceof Operation.Put
+            || operation instanceof Operation.Offer
+            || operation instanceof Operation.Reserve
+            || (operation instanceof Operation.Watch
+                && shortage.resource() == Shortage.Resource.HEAP)
+            || (operation instanceof Operation.CreateChannel create
+                && log.state.channels.findChannel(create.channel()) == null);
+    return addsData ? createFailure(shortage, log.state.shard) : null;
+  }
+
+  /** Returns why {@code completed} may not commit now, or null. */
+  static Result.@Nullable Failed findViolation(
+      LeaderLog log, Evaluation.Completed completed, TransactionView view) {
+    Map<Integer, Shortage> shortages = log.context.getShortages();
+    if (shortages.isEmpty()) {
+      return null;
+    }
+    for (Evaluation.Put put : completed.puts()) {
+      int shard = put.channel().getShard(log.state.shardCount);
+      Shortage shortage = shortages.get(shard);
+      if (shortage != null) {
+        return createFailure(shortage, shard);
+      }
+    }
+    long growthBytes =
+        -(long) BYTES_PER_ACKNOWLEDGEMENT * completed.acknowledgedDeliveries().size();
+    Shortage cause = null;
+    int causeShard = 0;
+    for (Evaluation.Write write : completed.writes()) {
+      int shard = write.name().getShard(log.state.shardCount);
+      Shortage shortage = shortages.get(shard);
+      if (shortage != null) {
+        growthBytes +=
+            countBytes(write.name(), write.object())
+                - countBytes(write.name(), view.getObject(write.name()));
+        if (write.object() != null
+            && (cause == null || cause.resource() != Shortage.Resource.DISK)) {
+          cause = shortage;
+          causeShard = shard;
+        }
+      }
+    }
+    // A value of the same size takes no more heap, but it does lengthen the log on disk.
+    return cause != null
+            && (growthBytes > 0 || (growthBytes == 0 && cause.resource() == Shortage.Resource.DISK))
+        ? createFailure(cause, causeShard)
+        : null;
+  }
+
+  private static long countBytes(ObjectName name, @Nullable StoredObject object) {
+    return object == null ? 0 : name.getBytes().length + (long) object.countBytes();
+  }
+
+  private static Result.Failed createFailure(Shortage shortage, int shard) {
+    return new Result.Failed(
+        FailureKind.LIMIT_EXCEEDED,
+        "node "
+            + shortage.nodeId()
+            + " is "
+            + shortage.describeResource()
+            + ", so shard "
+            + shard
+            + " refuses writes that add data; delete objects, drain channels or add capacity");
+  }
+}

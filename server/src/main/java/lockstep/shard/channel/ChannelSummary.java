@@ -1,0 +1,28 @@
+package lockstep.shard.channel;
+
+import java.util.List;
+import lockstep.protocol.ChannelBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a channel, without its values.
+ *
+ * @param bufferedCount values that wait for a taker
+ * @param parkedWriteCount puts that wait for room
+ * @param heldCount deliveries that are not acknowledged yet
+ * @param byteCount size of the buffered and held values
+ */
+public record ChannelSummary(
+    ChannelBuffer buffer,
+    boolean isClosed,
+    int bufferedCount,
+    int parkedWriteCount,
+    int heldCount,
+    long byteCount,
+    List<Holder> holders) {
+  /**
+   * A session that holds deliveries or asks for {@code demand} more. {@code host} is null if
+   * unknown.
+   */
+  public record Holder(long sessionId, @Nullable String host, int heldCount, int demand) {}
+}

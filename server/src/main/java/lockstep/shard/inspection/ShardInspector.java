@@ -1,0 +1,72 @@
+package lockstep.shard.inspection;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import lockstep.protocol.ObjectKind;
+import lockstep.shard.object.ObjectSummary;
+import lockstep.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the answers to {@link ShardQuery}s. */
+public final class ShardInspector {
+  private ShardInspector() {}
+
+  /** Reads {@code state} now. The result, which any thread may use, does the slow part. */
+  public static Supplier<ShardReport> captureReport(
+      ShardQuery query,
+      ShardState state,
+      KeySampler keySampler,
+      LongFunction<@Nullable String> hostFinder) {
+    if (query instanceof ShardQuery.ListObjects list) {
+      Supplier<Stream<ObjectSummary>> objects = state.objects.captureSummaries();
+      List<ObjectSummary> channels =
+          state.channels.getChannels().stream()
+              .map(
+                  channel ->
+                      new ObjectSummary(
+                          channel.getName(), ObjectKind.CHANNEL, channel.getByteCount()))
+              .toList();
+      return () -> listObjects(Stream.concat(objects.get(), channels.stream()), list);
+    }
+    ShardReport report;
+    if (query instanceof ShardQuery.DescribeName describe) {
+      var channel = state.channels.findChannel(describe.name());
+      report =
+          new ShardReport.Description(
+              state.objects.findObject(describe.name()),
+              channel == null ? null : channel.createSummary(hostFinder));
+    } else {
+      report = new ShardReport.KeyRates(keySampler.estimateRates());
+    }
+    return () -> report;
+  }
+
+  private static ShardReport listObjects(
+      Stream<ObjectSummary> objects, ShardQuery.ListObjects query) {
+    Comparator<ObjectSummary> byName = Comparator.comparing(ObjectSummary::name);
+    PriorityQueue<ObjectSummary> first = new PriorityQueue<>(byName.reversed());
+    int limit = Math.min(query.limit(), ShardQuery.MAX_LIMIT);
+    long[] matchCount = {0};
+    objects
+        .filter(object -> hasPrefix(object.name().getBytes(), query.prefix()))
+        .forEach(
+            object -> {
+              matchCount[0]++;
+              first.add(object);
+              if (first.size() > limit) {
+                first.remove();
+              }
+            });
+    return new ShardReport.ObjectList(first.stream().sorted(byName).toList(), matchCount[0]);
+  }
+
+  private static boolean hasPrefix(byte[] name, byte[] prefix) {
+    return name.length >= prefix.length
+        && Arrays.equals(name, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

@@ -1,0 +1,21 @@
+package lockstep.shard.inspection;
+
+import lockstep.protocol.ObjectName;
+import lockstep.wire.Tag;
+
+/** An administrator's question about one shard. It changes nothing. */
+public sealed interface ShardQuery {
+  int MAX_LIMIT = 100_000;
+
+  /** Asks for the first {@code limit} objects whose name starts with {@code prefix}, by name. */
+  @Tag(0)
+  record ListObjects(byte[] prefix, int limit) implements ShardQuery {}
+
+  /** Asks for the atom or ref, and the channel, of a name. */
+  @Tag(1)
+  record DescribeName(ObjectName name) implements ShardQuery {}
+
+  /** Asks for the names in the most recent requests. */
+  @Tag(2)
+  record GetKeyRates() implements ShardQuery {}
+}

@@ -1,0 +1,196 @@
+package lockstep.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lockstep.client.ClientOptions;
+import lockstep.client.LockstepClient;
+import lockstep.handle.AtomHandle;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ClientMessage.Attach;
+import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class ClientLimitsTest {
+  private static final String LARGE_VALUE = "x".repeat(Limits.MAX_VALUE_BYTES - 100);
+
+  private static TestCluster startServer() throws IOException {
+    return TestCluster.start(options -> options.setNodeCount(1).setShardCount(1));
+  }
+
+  private static TestCluster startSmallServer() throws IOException {
+    return TestCluster.start(
+        options ->
+            options
+                .setInProcess(false)
+                .setNodeCount(1)
+                .setShardCount(2)
+                .addJvmOptions("-Xmx256m", "-XX:MaxDirectMemorySize=96m"));
+  }
+
+  private static Attach createAttach(long attachId, long nonce, long sessionId) {
+    return new Attach(0, attachId, new SessionNonce(1, nonce), sessionId, 0, 0, List.of());
+  }
+
+  @Test
+  void answersPipelinedReadsOfLargeValuesInBoundedMemory() throws IOException {
+    try (TestCluster cluster = startSmallServer();
+        LockstepClient client =
+            LockstepClient.connect(
+                cluster.getServerList(),
+                ClientOptions.DEFAULTS.withTimeout(Duration.ofMinutes(2)))) {
+      AtomHandle<String> atom = client.atom("large");
+      atom.create(LARGE_VALUE);
+      List<CompletableFuture<Boolean>> reads =
+          IntStream.range(0, 150)
+              .mapToObj(index -> atom.getValueAsync().thenApply(LARGE_VALUE::equals))
+              .toList();
+      assertThat(reads).allMatch(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void servesOthersWhileAClientSendsWithoutReading() throws Exception {
+    try (TestCluster cluster = startSmallServer();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList());
+        ProtocolClient flooder = new ProtocolClient(cluster.getAddresses().get(0))) {
+      client.atom("large").create(LARGE_VALUE);
+      AtomHandle<Long> counter = client.atom("counter");
+      counter.create(0L);
+      flooder.awaitHandshake();
+      flooder.getConnection().setReadingPaused(true);
+      ObjectName name = ObjectName.of("large");
+      // Decoded, the requests alone would take more than the server's heap.
+      List<ClientMessage> reads =
+          Collections.nCopies(1_000_000, new ClientMessage.Read(name.getShard(2), 1, 0, name));
+      for (int count = 0; count < 5; count++) {
+        flooder.send(reads);
+      }
+      Thread.sleep(2000);
+      for (long expected = 1; expected <= 100; expected++) {
+        assertThat(counter.update(value -> value + 1)).isEqualTo(expected);
+      }
+      assertThat(flooder.getConnection().getQueuedBytes())
+          .as("bytes that the server has not read")
+          .isPositive();
+
+      flooder.getConnection().setReadingPaused(false);
+      ServerMessage reply = flooder.receive();
+      while (reply instanceof ServerMessage.ReadReply) {
+        reply = flooder.receive();
+      }
+      assertThat(((ServerMessage.ReadRefused) reply).reason())
+          .contains("reads of this client already wait");
+    }
+  }
+
+  @Test
+  void servesOthersBetweenTheSlowCallsOfOneClient() throws IOException {
+    try (TestCluster cluster = startServer();
+        LockstepClient busyClient =
+            LockstepClient.connect(
+                cluster.getServerList(),
+                ClientOptions.DEFAULTS.withTimeout(Duration.ofMinutes(2)));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      AtomHandle<Long> counter = busyClient.atom("counter");
+      counter.create(0L);
+      List<CompletableFuture<Long>> calls = new ArrayList<>();
+      for (int count = 0; count < 500; count++) {
+        calls.add(
+            counter.updateAsync(
+                value -> {
+                  long hash = value;
+                  for (int step = 0; step < 2_000_000; step++) {
+                    hash = hash * 31 + (hash >>> 7) + step;
+                  }
+                  return hash == 0 ? value : value + 1;
+                }));
+      }
+      calls.get(0).join();
+      assertThat(client.<Long>atom("counter").getValue()).isLessThan(250);
+      assertThat(calls.get(499).join()).isEqualTo(500);
+    }
+  }
+
+  @Test
+  void refusesConnectionsPastTheLimitUntilOneCloses() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(
+            options -> options.setNodeCount(1).setProperty("max-connections-per-host", "1"))) {
+      try (ProtocolClient first = new ProtocolClient(cluster.getAddresses().get(0))) {
+        assertThat(first.awaitHandshake()).isInstanceOf(HandshakeReply.Accepted.class);
+        assertThatThrownBy(
+                () ->
+                    LockstepClient.connect(
+                        cluster.getServerList(),
+                        ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(2))))
+            .hasMessageContaining("raise max-connections-per-host");
+        assertThat(cluster.getStatus().hasAllLeaders()).isTrue();
+      }
+      LockstepClient.connect(cluster.getServerList()).close();
+    }
+  }
+
+  @Test
+  void refusesSessionsPastTheLimitOfAHost() throws Exception {
+    try (TestCluster cluster = startServer();
+        ProtocolClient opener = new ProtocolClient(cluster.getAddresses().get(0));
+        LockstepClient client =
+            LockstepClient.connect(
+                cluster.getServerList(),
+                ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(4)))) {
+      opener.send(IntStream.range(0, 8193).mapToObj(nonce -> createAttach(1, nonce, 0)).toList());
+      for (int count = 0; count < 8192; count++) {
+        assertThat(opener.receive()).isInstanceOf(ServerMessage.Attached.class);
+      }
+      assertThat(opener.receive()).isInstanceOf(ServerMessage.AttachRefused.class);
+      assertThatThrownBy(() -> client.atom("a").create(1L))
+          .hasMessageContaining("8192 sessions from 127.0.0.1");
+
+      opener.send(List.of(new ClientMessage.CloseSession(0)));
+      assertThat(client.atom("a").create(1L)).isTrue();
+    }
+  }
+
+  @Test
+  void refusesTheSessionOfAnotherClient() throws Exception {
+    try (TestCluster cluster = startServer();
+        ProtocolClient owner = new ProtocolClient(cluster.getAddresses().get(0));
+        ProtocolClient other = new ProtocolClient(cluster.getAddresses().get(0))) {
+      owner.send(List.of(createAttach(1, 1, 0)));
+      long sessionId = ((ServerMessage.Attached) owner.receive()).sessionId();
+      ClientMessage request =
+          new ClientMessage.Request(0, 1, 0, new Operation.Unwatch(ObjectName.of("a")));
+
+      other.send(
+          List.of(
+              createAttach(2, 2, sessionId),
+              request,
+              new ClientMessage.CloseSession(0),
+              new ClientMessage.Read(0, 1, 0, ObjectName.of("a"))));
+      assertThat(other.receive()).isEqualTo(new ServerMessage.SessionExpired(0, sessionId));
+      assertThat(other.receive()).isInstanceOf(ServerMessage.ReadReply.class);
+
+      owner.send(
+          List.of(new ClientMessage.Request(0, 1, 0, new Operation.Poll(ObjectName.of("absent")))));
+      assertThat(((ServerMessage.Reply) owner.receive()).result())
+          .isInstanceOf(Result.Failed.class);
+    }
+  }
+}

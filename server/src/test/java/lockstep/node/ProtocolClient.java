@@ -1,0 +1,89 @@
+package lockstep.node;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.Handshake;
+import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ServerMessage;
+import lockstep.transport.Address;
+import lockstep.transport.Connection;
+import lockstep.transport.ConnectionHandler;
+import lockstep.transport.NettyEventLoop;
+import lockstep.transport.NettyNetwork;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
+import lockstep.wire.WireWriter;
+
+/** A client that speaks the protocol directly, without the windows of the real one. */
+final class ProtocolClient implements ConnectionHandler, AutoCloseable {
+  private final NettyEventLoop loop =
+      new NettyEventLoop("test-client", 0, true, Throwable::printStackTrace);
+  private final CompletableFuture<Connection> connection = new CompletableFuture<>();
+  private final CompletableFuture<HandshakeReply> handshake = new CompletableFuture<>();
+  private final BlockingQueue<ServerMessage> messages = new LinkedBlockingQueue<>();
+
+  ProtocolClient(Address address) {
+    new NettyNetwork().connect(address, 1, loop, this);
+    byte[] frame =
+        Codec.of(Handshake.class)
+            .encode(new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0));
+    getConnection().send(frame, frame.length);
+  }
+
+  Connection getConnection() {
+    return connection.join();
+  }
+
+  HandshakeReply awaitHandshake() {
+    return handshake.join();
+  }
+
+  void send(List<? extends ClientMessage> batch) {
+    WireWriter frame = new WireWriter();
+    batch.forEach(message -> Codec.of(ClientMessage.class).write(frame, message));
+    getConnection().send(frame.getBuffer(), frame.size());
+  }
+
+  /** Returns the next message that is not about routes. */
+  ServerMessage receive() throws InterruptedException {
+    while (true) {
+      ServerMessage message = messages.take();
+      if (!(message instanceof ServerMessage.ClusterView
+          || message instanceof ServerMessage.RouteChanged)) {
+        return message;
+      }
+    }
+  }
+
+  @Override
+  public void handleOpen(Connection opened) {
+    connection.complete(opened);
+  }
+
+  @Override
+  public void handleFrame(byte[] frame, int length) {
+    WireReader reader = new WireReader(frame, 0, length);
+    if (!handshake.isDone()) {
+      handshake.complete(Codec.of(HandshakeReply.class).read(reader));
+    }
+    while (reader.hasRemaining()) {
+      messages.add(Codec.of(ServerMessage.class).read(reader));
+    }
+  }
+
+  @Override
+  public void handleClose(String reason) {
+    connection.completeExceptionally(new IOException(reason));
+    handshake.completeExceptionally(new IOException(reason));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,162 @@
+package lockstep.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import lockstep.admin.client.Polling;
+import lockstep.client.LockstepClient;
+import lockstep.client.channel.Delivery;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.handle.AtomHandle;
+import lockstep.handle.ChannelHandle;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
+import lockstep.handle.RefHandle;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class ResourceExhaustionTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Just over half a heap region of 1 MiB, so that each value takes twice its size. */
+  private static final String LARGE_VALUE = "x".repeat(520 << 10);
+
+  @Test
+  void refusesGrowthWhenOnlyAFollowerIsShortOfDisk() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(
+            options ->
+                options
+                    .setShardCount(1)
+                    .setProperty("disk-reserve", "16MiB")
+                    .setProperty("wal-segment-size", "1MiB"))) {
+      int follower = (cluster.findLeader("any") + 1) % 3;
+      Files.writeString(
+          cluster.getConfigurationFile(follower),
+          "\ndisk-quota=80MiB\n",
+          StandardOpenOption.APPEND);
+      cluster.restart(follower);
+      cluster.awaitHealthy();
+      exerciseShortage(
+          cluster,
+          "node " + follower + " is nearly out of disk space",
+          () ->
+              assertThat(measureDirectory(cluster.getDataDirectory(follower)))
+                  .isLessThan(80L << 20));
+      assertThat(cluster.findLeader("any")).isNotEqualTo(follower);
+    }
+  }
+
+  @Test
+  void survivesAClientThatFillsASmallHeap() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(
+            options ->
+                options
+                    .setInProcess(false)
+                    .setNodeCount(1)
+                    .addJvmOptions("-Xmx256m", "-XX:+UseG1GC"))) {
+      exerciseShortage(cluster, "node 0 is nearly out of heap", () -> {});
+    }
+  }
+
+  @Test
+  void shortensTheLogToFitTheDisk() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setNodeCount(1)
+                        .setProperty("min-wal-size", "512MiB")
+                        .setProperty("wal-segment-size", "1MiB")
+                        .setProperty("disk-reserve", "16MiB")
+                        .setProperty("disk-quota", "96MiB"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      AtomHandle<String> atom = client.atom("overwritten");
+      atom.create("");
+      for (int count = 0; count < 400; count++) {
+        retryWhileRefused(() -> atom.reset(LARGE_VALUE));
+        assertThat(measureDirectory(cluster.getDataDirectory(0))).isLessThan(96L << 20);
+      }
+    }
+  }
+
+  /** Fills the cluster, checks what it still serves, frees space and expects it to recover. */
+  private static void exerciseShortage(
+      TestCluster cluster, String expectedMessage, Runnable checkUsage) throws IOException {
+    try (LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<Long> tasks =
+          client
+              .getChannels()
+              .openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+      tasks.put(1L);
+      tasks.put(2L);
+      RefHandle<String> result = client.ref("result");
+      result.create("");
+
+      // The first refusal can end by itself, when the log has been shortened.
+      List<AtomHandle<String>> atoms = new ArrayList<>();
+      long lastSuccessNanos = System.nanoTime();
+      while (System.nanoTime() - lastSuccessNanos < Duration.ofSeconds(3).toNanos()) {
+        AtomHandle<String> atom = client.atom("large/" + atoms.size());
+        if (findRefusal(() -> atom.create(LARGE_VALUE)) == null) {
+          atoms.add(atom);
+          lastSuccessNanos = System.nanoTime();
+        }
+        checkUsage.run();
+        assertThat(atoms).hasSizeLessThan(500);
+      }
+      assertThat(atoms).hasSizeGreaterThan(10);
+      assertThat(findRefusal(() -> client.atom("small").create(1L))).contains(expectedMessage);
+      assertThat(findRefusal(() -> tasks.put(3L))).contains(expectedMessage);
+      assertThat(findRefusal(() -> atoms.get(0).reset(LARGE_VALUE + "y")))
+          .contains(expectedMessage);
+
+      assertThat(atoms.get(0).getValue()).isEqualTo(LARGE_VALUE);
+      tasks.poll().ack();
+      Delivery<Long> delivery = tasks.poll();
+      ChannelHandle handle = tasks;
+      Long value = delivery.getValue();
+      client.transact(
+          () -> {
+            handle.acknowledge(value);
+            return result.set("done");
+          });
+      assertThat(result.getValue()).isEqualTo("done");
+      assertThat(tasks.poll()).isNull();
+
+      atoms.subList(1, atoms.size()).forEach(AtomHandle::delete);
+      retryWhileRefused(() -> client.atom("after").create(LARGE_VALUE));
+      retryWhileRefused(() -> tasks.put(4L));
+      assertThat(atoms.get(0).getValue()).isEqualTo(LARGE_VALUE);
+    }
+  }
+
+  private static void retryWhileRefused(Runnable write) throws IOException {
+    Polling.waitUntil("the shortage to end", TIMEOUT, () -> findRefusal(write));
+  }
+
+  private static String findRefusal(Runnable write) {
+    try {
+      write.run();
+      return null;
+    } catch (LockstepException refusal) {
+      assertThat(refusal.getType()).as(refusal.getMessage()).isEqualTo(ErrorType.LIMIT_EXCEEDED);
+      return refusal.getMessage();
+    }
+  }
+
+  private static long measureDirectory(Path directory) {
+    return Arrays.stream(directory.toFile().listFiles()).mapToLong(java.io.File::length).sum();
+  }
+}
