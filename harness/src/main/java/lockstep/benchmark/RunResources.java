@@ -10,16 +10,16 @@ import java.util.Deque;
 import java.util.stream.Stream;
 
 /** Releases a run's processes and files in reverse order, also on SIGINT and SIGTERM. */
-final class RunResources implements AutoCloseable {
+public final class RunResources implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final PrintWriter log;
 
-  RunResources(PrintWriter log) {
+  public RunResources(PrintWriter log) {
     this.log = log;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "benchmark-cleanup"));
   }
 
-  synchronized <T extends AutoCloseable> T add(T resource) {
+  public synchronized <T extends AutoCloseable> T add(T resource) {
     resources.push(resource);
     return resource;
   }
@@ -30,7 +30,7 @@ final class RunResources implements AutoCloseable {
     return directory;
   }
 
-  private static void deleteRecursively(Path directory) throws IOException {
+  public static void deleteRecursively(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 
 /** Runs the operating system's utilities. */
-final class SystemCommands {
+public final class SystemCommands {
   private SystemCommands() {}
 
   /** Waits for {@code command}, and throws with its error output if it fails. */
-  static void run(String... command) throws IOException, InterruptedException {
+  public static void run(String... command) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     String errors = new String(process.getErrorStream().readAllBytes(), UTF_8);

@@ -2,6 +2,7 @@ package lockstep.harness;
 
 import lockstep.benchmark.BenchCommand;
 import lockstep.benchmark.DemoCommand;
+import lockstep.fault.VerifyCommand;
 import lockstep.simulation.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
       SimulateCommand.class,
       DemoCommand.class,
       BenchCommand.class,
+      VerifyCommand.class,
     })
 public final class HarnessMain {
   @Option(

@@ -78,15 +78,7 @@ record ClusterDirectory(Path path) {
     boolean needsWrite = existingFiles.isEmpty();
     List<Address> addresses = new ArrayList<>();
     for (ConfigurationFile file : files) {
-      for (Map.Entry<String, String> property : options.properties.entrySet()) {
-        needsWrite |= file.setValue(property.getKey(), property.getValue());
-      }
-      if (options.usesTls) {
-        needsWrite |=
-            file.setValue(
-                Setting.TLS_CREDENTIAL_FILE.getKey(),
-                formatRelative(getCredentialFile(CredentialRole.NODE)));
-      }
+      needsWrite |= applyOptions(file, options);
       addresses.add(ServerConfiguration.parse(file).nodeOptions().listenAddress());
     }
     int basePort = addresses.get(0).port();
@@ -103,6 +95,31 @@ record ClusterDirectory(Path path) {
       issueCredentials();
     }
     return List.copyOf(addresses);
+  }
+
+  /** Writes the configuration file of a further server, on a free port, and returns its address. */
+  Address prepareAddedServer(LocalClusterOptions options, int nodeId) throws IOException {
+    Address address = new Address(HOST, findFreePorts(1));
+    ConfigurationFile file = planFile(options, nodeId, address);
+    applyOptions(file, options);
+    file.write();
+    return address;
+  }
+
+  /** Returns whether {@code file} changed. */
+  private boolean applyOptions(ConfigurationFile file, LocalClusterOptions options)
+      throws IOException {
+    boolean isChanged = false;
+    for (Map.Entry<String, String> property : options.properties.entrySet()) {
+      isChanged |= file.setValue(property.getKey(), property.getValue());
+    }
+    if (options.usesTls) {
+      isChanged |=
+          file.setValue(
+              Setting.TLS_CREDENTIAL_FILE.getKey(),
+              formatRelative(getCredentialFile(CredentialRole.NODE)));
+    }
+    return isChanged;
   }
 
   private void writeFiles(List<ConfigurationFile> files) throws IOException {
@@ -143,17 +160,21 @@ record ClusterDirectory(Path path) {
     int basePort = requestedPort != null ? requestedPort : findFreePorts(nodeCount);
     List<ConfigurationFile> files = new ArrayList<>();
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      ConfigurationFile file = new ConfigurationFile(getConfigurationFile(nodeId));
-      file.setValue(Setting.NODE_ID.getKey(), Integer.toString(nodeId));
-      file.setValue(
-          Setting.LISTEN_ADDRESS.getKey(), new Address(HOST, basePort + nodeId).toString());
-      file.setValue(Setting.DATA_DIRECTORY.getKey(), formatRelative(getDataDirectory(nodeId)));
-      if (!options.isInProcess) {
-        file.setValue(Setting.PID_FILE.getKey(), formatRelative(getPidFile(nodeId)));
-      }
-      files.add(file);
+      files.add(planFile(options, nodeId, new Address(HOST, basePort + nodeId)));
     }
     return files;
+  }
+
+  private ConfigurationFile planFile(LocalClusterOptions options, int nodeId, Address address)
+      throws IOException {
+    ConfigurationFile file = new ConfigurationFile(getConfigurationFile(nodeId));
+    file.setValue(Setting.NODE_ID.getKey(), Integer.toString(nodeId));
+    file.setValue(Setting.LISTEN_ADDRESS.getKey(), address.toString());
+    file.setValue(Setting.DATA_DIRECTORY.getKey(), formatRelative(getDataDirectory(nodeId)));
+    if (!options.isInProcess) {
+      file.setValue(Setting.PID_FILE.getKey(), formatRelative(getPidFile(nodeId)));
+    }
+    return file;
   }
 
   private String formatRelative(Path file) {

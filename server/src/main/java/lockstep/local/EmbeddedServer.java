@@ -65,6 +65,13 @@ final class EmbeddedServer implements ServerInstance {
   }
 
   @Override
+  public synchronized void terminate() throws IOException {
+    resume();
+    server.handOverShards();
+    kill();
+  }
+
+  @Override
   public synchronized void kill() throws IOException {
     resume();
     server.close();

@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.admin.client.NodeAdmin;
 import lockstep.admin.client.Polling;
 import lockstep.sandbox.SandboxEvaluator;
 import lockstep.transport.Address;
@@ -31,7 +33,7 @@ public class LocalCluster implements Closeable {
 
   private final LocalClusterOptions options;
   private final ClusterDirectory directory;
-  private final List<Address> addresses;
+  private final List<Address> addresses = new CopyOnWriteArrayList<>();
   private final ClusterAdmin admin;
   private final Map<Integer, ServerInstance> servers = new ConcurrentSkipListMap<>();
   private final Thread shutdownHook = new Thread(this::closeAtShutdown, "lockstep-cluster-stop");
@@ -41,7 +43,9 @@ public class LocalCluster implements Closeable {
   protected LocalCluster(LocalClusterOptions options) throws IOException {
     this.options = options;
     directory = new ClusterDirectory(options.directory);
-    addresses = directory.prepareServers(options);
+    for (Address listenAddress : directory.prepareServers(options)) {
+      addresses.add(options.addressMapper.mapAddress(addresses.size(), listenAddress));
+    }
     admin =
         new ClusterAdmin(
             addresses,
@@ -146,7 +150,7 @@ public class LocalCluster implements Closeable {
 
   /** Returns the servers' addresses, indexed by node id. */
   public final List<Address> getAddresses() {
-    return addresses;
+    return List.copyOf(addresses);
   }
 
   /** Returns the addresses as a client takes them: {@code HOST:PORT,...}. */
@@ -184,6 +188,24 @@ public class LocalCluster implements Closeable {
   /** Stops a server abruptly (SIGKILL for a process), and waits until it has ended. */
   public final void kill(int nodeId) throws IOException {
     getServer(nodeId).kill();
+  }
+
+  /** Lets a server hand its shards over and stop (SIGTERM for a process), and waits for that. */
+  public final void terminate(int nodeId) throws IOException {
+    getServer(nodeId).terminate();
+  }
+
+  /** Starts a further server, adds it to the cluster, and returns its node id. */
+  public final int addServer() throws IOException {
+    int nodeId;
+    synchronized (this) {
+      nodeId = addresses.size();
+      Address listenAddress = directory.prepareAddedServer(options, nodeId);
+      addresses.add(options.addressMapper.mapAddress(nodeId, listenAddress));
+      launchServer(nodeId);
+    }
+    awaitListening(nodeId);
+    return new NodeAdmin(admin).addNode(addresses.get(nodeId));
   }
 
   /** Suspends a server (SIGSTOP for a process). Its connections stay open and silent. */

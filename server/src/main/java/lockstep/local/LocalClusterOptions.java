@@ -1,5 +1,6 @@
 package lockstep.local;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import lockstep.admin.client.ClusterLayout;
+import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /** How to start a {@link LocalCluster}. What is not set comes from the directory, if it has one. */
@@ -14,11 +16,17 @@ public final class LocalClusterOptions {
   public static final int DEFAULT_NODE_COUNT = 3;
   public static final int MAX_NODE_COUNT = 50;
 
+  /** Selects the address at which peers and clients reach a server. */
+  public interface AddressMapper {
+    Address mapAddress(int nodeId, Address listenAddress) throws IOException;
+  }
+
   final Path directory;
   final List<String> jvmOptions = new ArrayList<>();
   final Map<String, String> properties = new LinkedHashMap<>();
   ClusterLayout layout = ClusterLayout.DEFAULTS;
   IntFunction<List<String>> commandPrefix = nodeId -> List.of();
+  AddressMapper addressMapper = (nodeId, listenAddress) -> listenAddress;
   @Nullable Integer nodeCount;
   @Nullable Integer basePort;
   @Nullable Integer defaultBasePort;
@@ -70,6 +78,12 @@ public final class LocalClusterOptions {
    */
   public LocalClusterOptions setCommandPrefix(IntFunction<List<String>> prefixByNodeId) {
     commandPrefix = prefixByNodeId;
+    return this;
+  }
+
+  /** Puts a proxy in front of each server of a new cluster. */
+  public LocalClusterOptions setAddressMapper(AddressMapper mapper) {
+    addressMapper = mapper;
     return this;
   }
 

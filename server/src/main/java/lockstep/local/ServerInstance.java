@@ -16,6 +16,9 @@ interface ServerInstance {
 
   void resume() throws IOException;
 
+  /** Stops the server after it has handed its shards over, and waits for that. */
+  void terminate() throws IOException;
+
   /** Stops the server abruptly, even if it is frozen, and waits for that. Idempotent. */
   void kill() throws IOException;
 }

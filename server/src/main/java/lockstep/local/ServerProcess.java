@@ -107,6 +107,15 @@ final class ServerProcess implements ServerInstance {
     sendSignal("CONT");
   }
 
+  @Override
+  public void terminate() throws IOException {
+    isKilled = true;
+    // Process.destroy would also close the standard input, which stops the server at once.
+    sendSignal("TERM");
+    process.onExit().join();
+    kill();
+  }
+
   private void sendSignal(String signal) throws IOException {
     // The shell's built-in command, because minimal systems have no kill executable.
     ProcessBuilder sender = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid());

@@ -1,0 +1,14 @@
+package lockstep.fault.client;
+
+/** What a load sends. */
+public enum OperationKind {
+  READ,
+  SWAP,
+  /**
+   * A {@code dosync} on a key of each of the load's key sets; it writes each with odds of 3 to 1.
+   */
+  TRANSACTION,
+  PUT,
+  /** A {@link #TRANSACTION} that also puts a task. */
+  TRANSACTIONAL_PUT
+}

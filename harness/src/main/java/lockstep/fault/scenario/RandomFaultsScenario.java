@@ -1,0 +1,135 @@
+package lockstep.fault.scenario;
+
+import java.io.IOException;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import lockstep.fault.relay.Relay;
+import lockstep.fault.run.ClientProcess;
+import lockstep.fault.run.ScenarioRun;
+import lockstep.fault.run.ScenarioSettings;
+import lockstep.local.LocalCluster;
+
+/** The mixed workload under a seeded sequence of faults, two at a time in half of the rounds. */
+public final class RandomFaultsScenario implements Scenario {
+  private static final int MAX_FAULT_MILLIS = 4000;
+  private static final long PAUSE_MILLIS = 1000;
+
+  /** Longer than the taker timeout. */
+  private static final long WORKER_FREEZE_MILLIS = 6500;
+
+  private enum Fault {
+    KILL,
+    TERMINATE,
+    FREEZE,
+    EMPTY_DISK,
+    ISOLATE,
+    ISOLATE_FROM_PEERS,
+    CUT_INBOUND,
+    CUT_OUTBOUND,
+    CUT_ONE_PEER,
+    RESET_PEER_CONNECTIONS,
+    KILL_CLIENTS,
+    FREEZE_CLIENTS,
+    PAUSE_CLIENTS
+  }
+
+  @Override
+  public void execute(ScenarioRun run) throws Exception {
+    ScenarioSettings settings = run.getSettings();
+    run.getReport().addFigure("seed %d", settings.seed());
+    Relay relay = run.addResource(new Relay());
+    LocalCluster cluster = run.startCluster(settings.selectSize(3, 5), relay);
+    Injector injector = new Injector(run, cluster, relay);
+    long endTime =
+        System.nanoTime() + TimeUnit.SECONDS.toNanos(settings.selectDurationSeconds(20, 240));
+    int roundCount = 0;
+    for (; System.nanoTime() < endTime; roundCount++) {
+      injector.runRound();
+    }
+    run.getReport().addFigure("%d rounds of faults", roundCount);
+    MixedWorkload.finishAndCheck(run);
+  }
+
+  private static final class Injector {
+    private final ScenarioRun run;
+    private final LocalCluster cluster;
+    private final Relay relay;
+    private final Random random;
+    private final MixedWorkload workload;
+    private ClientProcess clients;
+
+    Injector(ScenarioRun run, LocalCluster cluster, Relay relay) throws IOException {
+      this.run = run;
+      this.cluster = cluster;
+      this.relay = relay;
+      random = new Random(run.getSettings().seed());
+      clients = run.startProcess(false);
+      workload = new MixedWorkload(run, run.getSettings().selectRate(200, 2000));
+      workload.startClients(clients);
+    }
+
+    /** Starts and ends with a healthy cluster, so that no shard loses two disks. */
+    void runRound() throws IOException, InterruptedException {
+      Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+      int nodeCount = cluster.getNodeCount();
+      int node = random.nextInt(nodeCount);
+      int otherNode = (node + 1 + random.nextInt(nodeCount - 1)) % nodeCount;
+      boolean killsOtherNode = random.nextBoolean();
+      int durationMillis = random.nextInt(MAX_FAULT_MILLIS);
+      run.getReport()
+          .logProgress(
+              "%s, node %d, %d ms%s",
+              fault, node, durationMillis, killsOtherNode ? "; KILL, node " + otherNode : "");
+      if (killsOtherNode) {
+        cluster.kill(otherNode);
+      }
+      injectFault(fault, node, otherNode, durationMillis);
+      if (killsOtherNode) {
+        cluster.restart(otherNode);
+      }
+      run.awaitHealthy();
+      Thread.sleep(random.nextInt(1000));
+    }
+
+    private void injectFault(Fault fault, int node, int otherNode, int durationMillis)
+        throws IOException, InterruptedException {
+      switch (fault) {
+        case KILL, EMPTY_DISK -> cluster.kill(node);
+        case TERMINATE -> cluster.terminate(node);
+        case FREEZE -> cluster.freeze(node);
+        case ISOLATE -> relay.isolateNode(node);
+        case ISOLATE_FROM_PEERS -> relay.isolateFromPeers(node);
+        case CUT_INBOUND -> relay.setCut((source, destination) -> destination == node);
+        case CUT_OUTBOUND -> relay.setCut((source, destination) -> source == node);
+        case CUT_ONE_PEER -> relay.separateEndpoints(node, otherNode);
+        case RESET_PEER_CONNECTIONS ->
+            relay.resetConnections(
+                (source, destination) -> source == node && destination != Relay.CLIENTS);
+        case KILL_CLIENTS -> {
+          clients.kill();
+          clients = workload.startClients(run.startProcess(false));
+        }
+        case FREEZE_CLIENTS -> {
+          clients.freeze();
+          Thread.sleep(WORKER_FREEZE_MILLIS);
+          clients.resumeAfterFailure();
+        }
+        case PAUSE_CLIENTS -> {
+          clients.freeze();
+          Thread.sleep(PAUSE_MILLIS);
+          clients.resume();
+        }
+      }
+      Thread.sleep(durationMillis);
+      relay.endCut();
+      if (fault == Fault.FREEZE) {
+        cluster.resume(node);
+      } else if (fault == Fault.EMPTY_DISK) {
+        new DataDirectory(cluster.getDataDirectory(node)).deleteFiles();
+      }
+      if (fault == Fault.KILL || fault == Fault.TERMINATE || fault == Fault.EMPTY_DISK) {
+        cluster.restart(node);
+      }
+    }
+  }
+}
