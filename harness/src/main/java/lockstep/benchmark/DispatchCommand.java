@@ -18,9 +18,6 @@ import picocli.CommandLine.Option;
 @Command(name = "dispatch", description = "Run the dispatch job (default rate 30,000/s).")
 final class DispatchCommand extends WorkloadCommand {
   private static final int DEFAULT_RATE = 30_000;
-  private static final int DRIVER_COUNT = 200_000;
-  private static final int PARCEL_COUNT = 1_800_000;
-  private static final int DEPOT_COUNT = 50_000;
   private static final int MAX_TASK_COUNT = 1_000_000_000;
 
   /** The default concurrency sustains the rate while handlers wait this long for the cluster. */
@@ -36,6 +33,12 @@ final class DispatchCommand extends WorkloadCommand {
       paramLabel = "F",
       description = "Data size; 1 (default) is 2,000,000 atoms and 50,000 refs.")
   double scale = 1;
+
+  @Option(
+      names = "--in-flight",
+      paramLabel = "N",
+      description = "Unacknowledged tasks, closed loop: finds the highest sustained rate.")
+  @Nullable Integer inFlightCount;
 
   @Option(names = "--channels", paramLabel = "N", description = "Chosen by Zipf(0.99) (default 1).")
   int channelCount = 1;
@@ -75,7 +78,10 @@ final class DispatchCommand extends WorkloadCommand {
 
   @Override
   LoadSettings createLoadSettings() {
-    LoadSettings load = run.createLoadSettings(DEFAULT_RATE, run.machineCount, clientCount);
+    LoadSettings load =
+        inFlightCount == null
+            ? run.createLoadSettings(DEFAULT_RATE, run.machineCount, clientCount)
+            : createClosedLoopSettings(inFlightCount);
     requireOption(scale >= 0.0001 && scale <= 100, "--scale must be 0.0001 to 100");
     requireOption(
         channelCount >= 1 && bufferSize >= 1, "--channels and --buffer must be at least 1");
@@ -89,13 +95,25 @@ final class DispatchCommand extends WorkloadCommand {
     requireOption(
         load.createSchedule().getOperationCount() <= MAX_TASK_COUNT,
         "--rate and --duration-s give more than " + MAX_TASK_COUNT + " tasks");
-    run.rate = load.rate();
+    run.rate = load.isOpenLoop() ? load.rate() : null;
     if (concurrency == null) {
-      double taskCount = load.rate() * (handlerMillis + HANDLER_ALLOWANCE_MILLIS) / 1000;
+      double taskCount =
+          load.isOpenLoop()
+              ? load.rate() * (handlerMillis + HANDLER_ALLOWANCE_MILLIS) / 1000
+              : load.inFlightCount();
       concurrency =
           Math.max(MIN_DEFAULT_CONCURRENCY, (int) Math.ceil(taskCount / countWorkerClients()));
     }
     return load;
+  }
+
+  private LoadSettings createClosedLoopSettings(int taskCount) {
+    requireOption(run.rate == null, "use --rate or --in-flight, not both");
+    requireOption(run.machineCount == 1, "--in-flight cannot be used with --machine-count");
+    requireOption(
+        faults.workerKillTimes.isEmpty() && faults.workerFreezeTimes.isEmpty(),
+        "--in-flight cannot be used with --kill-worker-at or --freeze-worker-at");
+    return run.createLoadSettings(0, taskCount, clientCount);
   }
 
   private int countWorkerClients() {
@@ -108,9 +126,9 @@ final class DispatchCommand extends WorkloadCommand {
         context,
         new DispatchSettings(
             mode,
-            (int) Math.round(DRIVER_COUNT * scale),
-            (int) Math.round(PARCEL_COUNT * scale),
-            (int) Math.round(DEPOT_COUNT * scale),
+            (int) Math.round(DispatchSettings.FULL_DRIVER_COUNT * scale),
+            (int) Math.round(DispatchSettings.FULL_PARCEL_COUNT * scale),
+            (int) Math.round(DispatchSettings.FULL_DEPOT_COUNT * scale),
             channelCount,
             bufferSize,
             workerProcessCount,

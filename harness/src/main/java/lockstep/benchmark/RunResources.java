@@ -24,7 +24,7 @@ public final class RunResources implements AutoCloseable {
     return resource;
   }
 
-  Path createDirectory(Path parent, boolean isKept) throws IOException {
+  public Path createDirectory(Path parent, boolean isKept) throws IOException {
     Path directory = Files.createTempDirectory(Files.createDirectories(parent), "lockstep-bench-");
     add(isKept ? () -> log.println("kept " + directory) : () -> deleteRecursively(directory));
     return directory;

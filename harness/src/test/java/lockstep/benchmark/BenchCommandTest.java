@@ -48,6 +48,7 @@ class BenchCommandTest {
         "zipf --keys 50 --rate 100",
         "transfer --refs 20 --pattern hub --in-flight 8",
         "channel --rate 100",
+        "dispatch --in-flight 16 --scale 0.0002 --clients 8 --worker-processes 1",
         SMALL_DISPATCH + " --mode steps --channels 3 --handler-ms 5"
       })
   void workloadPassesItsAudit(String arguments) {
@@ -81,6 +82,7 @@ class BenchCommandTest {
     "hot-counter --rate 10 --in-flight 10, not both",
     "hot-counter --kill-worker-at 0, dispatch worker process",
     "dispatch --kill-server-at 0, cannot be used with --servers",
+    "dispatch --rate 10 --in-flight 10, not both",
     "dispatch --clients 2, --clients must provide",
     "zipf --machine-count 2, needs --run-id",
     "zipf --report missing/report.html, does not exist"

@@ -21,7 +21,7 @@ import lockstep.benchmark.workload.Violations;
  * <p>A worker that is killed leaves attempts without an answer. Whether or not those committed,
  * their tasks must have taken effect exactly once, so the expected state does not depend on them.
  */
-final class DispatchAudit {
+public final class DispatchAudit {
   private final DispatchPlan plan;
   private final Violations violations = new Violations();
   private final DriverAudit drivers;
@@ -34,7 +34,7 @@ final class DispatchAudit {
   private long sentCounterSwapCount;
   private long acknowledgedCounterSwapCount;
 
-  DispatchAudit(DispatchPlan plan) {
+  public DispatchAudit(DispatchPlan plan) {
     this.plan = plan;
     expectedLegCounts = new int[plan.getParcelNameCount()];
     expectedCharges = new long[plan.getParcelNameCount()];
@@ -55,7 +55,7 @@ final class DispatchAudit {
     drivers = new DriverAudit(plan.getSettings().mode(), driverTaskCounts, violations);
   }
 
-  void addAttempt(Attempt attempt) {
+  public void addAttempt(Attempt attempt) {
     int id = attempt.taskId();
     if (id < 0 || id >= plan.getTaskCount()) {
       violations.add("a worker received task %d, which was never put", id);
@@ -75,7 +75,7 @@ final class DispatchAudit {
   }
 
   /** Reads the final state through {@code states}; returns {@link Violations#describe}. */
-  String checkFinalState(List<? extends DispatchState> states, PrintWriter log)
+  public String checkFinalState(List<? extends DispatchState> states, PrintWriter log)
       throws InterruptedException, ExecutionException {
     for (int id = attemptedTasks.nextClearBit(0);
         id < plan.getTaskCount();

@@ -3,9 +3,9 @@ package lockstep.benchmark.dispatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import lockstep.benchmark.measurement.LatencyRecorder;
 import lockstep.benchmark.measurement.Measurements;
-import lockstep.benchmark.measurement.Schedule;
 
 /** Computes each task's latency, from its scheduled put to its acknowledgement. */
 final class DispatchLatencies {
@@ -16,20 +16,25 @@ final class DispatchLatencies {
 
   private DispatchLatencies() {}
 
-  /** Both lists have one element per machine. */
+  /**
+   * {@code putTimes} maps a task id to its scheduled time. Both lists have one element per machine.
+   */
   static Measurements measure(
-      Schedule schedule, long durationMicros, List<Path> recordFiles, List<Long> clockOrigins)
+      IntToLongFunction putTimes,
+      long durationMicros,
+      List<Path> recordFiles,
+      List<Long> clockOrigins)
       throws IOException {
     ClockOffsets offsets = new ClockOffsets(recordFiles.size(), durationMicros);
     visitTasks(
-        schedule,
+        putTimes,
         recordFiles,
         clockOrigins,
         (producer, scheduledMicros, worker, startMicros, attempt) ->
             offsets.addSample(producer, scheduledMicros, worker, startMicros));
     LatencyRecorder recorder = new LatencyRecorder(durationMicros);
     visitTasks(
-        schedule,
+        putTimes,
         recordFiles,
         clockOrigins,
         (producer, scheduledMicros, worker, startMicros, attempt) -> {
@@ -41,7 +46,10 @@ final class DispatchLatencies {
   }
 
   private static void visitTasks(
-      Schedule schedule, List<Path> recordFiles, List<Long> clockOrigins, TaskVisitor visitor)
+      IntToLongFunction putTimes,
+      List<Path> recordFiles,
+      List<Long> clockOrigins,
+      TaskVisitor visitor)
       throws IOException {
     for (int machine = 0; machine < recordFiles.size(); machine++) {
       int worker = machine;
@@ -52,7 +60,7 @@ final class DispatchLatencies {
             if (attempt.isAcknowledged()) {
               visitor.visit(
                   attempt.taskId() % recordFiles.size(),
-                  schedule.getTimeMicros(attempt.taskId()),
+                  putTimes.applyAsLong(attempt.taskId()),
                   worker,
                   attempt.startEpochMicros() - originMicros,
                   attempt);

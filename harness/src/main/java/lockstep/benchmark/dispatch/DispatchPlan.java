@@ -2,6 +2,7 @@ package lockstep.benchmark.dispatch;
 
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Schedule;
 import lockstep.benchmark.measurement.ZipfDistribution;
 import lockstep.benchmark.workload.LoadSettings;
@@ -26,8 +27,17 @@ public final class DispatchPlan {
   /** The least time from a parcel's creation to its deletion, which outlasts a redelivery. */
   private static final int MIN_PARCEL_LIFETIME_SECONDS = 30;
 
+  /** In a closed loop, a parcel outlives this many times the number of tasks in flight. */
+  private static final int MIN_PARCEL_LIFETIME_WINDOWS = 40;
+
+  /** Sizes the records of a closed loop. */
+  private static final int MAX_CLOSED_LOOP_RATE = 1_000_000;
+
+  private static final int MAX_CLOSED_LOOP_TASK_COUNT = 1_000_000_000;
+
   private final long seed;
   private final DispatchSettings settings;
+  private final LoadSettings load;
   private final Schedule schedule;
   private final int taskCount;
   private final int activeParcelCount;
@@ -36,20 +46,42 @@ public final class DispatchPlan {
   private final ZipfDistribution drivers;
   private final ZipfDistribution depots;
 
+  /** For a closed loop, the task count is an upper bound; see {@link #withTaskCount}. */
   public DispatchPlan(long seed, DispatchSettings settings, LoadSettings load) {
+    this(seed, settings, load, countTasks(load));
+  }
+
+  private DispatchPlan(long seed, DispatchSettings settings, LoadSettings load, int taskCount) {
+    this.load = load;
     this.seed = seed;
     this.settings = settings;
     schedule = load.createSchedule();
-    taskCount = Math.toIntExact(schedule.getOperationCount());
+    this.taskCount = taskCount;
     activeParcelCount = settings.parcelCount() - settings.parcelCount() / 10;
     double peakRate = load.rate() * (load.burst() == null ? 1 : Math.max(1, load.burst().factor()));
+    double lifetimeTaskCount =
+        load.isOpenLoop()
+            ? peakRate * MIN_PARCEL_LIFETIME_SECONDS
+            : load.inFlightCount() * MIN_PARCEL_LIFETIME_WINDOWS;
     queueLength =
         Math.max(
-            settings.parcelCount() / 10,
-            (int) Math.ceil(peakRate * MIN_PARCEL_LIFETIME_SECONDS / TASKS_PER_TURNOVER));
+            settings.parcelCount() / 10, (int) Math.ceil(lifetimeTaskCount / TASKS_PER_TURNOVER));
     channels = new ZipfDistribution(settings.channelCount(), 0.99);
     drivers = new ZipfDistribution(settings.driverCount(), 0.8);
     depots = new ZipfDistribution(settings.depotCount(), 0.99);
+  }
+
+  private static int countTasks(LoadSettings load) {
+    if (load.isOpenLoop()) {
+      return Math.toIntExact(load.createSchedule().getOperationCount());
+    }
+    double seconds = RunClock.toSeconds(load.warmupMicros() + load.durationMicros());
+    return (int) Math.min(seconds * MAX_CLOSED_LOOP_RATE, MAX_CLOSED_LOOP_TASK_COUNT);
+  }
+
+  /** Returns the plan of a closed loop that ended after {@code putTaskCount} tasks. */
+  public DispatchPlan withTaskCount(int putTaskCount) {
+    return new DispatchPlan(seed, settings, load, putTaskCount);
   }
 
   public static int getWeightKg(int parcel) {

@@ -23,6 +23,10 @@ public record DispatchSettings(
     int handlerMillis,
     @Nullable Defect plantedDefect,
     List<String> workerJvmOptions) {
+  public static final int FULL_DRIVER_COUNT = 200_000;
+  public static final int FULL_PARCEL_COUNT = 1_800_000;
+  public static final int FULL_DEPOT_COUNT = 50_000;
+
   /** How a worker applies a task. */
   public enum Mode {
     TRANSACTION,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import lockstep.benchmark.measurement.LoadGenerator;
@@ -22,6 +23,7 @@ import lockstep.benchmark.workload.Workload;
 
 /** The dispatch job: producers in this process, and the example application in worker processes. */
 public final class DispatchWorkload implements Workload {
+  private static final int CLOSED_LOOP_THREAD_COUNT = 4;
   private static final int DRAIN_POLL_INTERVAL_MILLIS = 100;
 
   /** Exceeds the time after which the cluster redelivers the tasks of a silent worker. */
@@ -32,11 +34,13 @@ public final class DispatchWorkload implements Workload {
 
   private final RunContext context;
   private final Machines machines;
-  private final DispatchPlan plan;
   private final List<String> channelNames;
   private final WorkerProcesses workers = new WorkerProcesses();
   private final List<Closeable> clients = new ArrayList<>();
   private final List<DispatchProducer> producers = new ArrayList<>();
+
+  private DispatchPlan plan;
+  private IntToLongFunction putTimes;
 
   /** Each machine's {@link RunClock#originEpochMicros}. */
   private List<Long> clockOrigins = List.of();
@@ -45,6 +49,7 @@ public final class DispatchWorkload implements Workload {
     this.context = context;
     machines = context.machines();
     plan = new DispatchPlan(context.seed(), settings, context.load());
+    putTimes = plan.getSchedule()::getTimeMicros;
     channelNames =
         IntStream.range(0, settings.channelCount())
             .mapToObj(index -> context.createUniqueName("tasks/" + index))
@@ -88,14 +93,23 @@ public final class DispatchWorkload implements Workload {
   @Override
   public void run(RunClock clock)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    new LoadGenerator(
+    LoadGenerator generator =
+        new LoadGenerator(
             clock,
             machines.getIndex(),
             machines.getCount(),
             (caller, id) ->
                 producers.get((int) (caller % producers.size())).putTask(plan.createTask((int) id)),
-            (scheduledMicros, completedMicros) -> {})
-        .runOpenLoop(plan.getSchedule(), context.load().rate());
+            (scheduledMicros, completedMicros) -> {});
+    if (context.load().isOpenLoop()) {
+      generator.runOpenLoop(plan.getSchedule(), context.load().rate());
+    } else {
+      TaskWindow window =
+          new TaskWindow(clock, context.load(), plan.getTaskCount(), this::getCompletedCount);
+      generator.runAdmitted(CLOSED_LOOP_THREAD_COUNT, window);
+      plan = plan.withTaskCount(window.getTaskCount());
+      putTimes = window::getPutMicros;
+    }
     clockOrigins = machines.exchange("clock-origin", clock.originEpochMicros());
     awaitDrain(clock);
     workers.stop();
@@ -151,7 +165,7 @@ public final class DispatchWorkload implements Workload {
     producers.get(0).deleteChannels();
     Measurements measurements =
         DispatchLatencies.measure(
-            plan.getSchedule(), context.load().durationMicros(), recordFiles, clockOrigins);
+            putTimes, context.load().durationMicros(), recordFiles, clockOrigins);
     return new Outcome(measurements, verdict, audit.getCounts());
   }
 

@@ -1,5 +1,6 @@
 package lockstep.benchmark.measurement;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -28,6 +29,14 @@ public final class LoadGenerator {
   /** Receives each operation that succeeds, on any thread. */
   public interface Listener {
     void onSuccess(long scheduledMicros, long completedMicros);
+  }
+
+  /** Limits a closed loop whose operations end outside this generator. Thread-safe. */
+  public interface Admission {
+    /**
+     * Blocks until an operation may start, and returns its ordinal; empty at the end of the run.
+     */
+    OptionalLong awaitNext() throws InterruptedException;
   }
 
   private final RunClock clock;
@@ -64,6 +73,23 @@ public final class LoadGenerator {
               getIndex(ordinal) < schedule.getOperationCount() && firstFailure.get() == null;
               ordinal += threadCount) {
             startScheduled(ordinal, schedule.getTimeMicros(getIndex(ordinal)));
+          }
+        });
+    awaitCompletion();
+  }
+
+  /** Starts each operation that {@code admission} returns, and returns when all have succeeded. */
+  public void runAdmitted(int threadCount, Admission admission)
+      throws InterruptedException, ExecutionException {
+    Threads.runAll(
+        threadCount,
+        threadIndex -> {
+          while (firstFailure.get() == null) {
+            OptionalLong ordinal = admission.awaitNext();
+            if (ordinal.isEmpty()) {
+              return;
+            }
+            startScheduled(ordinal.getAsLong(), clock.readMicros());
           }
         });
     awaitCompletion();
