@@ -109,6 +109,11 @@
 
   <profiles>
     <profile>
+      <!-- Benchmarks against other systems; see docs/peers.md. -->
+      <id>peers</id>
+      <modules><module>peers</module></modules>
+    </profile>
+    <profile>
       <id>jdk-21</id>
       <activation><jdk>[21,)</jdk></activation>
       <properties>

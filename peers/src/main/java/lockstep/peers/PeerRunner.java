@@ -1,0 +1,116 @@
+package lockstep.peers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.Gson;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import lockstep.benchmark.RunResources;
+import lockstep.benchmark.measurement.CpuMeter;
+import lockstep.benchmark.measurement.LatencyRecorder;
+import lockstep.benchmark.measurement.LoadGenerator;
+import lockstep.benchmark.measurement.RunClock;
+import lockstep.benchmark.measurement.Threads;
+import lockstep.benchmark.report.BenchmarkResult;
+import lockstep.benchmark.workload.LoadSettings;
+import lockstep.peers.run.Peer;
+import lockstep.peers.run.Row;
+import lockstep.peers.run.RunSettings;
+import lockstep.peers.run.Servers;
+
+/** The client process of one run of a peer. It prints the JSON of {@code lockstep bench}. */
+public final class PeerRunner {
+  /** A few callers alone would leave the servers' code uncompiled. */
+  private static final int WARMUP_IN_FLIGHT_COUNT = 64;
+
+  private final RunSettings settings;
+  private final LoadSettings load;
+  private final Servers servers;
+  private final Peer peer;
+  private final LatencyRecorder latencies;
+  private final CpuMeter serverCpu = new CpuMeter();
+  private final CpuMeter clientCpu = new CpuMeter();
+  private long successCount;
+
+  private PeerRunner(PeerKind kind, RunSettings settings, RunResources resources) throws Exception {
+    this.settings = settings;
+    load = settings.createLoadSettings();
+    servers = new Servers(resources, settings);
+    peer = kind.createPeer(servers, settings);
+    latencies = new LatencyRecorder(load.durationMicros());
+  }
+
+  /** The arguments are the name of a {@link PeerKind}, and {@link RunSettings} as JSON. */
+  public static void main(String[] arguments) {
+    PrintWriter log = new PrintWriter(System.err, true, UTF_8);
+    RunSettings settings = new Gson().fromJson(arguments[1], RunSettings.class);
+    int exitCode = 1;
+    try (RunResources resources = new RunResources(log)) {
+      BenchmarkResult result =
+          new PeerRunner(PeerKind.valueOf(arguments[0]), settings, resources).run();
+      System.out.println(result.formatJson(false));
+      exitCode = result.isAuditClean() ? 0 : 1;
+    } catch (Exception e) {
+      log.println("the run failed: " + e.toString().replace('\n', ' '));
+    }
+    // The peers' clients have threads that would keep the JVM running.
+    System.exit(exitCode);
+  }
+
+  private BenchmarkResult run() throws Exception {
+    peer.start();
+    RunClock clock = new RunClock(RunClock.readEpochMicros() + load.warmupMicros());
+    List<Threads.Task> tasks =
+        List.of(
+            unused -> generateLoad(clock),
+            unused -> measureCpu(clock),
+            unused -> injectFault(clock));
+    Threads.runAll(tasks.size(), index -> tasks.get(index).run(index));
+    return new BenchmarkResult(
+        settings.row().toString(),
+        Map.of("seed", Long.toString(settings.seed())),
+        latencies.summarize(),
+        List.of(),
+        Map.of(
+            "server_busy_cores", serverCpu.getUsedMicros() / load.durationMicros(),
+            "client_busy_cores", clientCpu.getUsedMicros() / load.durationMicros()),
+        peer.audit(successCount));
+  }
+
+  private void generateLoad(RunClock clock) throws InterruptedException, ExecutionException {
+    if (settings.row() == Row.LATENCY) {
+      runClosedLoop(clock, WARMUP_IN_FLIGHT_COUNT, -load.warmupMicros() / 4);
+    }
+    runClosedLoop(clock, load.inFlightCount(), load.durationMicros());
+  }
+
+  private void runClosedLoop(RunClock clock, int callerCount, long endMicros)
+      throws InterruptedException, ExecutionException {
+    LoadGenerator generator =
+        new LoadGenerator(
+            clock,
+            0,
+            1,
+            (caller, index) -> peer.startOperation((int) caller, index),
+            (startMicros, completedMicros) -> latencies.record(startMicros, completedMicros, 0));
+    generator.runClosedLoop(callerCount, endMicros);
+    successCount += generator.getSuccessCount();
+  }
+
+  private void measureCpu(RunClock clock) throws InterruptedException {
+    for (long timeMicros : List.of(0L, load.durationMicros())) {
+      clock.sleepUntil(timeMicros);
+      serverCpu.sample(servers.getProcessTrees());
+      clientCpu.sample(List.of(ProcessHandle.current()));
+    }
+  }
+
+  private void injectFault(RunClock clock) throws InterruptedException {
+    if (settings.row() == Row.FAILOVER) {
+      clock.sleepUntil(RunClock.toMicros(Row.KILL_TIME_S));
+      servers.killNode(peer.findLeader());
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package lockstep.peers;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalDouble;
+import java.util.concurrent.TimeUnit;
+import lockstep.peers.run.Row;
+
+/** Runs one benchmark process, prints a line about it, and extracts its figure. */
+final class RunProcess {
+  /** The time allowed for starting, loading and auditing. */
+  private static final int OVERHEAD_TIMEOUT_SECONDS = 240;
+
+  private static final int STOP_TIMEOUT_SECONDS = 30;
+
+  private final Path directory;
+  private final PrintWriter output;
+
+  RunProcess(Path directory, PrintWriter output) {
+    this.directory = directory;
+    this.output = output;
+  }
+
+  /** Returns empty if the process fails, its audit fails, or it completes no operation. */
+  OptionalDouble measure(String label, List<String> command, Row.Metric metric, double loadSeconds)
+      throws IOException, InterruptedException {
+    Path resultFile = directory.resolve(label.replace(' ', '-') + ".json");
+    Path logFile = directory.resolve(label.replace(' ', '-') + ".log");
+    long startNanos = System.nanoTime();
+    Process process =
+        new ProcessBuilder(command)
+            .redirectOutput(resultFile.toFile())
+            .redirectError(logFile.toFile())
+            .start();
+    Thread stopper = new Thread(() -> stopProcess(process));
+    Runtime.getRuntime().addShutdownHook(stopper);
+    boolean hasFinished =
+        process.waitFor((long) loadSeconds + OVERHEAD_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    stopProcess(process);
+    Runtime.getRuntime().removeShutdownHook(stopper);
+    String prefix =
+        "%s (%d s): "
+            .formatted(label, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+    String json = readLastLine(resultFile);
+    if (!json.startsWith("{")) {
+      output.println(
+          prefix + (hasFinished ? "FAILED: " : "TIMED OUT after: ") + readLastLine(logFile));
+      return OptionalDouble.empty();
+    }
+    JsonObject result = JsonParser.parseString(json).getAsJsonObject();
+    output.println(prefix + describeResult(result));
+    return process.exitValue() == 0 && result.get("operation_count").getAsLong() > 0
+        ? OptionalDouble.of(result.get(metric.getJsonField()).getAsDouble())
+        : OptionalDouble.empty();
+  }
+
+  /** SIGTERM lets the process stop its servers and delete their files. */
+  private static void stopProcess(Process process) {
+    process.destroy();
+    process.onExit().completeOnTimeout(process, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    process.destroyForcibly().onExit().join();
+  }
+
+  private static String readLastLine(Path file) throws IOException {
+    List<String> lines = Files.readAllLines(file);
+    return lines.isEmpty() ? "" : lines.get(lines.size() - 1);
+  }
+
+  private static String describeResult(JsonObject result) {
+    return String.format(
+        Locale.ROOT,
+        "%.0f/s, p50 %.2f p99 %.1f gap %d ms, cores %.1f+%.1f, audit %s",
+        result.get("throughput").getAsDouble(),
+        result.get("p50_ms").getAsDouble(),
+        result.get("p99_ms").getAsDouble(),
+        result.get("longest_gap_ms").getAsInt(),
+        result.has("server_busy_cores") ? result.get("server_busy_cores").getAsDouble() : 0,
+        result.get("client_busy_cores").getAsDouble(),
+        result.get("audit").getAsString());
+  }
+}
