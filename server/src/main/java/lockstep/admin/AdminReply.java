@@ -61,6 +61,19 @@ public sealed interface AdminReply {
   /** A replica as its leader sees it. {@code isCaughtUp}: it answers and its log is current. */
   record MemberStatus(int nodeId, boolean isVoter, boolean isCaughtUp) {}
 
+  /** The next part of a captured shard. Empty {@code data} ends it. */
+  @Tag(20)
+  record Chunk(byte[] data) implements AdminReply {}
+
+  /**
+   * The node's copies of all shards.
+   *
+   * @param reachableShards those that, as far as this node knows, have or just had a leader
+   */
+  @Tag(21)
+  record Survivors(List<Survivor> survivors, int highestEpoch, List<Integer> reachableShards)
+      implements AdminReply {}
+
   /** What a replica is doing. */
   enum ReplicaRole {
     /** Waits for its peers to confirm that its disk is current; neither votes nor answers. */

@@ -34,4 +34,8 @@ public sealed interface AdminRequest {
   /** Asks the leader of {@code shard} to hand over to {@code targetNodeId}; does not wait. */
   @Tag(2)
   record TransferLeadership(int shard, int targetNodeId) implements AdminRequest {}
+
+  /** A step of a backup, a restore or a forced recovery. */
+  @Tag(20)
+  record Recover(RecoveryRequest step) implements AdminRequest {}
 }

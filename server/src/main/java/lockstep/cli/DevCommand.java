@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
+import lockstep.recovery.BackupFile;
 import lockstep.server.ServerConfiguration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,6 +56,12 @@ final class DevCommand implements Callable<Integer> {
       description = "Use mutual TLS, with credentials in DIRECTORY/certificates.")
   boolean usesTls;
 
+  @Option(
+      names = "--restore",
+      paramLabel = "FILE",
+      description = "Create the cluster from a backup.")
+  @Nullable Path backupFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalClusterOptions options =
@@ -70,6 +77,9 @@ final class DevCommand implements Callable<Integer> {
     }
     if (usesTls) {
       options.enableTls();
+    }
+    if (backupFile != null) {
+      options.setBackup(BackupFile.verify(backupFile));
     }
     properties.forEach(options::setProperty);
     // The cluster's shutdown hook stops the servers on SIGTERM or SIGINT.

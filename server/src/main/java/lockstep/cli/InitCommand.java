@@ -2,13 +2,18 @@ package lockstep.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.recovery.BackupFile;
+import lockstep.recovery.ClusterRestore;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "init",
@@ -22,9 +27,19 @@ final class InitCommand extends AdminCommand {
 
   @Mixin LayoutOptions layoutOptions = new LayoutOptions();
 
+  @Option(
+      names = "--restore",
+      paramLabel = "FILE",
+      description = "Create the cluster from a backup.")
+  @Nullable Path backupFile;
+
   @Override
   void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
-    ClusterDescriptor descriptor = admin.createCluster(layoutOptions.createLayout());
+    ClusterDescriptor descriptor =
+        backupFile == null
+            ? admin.createCluster(layoutOptions.createLayout())
+            : ClusterRestore.restoreCluster(
+                admin, BackupFile.verify(backupFile), layoutOptions.createLayout());
     admin.awaitStatus(
         "a leader on every shard (the servers must reach each other at the listed addresses)",
         LEADER_TIMEOUT,

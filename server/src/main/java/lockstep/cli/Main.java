@@ -24,6 +24,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LocateCommand.class,
       CertificatesCommand.class,
       NodeCommand.class,
+      BackupCommand.class,
+      ForceCommand.class,
+      AdoptCommand.class,
     },
     footer = {
       "  classpath     Print the client's class path.",

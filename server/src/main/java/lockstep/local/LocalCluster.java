@@ -15,6 +15,7 @@ import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.NodeAdmin;
 import lockstep.admin.client.Polling;
+import lockstep.recovery.ClusterRestore;
 import lockstep.sandbox.SandboxEvaluator;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
@@ -76,7 +77,11 @@ public class LocalCluster implements Closeable {
       for (int nodeId = 0; nodeId < addresses.size(); nodeId++) {
         awaitListening(nodeId);
       }
-      admin.createCluster(options.layout);
+      if (options.backup == null) {
+        admin.createCluster(options.layout);
+      } else {
+        ClusterRestore.restoreCluster(admin, options.backup, options.layout);
+      }
       admin.awaitStatus(
           "a leader on every shard",
           WAIT_TIMEOUT,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import lockstep.admin.client.ClusterLayout;
+import lockstep.recovery.BackupFile;
 import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class LocalClusterOptions {
   @Nullable Integer nodeCount;
   @Nullable Integer basePort;
   @Nullable Integer defaultBasePort;
+  @Nullable BackupFile backup;
   boolean isInProcess;
   boolean usesTls;
 
@@ -99,6 +101,12 @@ public final class LocalClusterOptions {
   /** Sets a key in every server's configuration file. */
   public LocalClusterOptions setProperty(String key, String value) {
     properties.put(key, value);
+    return this;
+  }
+
+  /** Creates the cluster from {@code file}. The directory must not hold a cluster yet. */
+  public LocalClusterOptions setBackup(BackupFile file) {
+    backup = file;
     return this;
   }
 

@@ -18,6 +18,7 @@ final class AdminSession implements Session {
 
   private final Connection connection;
   private final Node node;
+  private @Nullable RecoverySession recovery;
 
   AdminSession(Connection connection, Node node) {
     this.connection = connection;
@@ -34,6 +35,9 @@ final class AdminSession implements Session {
           .execute(() -> sendOutcome(node.joinCluster(create.descriptor())));
     } else if (request instanceof AdminRequest.GetStatus) {
       node.collectStatus(this::send);
+    } else if (request instanceof AdminRequest.Recover recover) {
+      recovery = recovery != null ? recovery : new RecoverySession(node);
+      recovery.handleRequest(recover.step(), this::send);
     } else if (cluster == null) {
       sendOutcome(Node.NO_CLUSTER_MESSAGE);
     } else if (request instanceof AdminRequest.UpdateNode update) {
@@ -57,6 +61,13 @@ final class AdminSession implements Session {
                       cluster
                           .getHost(transfer.shard())
                           .transferLeadership(transfer.targetNodeId())));
+    }
+  }
+
+  @Override
+  public void handleClose() {
+    if (recovery != null) {
+      recovery.handleClose();
     }
   }
 

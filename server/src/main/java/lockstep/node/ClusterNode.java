@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
+import lockstep.cluster.Route;
 import lockstep.cluster.RoutingTable;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.ControlSession;
@@ -15,6 +16,7 @@ import lockstep.raft.RaftTimeouts;
 import lockstep.replica.NodeServices;
 import lockstep.replica.RecoveredShard;
 import lockstep.replica.ReplicaMessage;
+import lockstep.replica.SeedSnapshot;
 import lockstep.replica.ShardHost;
 import lockstep.storage.NodeStorage;
 import lockstep.transport.Connection;
@@ -73,6 +75,12 @@ final class ClusterNode implements ShardLoops {
 
   /** Queues the start of every loop's shards, ahead of any other task for them. */
   void start(List<RecoveredShard> recovered) {
+    for (int shard = 0; shard < recovered.size(); shard++) {
+      Route route = SeedSnapshot.findEpochRoute(shard, recovered.get(shard));
+      if (route != null) {
+        services.routes().update(route);
+      }
+    }
     executeOnAll(
         loop -> {
           loop.getHosts().forEach(host -> host.start(recovered.get(host.getShard())));

@@ -226,7 +226,11 @@ final class ControlPlane implements PeerEvents {
   }
 
   private void deleteQuarantineIfHealed() {
-    if (hasQuarantine && node.getHosts().stream().allMatch(host -> host.getUsage().isSettled())) {
+    // A shard without a leader may need the quarantined files for a forced recovery.
+    if (hasQuarantine
+        && services.routes().getRoutes().stream()
+            .allMatch(route -> route.leader() != null && directory.isAlive(route.leader()))
+        && node.getHosts().stream().allMatch(host -> host.getUsage().isSettled())) {
       hasQuarantine = false;
       LOGGER.info("every replica has been rebuilt; deleting the quarantined files");
       backgroundExecutor.execute(

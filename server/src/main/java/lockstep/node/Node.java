@@ -136,6 +136,11 @@ public final class Node {
       current.getControl().mergeNodes(descriptor.nodes());
       return null;
     }
+    if (storage.hasOtherRestore(descriptor.clusterId())) {
+      return "node "
+          + options.nodeId()
+          + " holds an incomplete restore: repeat the command with --restore, or empty every server's data directory";
+    }
     if (descriptor.findNode(options.nodeId()) == null) {
       return "the cluster has no node " + options.nodeId();
     }

@@ -13,6 +13,7 @@ public final class ControlSession {
   private final Witness witness;
   private final PeerDirectory directory;
   private final PeerEvents events;
+  private boolean hasSentRoutes;
 
   public ControlSession(
       MessageSender<ControlMessage> sender,
@@ -32,6 +33,12 @@ public final class ControlSession {
       ControlMessage message = ControlMessage.CODEC.read(frame);
       if (message instanceof Ping ping) {
         witness.getRecord(boot).observe(ping.syncedPosition());
+        if (!hasSentRoutes) {
+          // The first pong lets the caller's replicas start, and a forced recovery may have
+          // replaced them.
+          hasSentRoutes = true;
+          sender.send(new ControlMessage.Routes(events.getRoutes()));
+        }
         sender.send(
             new Pong(
                 directory.getOwnIncarnation(),

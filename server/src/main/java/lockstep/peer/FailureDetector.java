@@ -119,6 +119,7 @@ public final class FailureDetector {
     @Override
     public void handleMessage(ControlMessage message) {
       if (!(message instanceof Pong pong)) {
+        events.handleMessage(peer.getNodeId(), message);
         return;
       }
       for (Observation observation : pong.observations()) {

@@ -73,7 +73,9 @@ public final class Leadership implements LeaderContext {
   private final OutputQueue<Output> outputs;
   private final Consumer<Output> outputSink = this::deliver;
   private final ArrayDeque<Runnable> waitingInputs = new ArrayDeque<>();
+
   private final long term;
+  private @Nullable BackupPause backupPause;
 
   private @Nullable Route route;
   private boolean isFlushScheduled;
@@ -138,7 +140,42 @@ public final class Leadership implements LeaderContext {
     handleInput(() -> shardLeader.handleLinkReset(otherShard));
   }
 
+  /** Holds all inputs for at most {@code timeoutNanos}; returns null if they are held already. */
+  @Nullable BackupPause pauseForBackup(long timeoutNanos) {
+    if (backupPause != null) {
+      return null;
+    }
+    backupPause = new BackupPause(this, nanoTime() + timeoutNanos);
+
+    return backupPause;
+  }
+
+  void captureAndResume(BackupPause pause) {
+    StateMachine machine = state.getMachine();
+    if (pause.equals(backupPause) && machine != null) {
+      StateMachine.Snapshot snapshot = machine.captureSnapshot();
+      Completion confirmation =
+          new Completion(() -> pause.complete(snapshot), () -> pause.fail(describeLeaderChange()));
+      outputs.add(new Output(null, confirmation, 0), OUTPUT_OVERHEAD_BYTES);
+      backupPause = null;
+      finishInput();
+      advance();
+    }
+  }
+
+  void cancelPause(BackupPause pause, String reason) {
+    if (pause.equals(backupPause)) {
+      backupPause = null;
+
+      pause.fail(reason);
+      advance();
+    }
+  }
+
   void handleTick() {
+    if (backupPause != null && backupPause.isExpired(nanoTime())) {
+      cancelPause(backupPause, "shard " + shard + " resumed before all shards had paused");
+    }
     if (!mustWait()) {
       handleInput(shardLeader::handleTick);
     }
@@ -224,6 +261,10 @@ public final class Leadership implements LeaderContext {
           output.endHold();
           dropCompletion(output.message());
         });
+    if (backupPause != null) {
+      backupPause.fail(describeLeaderChange());
+      backupPause = null;
+    }
     if (route != null) {
       context.publishRoute(route.withoutLeader());
     }
@@ -311,12 +352,17 @@ public final class Leadership implements LeaderContext {
     }
   }
 
+  private String describeLeaderChange() {
+    return "the leader of shard " + shard + " changed";
+  }
+
   private boolean mustWait() {
     return !waitingInputs.isEmpty() || isBlocked();
   }
 
   private boolean isBlocked() {
     return leader.isTransferring()
+        || backupPause != null
         || outputs.getHeldBytes() > MAX_HELD_BYTES
         || context.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
   }
@@ -330,6 +376,7 @@ public final class Leadership implements LeaderContext {
       completion.run();
       return;
     }
+
     ReplicaMessage.Link link = (ReplicaMessage.Link) output.message();
     Integer targetNodeId = context.getServices().routes().getRoute(link.shard()).leader();
     if (targetNodeId != null) {

@@ -1,6 +1,7 @@
 package lockstep.replica;
 
 import java.util.List;
+import java.util.Objects;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
@@ -13,6 +14,7 @@ import lockstep.raft.RaftReplica;
 import lockstep.raft.ReplicaAddress;
 import lockstep.raft.SavedState;
 import lockstep.shard.StateMachine;
+import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,6 +190,21 @@ final class Replica {
     isHalted = true;
   }
 
+  boolean isHalted() {
+    return isHalted;
+  }
+
+  RaftLog getLog() {
+    return log;
+  }
+
+  /** Returns the state after every entry, committed or not. {@link #stop} must follow. */
+  StateMachine applyAllEntries() {
+    closeEntry();
+    state.applyThrough(log.getLastIndex(), Long.MAX_VALUE);
+    return Objects.requireNonNull(state.getMachine());
+  }
+
   ReplicaStatus getStatus() {
     Leader leader = raft.getLeader();
     StateMachine machine = state.getMachine();
@@ -231,7 +248,7 @@ final class Replica {
     // A learner's log may not yet name any replica that still exists; the route does.
     Route route = services.routes().getRoute(shard);
     if (RecoveryGate.isOpen(raft.getMembership(), services.directory(), hasTimeoutPassed)
-        || (route.term() > 0
+        || (!Epochs.isBase(route.term())
             && RecoveryGate.isOpen(route.membership(), services.directory(), hasTimeoutPassed))) {
       isRecovering = false;
       raft.start();

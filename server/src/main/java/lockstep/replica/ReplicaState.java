@@ -118,13 +118,17 @@ final class ReplicaState {
   }
 
   static LogEntry readEntry(WriteAheadLog wal, long position) throws IOException {
-    if (WalRecord.CODEC.decode(wal.read(position)) instanceof WalRecord.Entry record) {
+    return decodeEntry(wal.read(position), position);
+  }
+
+  static LogEntry decodeEntry(byte[] bytes, long position) throws IOException {
+    if (WalRecord.CODEC.decode(bytes) instanceof WalRecord.Entry record) {
       return record.entry();
     }
     throw new DamagedStorageException("the record at position " + position + " is not an entry");
   }
 
-  private static void applyEntry(StateMachine target, long index, LogEntry entry) {
+  static void applyEntry(StateMachine target, long index, LogEntry entry) {
     if (entry.payload().length > 0) {
       target.applyEntry(index, entry.payload());
     }

@@ -1,6 +1,10 @@
 package lockstep.replica;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.Survivor;
 import lockstep.cluster.Placement;
 import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
@@ -19,6 +23,8 @@ import lockstep.replica.WalRecord.Vote;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
+import lockstep.shard.link.Epochs;
+import lockstep.storage.SnapshotStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +84,10 @@ public final class ShardHost {
   private boolean hasStaleSnapshot;
 
   private boolean isDeletingSnapshot;
+
+  /** While true there is no replica, and the log of the previous one stays pinned. */
+  private boolean isStartingEpoch;
+
   private volatile Usage usage = new Usage(0, 0, 0, 0, 0, 0, false, false);
 
   public ShardHost(int shard, ReplicaContext context) {
@@ -100,7 +110,14 @@ public final class ShardHost {
   public void start(RecoveredShard recovered) {
     identity = recovered.identity();
     identityPosition = recovered.identityPosition();
-    if (identity instanceof Vote vote) {
+    LogPrefix snapshot = recovered.snapshot();
+    Member seeded =
+        snapshot != null && SeedSnapshot.isSeed(snapshot)
+            ? findOwnMember(snapshot.membership())
+            : null;
+    if (seeded != null && (identity == null || identity.replicaId() < seeded.replicaId())) {
+      resumeSeed(seeded, Objects.requireNonNull(snapshot));
+    } else if (identity instanceof Vote vote) {
       resumeReplica(vote, recovered);
     } else if (identity instanceof Tombstone) {
       hasStaleSnapshot = recovered.snapshot() != null;
@@ -178,6 +195,9 @@ public final class ShardHost {
   }
 
   public void handleTick() {
+    if (isStartingEpoch) {
+      return;
+    }
     followMembership(getRoute().membership());
     snapshotSender.handleTick();
     if (replica != null) {
@@ -188,6 +208,9 @@ public final class ShardHost {
 
   /** Moves the shard's pin forward, by a snapshot if it has new entries. */
   public void startCheckpoint() {
+    if (isStartingEpoch) {
+      return;
+    }
     if (replica == null || !replica.startCheckpoint()) {
       finishCheckpoint();
     }
@@ -215,6 +238,84 @@ public final class ShardHost {
 
   public @Nullable ReplicaStatus getStatus() {
     return replica == null ? null : replica.getStatus();
+  }
+
+  /** Returns null if this node does not lead the shard, or has paused it already. */
+  public @Nullable BackupPause pauseForBackup(long timeoutNanos) {
+    Leadership leadership = getLeadership();
+    return leadership == null ? null : leadership.pauseForBackup(timeoutNanos);
+  }
+
+  /** Returns null if the node has no replica. */
+  public @Nullable Survivor describeSurvivor() {
+    if (replica == null) {
+      return null;
+    }
+    RaftLog log = replica.getLog();
+    return new Survivor(
+        shard,
+        directory.getOwnNodeId(),
+        directory.getOwnIncarnation(),
+        replica.isHalted() ? Survivor.Condition.HALTED : Survivor.Condition.RUNNING,
+        log.getLastTerm(),
+        log.getLastIndex(),
+        log.getMembership(log.getLastIndex()));
+  }
+
+  /** Returns the shard's epoch, as far as this node knows. */
+  public int getEpoch() {
+    return Epochs.getEpoch(
+        Math.max(getRoute().term(), identity == null ? 0 : identity.replicaId()));
+  }
+
+  /** Returns the highest epoch that this host has seen, in its own shard or on a link. */
+  public int findHighestEpoch() {
+    StateMachine machine = replica == null ? null : replica.getMachine();
+    return Math.max(getEpoch(), machine == null ? 0 : machine.findHighestEpoch());
+  }
+
+  public boolean canStartEpoch() {
+    return !isStartingEpoch
+        && !isDeletingSnapshot
+        && (replica == null
+            || (replica.getMachine() != null && !replica.getCheckpointer().isPublishing()));
+  }
+
+  /**
+   * Replaces the shard's Raft group by one in which this node is the only voter. Requires {@link
+   * #canStartEpoch}. The result completes once the change is durable.
+   *
+   * @param state the state to continue from, or null for that of the node's replica
+   */
+  public CompletableFuture<?> startEpoch(int epoch, @Nullable StateMachine state) {
+    StateMachine machine =
+        state != null ? state : Objects.requireNonNull(replica).applyAllEntries();
+    if (replica != null) {
+      replica.stop();
+      replica = null;
+    }
+    isStartingEpoch = true;
+    hasStaleSnapshot = false;
+    long replicaId = Epochs.getBase(epoch);
+    Member member =
+        new Member(replicaId, directory.getOwnNodeId(), directory.getOwnIncarnation(), true);
+    Membership membership = new Membership(List.of(member), replicaId + 1);
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    context.runInBackground(
+        () -> {
+          machine.startEpoch(epoch);
+          SnapshotStore.Writer writer =
+              SeedSnapshot.createWriter(
+                  context.getServices().snapshots(), shard, epoch, membership);
+          machine.captureSnapshot().writeTo(writer.getOutput());
+          writer.publish();
+        },
+        () -> {
+          isStartingEpoch = false;
+          resumeSeed(member, SeedSnapshot.createPrefix(epoch, membership));
+          completion.complete(true);
+        });
+    return completion;
   }
 
   long saveIdentity(Identity record) {
@@ -267,6 +368,12 @@ public final class ShardHost {
         new SavedState(
             current.replicaId(), current.term(), current.votedFor(), recovered.commitIndex(), log);
     replica = new Replica(this, saved, base.index(), context);
+  }
+
+  private void resumeSeed(Member member, LogPrefix seed) {
+    resumeReplica(
+        new Vote(shard, member.replicaId(), seed.term(), 0),
+        new RecoveredShard(null, 0, seed.index(), null, seed));
   }
 
   private void createReplica(Member member) {

@@ -45,17 +45,31 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
     List<Integer> shardsWithSnapshot = snapshots.listShards();
     List<RecoveredShard> recovered = new ArrayList<>();
     for (int shard = 0; shard < descriptor.shardCount(); shard++) {
-      LogPrefix snapshot = null;
-      if (shardsWithSnapshot.contains(shard)) {
-        try (InputStream input = snapshots.open(shard)) {
-          snapshot = SnapshotFormat.readPrefix(input);
-        }
+      RecoveredShard found =
+          finishShard(descriptor, shardsWithSnapshot.contains(shard) ? snapshots : null, shard);
+      boolean hasData = shards.containsKey(shard) || found.snapshot() != null;
+      boolean isSeeded = found.snapshot() != null && SeedSnapshot.isSeed(found.snapshot());
+      if (found.identity() == null && hasData && !isSeeded) {
+        throw new DamagedStorageException("shard " + shard + " has data but no vote record");
       }
-      LogPrefix origin = new LogPrefix(0, 0, Placement.getInitialMembership(descriptor, shard));
-      recovered.add(shards.getOrDefault(shard, new ShardReplay()).finish(shard, origin, snapshot));
+      recovered.add(found);
     }
     shards.clear();
     return recovered;
+  }
+
+  /** {@code snapshots} is null if the shard has no snapshot. */
+  RecoveredShard finishShard(
+      ClusterDescriptor descriptor, @Nullable SnapshotStore snapshots, int shard)
+      throws IOException {
+    LogPrefix snapshot = null;
+    if (snapshots != null) {
+      try (InputStream input = snapshots.open(shard)) {
+        snapshot = SnapshotFormat.readPrefix(input);
+      }
+    }
+    LogPrefix origin = new LogPrefix(0, 0, Placement.getInitialMembership(descriptor, shard));
+    return shards.getOrDefault(shard, new ShardReplay()).finish(shard, origin, snapshot);
   }
 
   private static final class ShardReplay {
@@ -97,9 +111,7 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
 
     RecoveredShard finish(int shard, LogPrefix origin, @Nullable LogPrefix snapshot)
         throws DamagedStorageException {
-      if (identity == null && (log != null || snapshot != null)) {
-        throw new DamagedStorageException("shard " + shard + " has data but no vote record");
-      }
+
       LogPrefix base = snapshot != null ? snapshot : origin;
       if (log != null && log.getBaseIndex() > base.index()) {
         throw new DamagedStorageException(

@@ -421,6 +421,15 @@ final class CoordinatorLeader {
     }
   }
 
+  /** Cancels the attempts in which {@code shard} participates. They begin again after a probe. */
+  void parkAttempts(int shard) {
+    for (RunningTransaction transaction : List.copyOf(attempts.values())) {
+      if (transaction.parts.containsKey(shard)) {
+        parkTransaction(transaction, null);
+      }
+    }
+  }
+
   void handleReset(int shard) {
     parked.expediteProbes();
     if (attemptCountsByShard[shard] == 0) {

@@ -32,6 +32,7 @@ final class Leader implements ShardLeader {
   private final CoordinatorLeader coordinator;
   private final WithheldResults withheldResults;
   private final RequestAdmission admission;
+  private final LinkRestarts linkRestarts;
   private boolean isStarted;
 
   Leader(ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
@@ -50,6 +51,7 @@ final class Leader implements ShardLeader {
         new CoordinatorLeader(log, evaluator, bundles, transport, probeResponder, withheldResults);
     admission = new RequestAdmission(log, gateway, bundles, releaseWaiters, watches, coordinator);
 
+    linkRestarts = new LinkRestarts(log, transport, coordinator);
     state.sessions.setListener(gateway::sendResult);
     state.watches.setListener(watches::sendWrite);
     state.links.setListener(transport::sendNewCommand);
@@ -90,6 +92,10 @@ final class Leader implements ShardLeader {
   @Override
   public void handleLinkMessage(int sourceShard, LinkMessage message) {
     startTerm();
+    if (linkRestarts.consumeMessage(sourceShard, message)) {
+      log.finishInput();
+      return;
+    }
     if (message instanceof LinkMessage.Deliver deliver) {
       participant.handleDeliver(sourceShard, deliver);
     } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
@@ -130,6 +136,7 @@ final class Leader implements ShardLeader {
     watches.handleTick();
     reads.handleTick();
     bundles.handleTick();
+    linkRestarts.handleTick();
     transport.handleTick();
     participant.handleTick();
     coordinator.handleTick();

@@ -85,6 +85,10 @@ public sealed interface LinkMessage {
   @Tag(10)
   record BundleContent(BundleId id, byte[] content) implements LinkMessage {}
 
+  /** The sender has started {@code epoch} in a forced recovery, and the link must follow. */
+  @Tag(20)
+  record Restart(int epoch) implements LinkMessage {}
+
   /** What an attempt may read on a participant. It stays true until the attempt ends. */
   record ReleasedValues(
       List<KeyState> objects, List<DeliveryId> revokedDeliveries, List<Reservation> reservations) {

@@ -141,6 +141,12 @@ final class LinkTransport {
     log.context.sendToShard(shard, new LinkMessage.Acknowledge(reportReceivedCount(shard)));
   }
 
+  /** Forgets what {@code shard} acknowledged in the link's previous epoch. */
+  void restartPeer(int shard) {
+    peers[shard] = null;
+    repeatLastCommand(getPeer(shard));
+  }
+
   void handleReset(int shard) {
     Peer peer = peers[shard];
     if (peer != null) {

@@ -6,6 +6,7 @@ import lockstep.protocol.BundleId;
 import lockstep.shard.link.Link;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
+import lockstep.shard.state.StateRecovery;
 import lockstep.wire.WireReader;
 
 /** Applies log entries to a {@link ShardState}, or lends it to a {@link Leader}. */
@@ -21,7 +22,17 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
 
   @Override
   public Snapshot captureSnapshot() {
-    return state.captureSnapshot()::writeTo;
+    return state.captureSnapshot()::openStream;
+  }
+
+  @Override
+  public void startEpoch(int epoch) {
+    StateRecovery.startEpoch(state, epoch);
+  }
+
+  @Override
+  public int findHighestEpoch() {
+    return state.links.findHighestEpoch();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package lockstep.shard;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 
 /**
@@ -25,8 +26,21 @@ public interface StateMachine {
 
   ShardStatistics getStatistics();
 
+  /**
+   * Prepares this state, which has no leader, to continue in {@code epoch} of a forced recovery.
+   */
+  void startEpoch(int epoch);
+
+  /** Returns the highest epoch of any shard that this state knows of. */
+  int findHighestEpoch();
+
   /** Immutable state, which any thread may write out. Equal states write equal bytes. */
   interface Snapshot {
-    void writeTo(OutputStream output) throws IOException;
+    /** Returns the encoded state, in a stream that needs no closing. */
+    InputStream openStream();
+
+    default void writeTo(OutputStream output) throws IOException {
+      openStream().transferTo(output);
+    }
   }
 }

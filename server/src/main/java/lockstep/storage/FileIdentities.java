@@ -10,12 +10,15 @@ final class FileIdentities {
    */
   static final char OPTIONAL_PART_SEPARATOR = '@';
 
+  /** Matches every recorded identity. */
+  static final String ANY_IDENTITY = "*";
+
   private FileIdentities() {}
 
   /** Throws unless the file {@code name} is the one whose identity was {@code recordedIdentity}. */
   static void requireOriginal(Disk disk, String name, String recordedIdentity) throws IOException {
     String identity = disk.getFileIdentity(name);
-    if (!isSameFile(identity, recordedIdentity)) {
+    if (!identity.equals(ANY_IDENTITY) && !isSameFile(identity, recordedIdentity)) {
       throw new DamagedStorageException(
           name
               + " is a copy, not the file that this node wrote (identity "

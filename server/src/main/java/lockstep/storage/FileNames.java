@@ -1,7 +1,9 @@
 package lockstep.storage;
 
 import java.util.HexFormat;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names of the files of one incarnation of a data directory. Every name contains the
@@ -13,6 +15,15 @@ record FileNames(long incarnation) {
   static final String QUARANTINE_PREFIX = "quarantine-";
 
   private static final Pattern DATA_FILE = Pattern.compile("(wal|snapshot)-[0-9a-f]{16}-.+");
+
+  private static final Pattern QUARANTINED_MANIFEST =
+      Pattern.compile(QUARANTINE_PREFIX + "wal-([0-9a-f]{16})-manifest");
+
+  /** Returns the incarnation whose quarantined WAL manifest is {@code name}, or null. */
+  static @Nullable Long parseQuarantinedManifest(String name) {
+    Matcher matcher = QUARANTINED_MANIFEST.matcher(name);
+    return matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : null;
+  }
 
   /** Returns whether {@code name} is a WAL or snapshot file of any incarnation. */
   static boolean isDataFile(String name) {

@@ -136,6 +136,31 @@ public final class NodeStorage implements Closeable {
     saveMetadata(metadata.withDescriptor(descriptor.clone()));
   }
 
+  /**
+   * Deletes the snapshots of any earlier restore, and reserves the directory for {@code clusterId}.
+   */
+  public synchronized void beginRestore(long clusterId) throws IOException {
+    saveMetadata(metadata.withRestoredClusterId(clusterId));
+    for (int shard : snapshots.listShards()) {
+      snapshots.delete(shard);
+    }
+  }
+
+  /** Returns whether the directory is reserved for a restore that is not {@code clusterId}. */
+  public boolean hasOtherRestore(long clusterId) {
+    long restoredClusterId = metadata.restoredClusterId();
+    return restoredClusterId != 0 && restoredClusterId != clusterId;
+  }
+
+  /** Publishes {@code writer}, unless another restore has begun or the cluster exists. */
+  public synchronized void publishRestoredSnapshot(long clusterId, SnapshotStore.Writer writer)
+      throws IOException {
+    if (hasOtherRestore(clusterId) || metadata.descriptor() != null) {
+      throw new IOException("another restore has replaced this one");
+    }
+    writer.publish();
+  }
+
   /** Durably makes the next {@link #open} discard this incarnation and log {@code reason}. */
   public synchronized void markSuspect(String reason) throws IOException {
     saveMetadata(metadata.withSuspectReason(reason));

@@ -214,7 +214,7 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
           "position " + position + " is not below the synced position " + syncedPosition);
     }
     try {
-      return readRecord(position);
+      return readRecord(segments, incarnation, position);
     } catch (IOException failure) {
       // The segment may have been closed or recycled during the read.
       if (position < getStartPosition()) {
@@ -224,15 +224,16 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
     }
   }
 
-  private byte[] readRecord(long position) throws IOException {
+  static byte[] readRecord(WalSegments segments, long incarnation, long position)
+      throws IOException {
     long pagePosition = position & -PAGE_BYTES;
-    byte[] firstPage = readPages(pagePosition, 1);
+    byte[] firstPage = readPages(segments, incarnation, pagePosition, 1);
     int offset = (int) (position - pagePosition) + LENGTH_BYTES;
     byte[] record = new byte[WalPages.getRecordLength(firstPage, offset - LENGTH_BYTES)];
     int copied = Math.min(record.length, PAGE_BYTES - offset);
     System.arraycopy(firstPage, offset, record, 0, copied);
     int pageCount = (record.length - copied + PAYLOAD_BYTES - 1) / PAYLOAD_BYTES;
-    byte[] pages = readPages(pagePosition + PAGE_BYTES, pageCount);
+    byte[] pages = readPages(segments, incarnation, pagePosition + PAGE_BYTES, pageCount);
     for (int page = 0; page < pages.length; page += PAGE_BYTES) {
       int count = Math.min(record.length - copied, PAYLOAD_BYTES);
       System.arraycopy(pages, page + HEADER_BYTES, record, copied, count);
@@ -241,7 +242,8 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
     return record;
   }
 
-  private byte[] readPages(long position, int pageCount) throws IOException {
+  private static byte[] readPages(
+      WalSegments segments, long incarnation, long position, int pageCount) throws IOException {
     byte[] pages = new byte[pageCount * PAGE_BYTES];
     try {
       segments.read(position, pages, pages.length);

@@ -54,7 +54,7 @@ final class StorageOpener {
     } catch (DamagedStorageException damage) {
       LOGGER.warn(
           "Node {} cannot trust its data directory: {}. It renames the files to {}* and copies its"
-              + " replicas from the other servers",
+              + " replicas from the other servers. If the whole cluster was moved or copied, stop all servers and run `lockstep adopt`",
           options.nodeId(),
           damage.getMessage(),
           FileNames.QUARANTINE_PREFIX);
@@ -111,7 +111,8 @@ final class StorageOpener {
             names.incarnation(),
             List.of(),
             descriptor,
-            null);
+            null,
+            0);
     WalSegments segments = new WalSegments(disk, names, options.walSegmentBytes());
     try {
       segments.create();

@@ -55,6 +55,23 @@ final class WalRecovery {
       }
       disk.deleteFile(tailCopyFile.name());
     }
+    scanLog();
+    if (recordedSyncedPosition < endPosition) {
+      rewriteTail();
+    }
+    return endPosition;
+  }
+
+  /** Records the present identity of the tail copy, if there is one. */
+  static void adoptTailCopy(Disk disk, FileNames names) throws IOException {
+    AtomicFile<TailCopy> file = new AtomicFile<>(disk, names.getTailCopyName(), TAIL_COPY_CODEC);
+    if (file.exists()) {
+      file.write(file.read().value());
+    }
+  }
+
+  /** Visits the records without changing any file. */
+  void scanLog() throws IOException {
     endPosition = segments.getStartPosition();
     recordedSyncedPosition = Math.max(endPosition, lastBoot.recoveredPosition());
     scanPages();
@@ -65,10 +82,6 @@ final class WalRecovery {
               + " is invalid, although the log was synced up to position "
               + recordedSyncedPosition);
     }
-    if (recordedSyncedPosition < endPosition) {
-      rewriteTail();
-    }
-    return endPosition;
   }
 
   private void scanPages() throws IOException {

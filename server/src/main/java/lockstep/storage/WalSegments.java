@@ -92,6 +92,39 @@ final class WalSegments implements Closeable {
     publish(new Manifest(manifest.startPosition(), manifest.activeFiles(), freeFiles));
   }
 
+  /** Opens a damaged log for reading, up to its first missing byte. */
+  synchronized void loadIntactPrefix() throws IOException {
+    Manifest recorded = manifestFile.read().value();
+    List<String> existingNames = disk.listFiles();
+    List<SegmentFile> files = new ArrayList<>();
+    for (SegmentFile file : recorded.activeFiles()) {
+      long size = existingNames.contains(getName(file)) ? openFile(file).getSize() : 0;
+      int intactSize = (int) Math.min(size, file.size()) & -WalPages.PAGE_BYTES;
+      if (intactSize > 0) {
+        files.add(new SegmentFile(file.number(), intactSize, file.identity()));
+      }
+      if (intactSize < file.size()) {
+        break;
+      }
+    }
+    if (files.isEmpty()) {
+      throw new DamagedStorageException("the first segment of the WAL is missing");
+    }
+    publish(new Manifest(recorded.startPosition(), files, List.of()));
+  }
+
+  /** Records the present identities of the log's files, which may be copies. */
+  synchronized void adoptFiles() throws IOException {
+    Manifest recorded = manifestFile.read().value();
+    List<SegmentFile> files = new ArrayList<>();
+    for (SegmentFile file : recorded.activeFiles()) {
+      // A copy is not durable until it is synced.
+      openFile(file).sync();
+      files.add(new SegmentFile(file.number(), file.size(), disk.getFileIdentity(getName(file))));
+    }
+    commit(new Manifest(recorded.startPosition(), files, List.of()));
+  }
+
   private boolean isReusable(SegmentFile file) throws IOException {
     try (Disk.File handle = disk.openFile(getName(file))) {
       return file.size() == segmentBytes

@@ -1,13 +1,11 @@
 package lockstep.cli;
 
+import static lockstep.cli.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
-import com.google.gson.JsonParser;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -32,19 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class CommandLineTest {
-  private record Outcome(int exitCode, String output, String errors) {
-    JsonObject parseJson() {
-      assertThat(exitCode).as(errors).isZero();
-      return JsonParser.parseString(output).getAsJsonObject();
-    }
-
-    void assertFailure(int expectedExitCode, String expectedMessage) {
-      assertThat(errors).startsWith("error: ").contains(expectedMessage).doesNotContain("\tat ");
-      assertThat(exitCode).isEqualTo(expectedExitCode);
-      assertThat(output).isEmpty();
-    }
-  }
-
   @TempDir Path directory;
 
   private final List<Server> servers = new ArrayList<>();
@@ -56,17 +41,6 @@ class CommandLineTest {
       server.close();
     }
     assertThat(serverFailures).isEmpty();
-  }
-
-  private static Outcome runCommand(Object... arguments) {
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(errors))
-            .execute(List.of(arguments).stream().map(String::valueOf).toArray(String[]::new));
-    return new Outcome(exitCode, output.toString(), errors.toString());
   }
 
   private static ServerSocket bindFreePort() throws IOException {

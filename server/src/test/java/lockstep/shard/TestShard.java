@@ -50,6 +50,17 @@ final class TestShard implements LeaderContext {
     leader = leaderState.startLeading(this);
   }
 
+  /** Returns the committed state, as a replica that is cut off now would keep it. */
+  StateMachine copyCommittedState() {
+    return restoreCopy(follower);
+  }
+
+  /** Makes {@code survivor}, in {@code epoch}, the state that the next leader starts from. */
+  void forceState(StateMachine survivor, int epoch) {
+    survivor.startEpoch(epoch);
+    follower = restoreCopy(survivor);
+  }
+
   /** Commits the open entry without releasing the outputs. */
   void replicate() {
     if (leader.getEntryBytes() > 0) {

@@ -1,8 +1,10 @@
 package lockstep.simulation.cluster;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -140,12 +142,22 @@ final class CheckedStateMachine implements StateMachine {
     checkState("at a capture");
     Snapshot snapshot = delegate.captureSnapshot();
     LogPosition capturedPosition = position;
-    return output -> {
+    return () -> {
       byte[] bytes = encodeSnapshot(snapshot);
       checkSnapshot(capturedPosition, bytes, "when a snapshot was written");
-      output.write(capturedPosition.encode());
-      output.write(bytes);
+      return new SequenceInputStream(
+          new ByteArrayInputStream(capturedPosition.encode()), new ByteArrayInputStream(bytes));
     };
+  }
+
+  @Override
+  public void startEpoch(int epoch) {
+    delegate.startEpoch(epoch);
+  }
+
+  @Override
+  public int findHighestEpoch() {
+    return delegate.findHighestEpoch();
   }
 
   @Override

@@ -2,6 +2,7 @@ package lockstep.admin.client;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminRequest;
@@ -13,30 +14,41 @@ import lockstep.transport.ConnectionHandler;
 import lockstep.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that carries one request and its reply. Runs on one event loop. */
+/** A connection that carries one request at a time. Runs on one event loop. */
 final class AdminExchange implements ConnectionHandler {
   private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
   private static final Codec<HandshakeReply> HANDSHAKE_REPLY_CODEC = Codec.of(HandshakeReply.class);
   private static final Codec<AdminRequest> REQUEST_CODEC = Codec.of(AdminRequest.class);
   private static final Codec<AdminReply> REPLY_CODEC = Codec.of(AdminReply.class);
 
-  private final byte[] request;
-  private final CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+  private byte @Nullable [] unsentRequest;
+  private @Nullable CompletableFuture<AdminReply> reply;
   private @Nullable Connection connection;
+  private @Nullable String closeReason;
   private boolean isAccepted;
 
-  AdminExchange(AdminRequest request) {
-    this.request = REQUEST_CODEC.encode(request);
+  /** Sends {@code request} once the connection is open. The previous reply must have arrived. */
+  void sendRequest(AdminRequest request, CompletableFuture<AdminReply> result) {
+    reply = result;
+    unsentRequest = REQUEST_CODEC.encode(request);
+    if (closeReason != null) {
+      result.completeExceptionally(new IOException(closeReason));
+    } else {
+      flushRequest();
+    }
   }
 
-  CompletableFuture<AdminReply> getReply() {
-    return reply;
+  private void flushRequest() {
+    if (connection != null && unsentRequest != null) {
+      connection.send(unsentRequest, unsentRequest.length);
+      unsentRequest = null;
+    }
   }
 
   @Override
   public void handleOpen(Connection opened) {
     connection = opened;
-    if (reply.isDone()) {
+    if (closeReason != null) {
       opened.close();
       return;
     }
@@ -44,38 +56,32 @@ final class AdminExchange implements ConnectionHandler {
         HANDSHAKE_CODEC.encode(
             new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.ADMINISTRATOR, 0));
     opened.send(handshake, handshake.length);
-    opened.send(request, request.length);
+    flushRequest();
   }
 
   @Override
   public void handleFrame(byte[] frame, int length) {
     byte[] message = Arrays.copyOf(frame, length);
     if (isAccepted) {
-      reply.complete(REPLY_CODEC.decode(message));
-      closeConnection();
+      Objects.requireNonNull(reply).complete(REPLY_CODEC.decode(message));
     } else if (HANDSHAKE_REPLY_CODEC.decode(message) instanceof HandshakeReply.Refused refused) {
-      fail(refused.reason());
+      handleClose(refused.reason());
     } else {
       isAccepted = true;
     }
   }
 
+  /** Closes the connection, and fails the current and all later requests with {@code reason}. */
   @Override
   public void handleClose(String reason) {
-    fail(reason);
-  }
-
-  /** Ends the exchange with {@code reason}, unless it has ended. */
-  void fail(String reason) {
-    if (!reply.isDone()) {
-      reply.completeExceptionally(new IOException(reason));
-      closeConnection();
-    }
-  }
-
-  private void closeConnection() {
-    if (connection != null) {
-      connection.close();
+    if (closeReason == null) {
+      closeReason = reason;
+      if (reply != null) {
+        reply.completeExceptionally(new IOException(reason));
+      }
+      if (connection != null) {
+        connection.close();
+      }
     }
   }
 }

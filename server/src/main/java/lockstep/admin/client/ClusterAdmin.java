@@ -11,10 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import lockstep.admin.AdminReply;
@@ -134,10 +130,20 @@ public final class ClusterAdmin implements Closeable {
     return descriptor;
   }
 
+  /** Returns a descriptor for a new cluster of all the seed servers, none of which may have one. */
+  public ClusterDescriptor planNewCluster(ClusterLayout layout) throws IOException {
+    Survey survey = surveyServers(seedAddresses);
+    if (survey.mergeDescriptors().isPresent()) {
+      throw new IOException(
+          "the servers already belong to a cluster: use servers with empty data directories");
+    }
+    return layout.planDescriptor(survey);
+  }
+
   /** Returns the reply of the server at {@code address}; throws if that is a refusal. */
   public AdminReply sendRequest(Address address, AdminRequest request) throws IOException {
     try {
-      return awaitReply(startRequest(address, request, REQUEST_TIMEOUT));
+      return startRequest(address, request, REQUEST_TIMEOUT).await();
     } catch (InterruptedIOException interrupted) {
       throw interrupted;
     } catch (IOException failure) {
@@ -151,14 +157,14 @@ public final class ClusterAdmin implements Closeable {
   }
 
   private Survey surveyServers(Collection<Address> addresses) throws IOException {
-    Map<Address, CompletableFuture<AdminReply>> replies = new LinkedHashMap<>();
+    Map<Address, AdminConnection.PendingReply> replies = new LinkedHashMap<>();
     for (Address address : addresses) {
       replies.put(address, startRequest(address, new AdminRequest.GetStatus(), STATUS_TIMEOUT));
     }
     Survey survey = new Survey(new LinkedHashMap<>(), new LinkedHashMap<>());
-    for (Map.Entry<Address, CompletableFuture<AdminReply>> entry : replies.entrySet()) {
+    for (Map.Entry<Address, AdminConnection.PendingReply> entry : replies.entrySet()) {
       try {
-        if (!(awaitReply(entry.getValue()) instanceof NodeStatus status)) {
+        if (!(entry.getValue().await() instanceof NodeStatus status)) {
           throw new IOException("the reply is not a status");
         }
         survey.statuses().put(entry.getKey(), status);
@@ -171,31 +177,14 @@ public final class ClusterAdmin implements Closeable {
     return survey;
   }
 
-  private CompletableFuture<AdminReply> startRequest(
-      Address address, AdminRequest request, Duration timeout) {
-    AdminExchange exchange = new AdminExchange(request);
-    network.connect(address, 0, loop, exchange);
-    loop.schedule(
-        timeout.toNanos(), () -> exchange.fail("no reply within " + timeout.toSeconds() + " s"));
-    return exchange.getReply();
+  /** Opens a connection for a series of requests. */
+  public AdminConnection connect(Address address) {
+    return new AdminConnection(network, loop, address);
   }
 
-  private static AdminReply awaitReply(CompletableFuture<AdminReply> future) throws IOException {
-    try {
-      // The loop's own timeout comes first, unless this client has been closed.
-      AdminReply reply = future.get(REQUEST_TIMEOUT.toSeconds() + 1, TimeUnit.SECONDS);
-      if (reply instanceof AdminReply.Refused refused) {
-        throw new IOException(refused.reason());
-      }
-      return reply;
-    } catch (ExecutionException failure) {
-      throw new IOException(Objects.requireNonNull(failure.getCause()).getMessage(), failure);
-    } catch (TimeoutException timeout) {
-      throw new IOException("the administration client is closed", timeout);
-    } catch (InterruptedException interrupted) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for a server");
-    }
+  private AdminConnection.PendingReply startRequest(
+      Address address, AdminRequest request, Duration timeout) {
+    return connect(address).startLastRequest(request, timeout);
   }
 
   @Override

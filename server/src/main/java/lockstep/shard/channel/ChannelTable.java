@@ -63,6 +63,20 @@ public final class ChannelTable {
     channel.appendValue(++lastId, value);
   }
 
+  /** Skips the channel and value ids up to {@code id}. */
+  public void advanceIds(long id) {
+    lastId = Math.max(lastId, id);
+  }
+
+  /** Withdraws the demand of every session, without telling them. */
+  public void cancelAllDemand() {
+    for (Channel channel : channels.values()) {
+      for (Subscription subscription : List.copyOf(channel.demandQueue.values())) {
+        subscription.addDemand(-subscription.getDemand());
+      }
+    }
+  }
+
   /** Ends the taker epoch of a session: its demand, reservations and deliveries. */
   public void expireTaker(long sessionId) {
     Taker taker = getTaker(sessionId);

@@ -3,6 +3,7 @@ package lockstep.shard.link;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 
 /** The permanent, ordered connection between this shard and one other, in both directions. */
 public final class Link {
@@ -60,6 +61,31 @@ public final class Link {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
       outboxBytes -= estimateBytes(outbox.removeFirst());
     }
+  }
+
+  public int getEpoch() {
+    return Epochs.getEpoch(receivedCount);
+  }
+
+  /**
+   * Renumbers both directions from the start of {@code epoch}, because one side has forgotten some
+   * of their commands. No attempt of this shard may still involve the other. Committed effects are
+   * sent again, and then the other shard drops whatever else it holds for this one.
+   */
+  public void restart(int epoch) {
+    List<LinkCommand> commands = List.copyOf(outbox);
+    trimOutbox(getSentCount());
+    firstOutboxSequence = Epochs.getBase(epoch);
+    receivedCount = Epochs.getBase(epoch);
+    for (LinkCommand command : commands) {
+      if (command instanceof LinkCommand.Replay) {
+        addCommand(command);
+      } else if (command instanceof LinkCommand.Apply apply
+          && !apply.effects().equals(Effects.NONE)) {
+        addCommand(new LinkCommand.Replay(apply));
+      }
+    }
+    addCommand(new LinkCommand.DropAttempts());
   }
 
   void addCommand(LinkCommand command) {

@@ -37,6 +37,27 @@ public sealed interface LinkCommand {
   @Tag(3)
   record Apply(long attemptId, Effects effects, @Nullable Bundle bundle) implements LinkCommand {}
 
+  /** One of the first commands of a link's epoch; see {@link Link#restart}. */
+  sealed interface Recovery extends LinkCommand {}
+
+  /** An {@link Apply} of an earlier epoch, which the receiver may have applied. */
+  @Tag(20)
+  record Replay(Apply apply) implements Recovery {
+    @Override
+    public long attemptId() {
+      return apply.attemptId();
+    }
+  }
+
+  /** Dequeues every attempt of the sender. */
+  @Tag(21)
+  record DropAttempts() implements Recovery {
+    @Override
+    public long attemptId() {
+      return 0;
+    }
+  }
+
   /** An encoded bundle with its id. */
   record Bundle(BundleId id, byte[] content) {}
 }

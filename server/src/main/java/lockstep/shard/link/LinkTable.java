@@ -19,11 +19,13 @@ public final class LinkTable {
 
   private record LinkImage(int shard, long firstOutboxSequence, long receivedCount) {}
 
+  private static final Codec<Integer> EPOCH_CODEC = Codec.of(Integer.class);
   private static final Codec<LinkImage> LINK_CODEC = Codec.of(LinkImage.class);
   private static final Codec<LinkCommand> COMMAND_CODEC = Codec.of(LinkCommand.class);
 
   private final @Nullable Link[] links;
   private Listener listener = Listener.NONE;
+  private int ownEpoch;
 
   public LinkTable(int shardCount) {
     links = new Link[shardCount];
@@ -31,6 +33,19 @@ public final class LinkTable {
 
   public void setListener(Listener listener) {
     this.listener = listener;
+  }
+
+  /** Returns the epoch of this shard's last forced recovery, or 0. */
+  public int getOwnEpoch() {
+    return ownEpoch;
+  }
+
+  public void setOwnEpoch(int epoch) {
+    ownEpoch = epoch;
+  }
+
+  public int findHighestEpoch() {
+    return findUsedLinks().stream().mapToInt(Link::getEpoch).reduce(ownEpoch, Math::max);
   }
 
   public Link getLink(int shard) {
@@ -46,7 +61,7 @@ public final class LinkTable {
   public List<Link> findUsedLinks() {
     List<Link> usedLinks = new ArrayList<>();
     for (Link link : links) {
-      if (link != null && link.getSentCount() + link.receivedCount > 0) {
+      if (link != null && (link.getSentCount() > 0 || link.receivedCount > 0)) {
         usedLinks.add(link);
       }
     }
@@ -60,6 +75,7 @@ public final class LinkTable {
   }
 
   public void capture(SnapshotWriter snapshot) {
+    snapshot.add(EPOCH_CODEC, ownEpoch);
     List<Link> usedLinks = findUsedLinks();
     snapshot.addAll(
         LINK_CODEC,
@@ -72,6 +88,7 @@ public final class LinkTable {
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
+    ownEpoch = snapshot.read(EPOCH_CODEC);
     for (LinkImage image : snapshot.readAll(LINK_CODEC)) {
       Link link = getLink(image.shard());
       link.firstOutboxSequence = image.firstOutboxSequence();

@@ -77,6 +77,11 @@ public final class WatchTable {
     return bufferedBytes;
   }
 
+  /** Skips the versions up to {@code version}. */
+  public void advanceVersions(long version) {
+    lastVersion = Math.max(lastVersion, version);
+  }
+
   public int countWatches(long sessionId) {
     return namesBySession.getOrDefault(sessionId, Set.of()).size();
   }

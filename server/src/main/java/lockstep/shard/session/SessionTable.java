@@ -65,6 +65,11 @@ public final class SessionTable {
     addSession(new Session(++lastSessionId, nonce));
   }
 
+  /** Skips the session ids up to {@code id}. */
+  public void advanceIds(long id) {
+    lastSessionId = Math.max(lastSessionId, id);
+  }
+
   private void addSession(Session session) {
     sessions.put(session.getId(), session);
     sessionsByNonce.put(session.getNonce(), session);

@@ -1,10 +1,14 @@
 package lockstep.shard.snapshot;
 
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import lockstep.wire.Codec;
 import lockstep.wire.WireWriter;
@@ -32,35 +36,62 @@ public final class SnapshotWriter {
     addLazily(codec, () -> records);
   }
 
-  /** Adds a list that {@code records} computes from immutable data during {@link #writeTo}. */
+  /** Adds a list that {@code records} computes from immutable data while the stream is read. */
   public <T> void addLazily(Codec<T> codec, Supplier<List<T>> records) {
     sections.add(new Section<>(codec, records));
   }
 
-  public void writeTo(OutputStream output) throws IOException {
-    DataOutputStream stream = new DataOutputStream(output);
-    WireWriter chunk = new WireWriter(2 * CHUNK_BYTES);
-    for (Section<?> section : sections) {
-      writeSection(section, chunk, stream);
-    }
-    writeChunk(chunk, stream);
+  /** Returns the encoded snapshot. Reading it encodes one chunk at a time; it needs no closing. */
+  public InputStream openStream() {
+    return new SequenceInputStream(new ChunkEncoder());
   }
 
-  private static <T> void writeSection(
-      Section<T> section, WireWriter chunk, DataOutputStream stream) throws IOException {
-    List<T> records = section.records().get();
-    COUNT_CODEC.write(chunk, records.size());
-    for (T record : records) {
-      if (chunk.size() >= CHUNK_BYTES) {
-        writeChunk(chunk, stream);
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no Iterator.
+  private final class ChunkEncoder implements Enumeration<InputStream> {
+    private final WireWriter chunk = new WireWriter(2 * CHUNK_BYTES);
+    private int sectionIndex;
+
+    /** Encodes the next record of the current section; returns false if there is none. */
+    private BooleanSupplier recordEncoder = () -> false;
+
+    private boolean hasEnded;
+
+    @Override
+    public boolean hasMoreElements() {
+      return !hasEnded;
+    }
+
+    @Override
+    public InputStream nextElement() {
+      chunk.clear();
+      while (!hasEnded && chunk.size() < CHUNK_BYTES) {
+        if (!recordEncoder.getAsBoolean()) {
+          hasEnded = sectionIndex == sections.size();
+          if (!hasEnded) {
+            startSection(sections.get(sectionIndex++));
+          }
+        }
       }
-      section.codec().write(chunk, record);
+      byte[] length = ByteBuffer.allocate(Integer.BYTES).putInt(chunk.size()).array();
+      return chunk.size() == 0
+          ? InputStream.nullInputStream()
+          : new SequenceInputStream(
+              new ByteArrayInputStream(length),
+              new ByteArrayInputStream(chunk.getBuffer(), 0, chunk.size()));
     }
-  }
 
-  private static void writeChunk(WireWriter chunk, DataOutputStream stream) throws IOException {
-    stream.writeInt(chunk.size());
-    stream.write(chunk.getBuffer(), 0, chunk.size());
-    chunk.clear();
+    private <T> void startSection(Section<T> section) {
+      List<T> records = section.records().get();
+      COUNT_CODEC.write(chunk, records.size());
+      Iterator<T> iterator = records.iterator();
+      recordEncoder =
+          () -> {
+            boolean hasNext = iterator.hasNext();
+            if (hasNext) {
+              section.codec().write(chunk, iterator.next());
+            }
+            return hasNext;
+          };
+    }
   }
 }

@@ -235,7 +235,9 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       state.links.getLink(source).countReceivedCommand();
-      if (command != null) {
+      if (command instanceof LinkCommand.Recovery recovery) {
+        StateRecovery.applyCommand(state, source, recovery);
+      } else if (command != null) {
         state.participant.applyCommand(source, command);
       }
     }
@@ -258,6 +260,15 @@ public sealed interface Command {
       for (LinkPosition position : positions) {
         state.links.getLink(position.shard()).trimOutbox(position.commandCount());
       }
+    }
+  }
+
+  /** Follows {@code shard} into the epoch of its forced recovery. */
+  @Tag(40)
+  record RestartLink(int shard, int epoch) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.links.getLink(shard).restart(epoch);
     }
   }
 }

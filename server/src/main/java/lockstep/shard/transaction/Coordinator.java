@@ -115,6 +115,11 @@ public final class Coordinator {
     this.bundles = bundles;
   }
 
+  /** Skips the attempt ids up to {@code id}. */
+  public void advanceIds(long id) {
+    lastAttemptId = Math.max(lastAttemptId, id);
+  }
+
   public long[] copyAttemptIds() {
     return attempts.keySet().toLongArray();
   }

@@ -1,0 +1,55 @@
+package lockstep.admin;
+
+import java.util.List;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of a backup, a restore and a forced recovery. A step refers to the earlier steps on its
+ * connection, and closing the connection ends the procedure. Unless noted, the answer is {@link
+ * AdminReply.Done} or {@link AdminReply.Refused}.
+ */
+public sealed interface RecoveryRequest {
+  /** Bounds {@link Pause#timeoutMillis}. */
+  int MAX_PAUSE_MILLIS = 2000;
+
+  /** Makes the leaders of {@code shards} hold their inputs, for at most {@code timeoutMillis}. */
+  @Tag(0)
+  record Pause(List<Integer> shards, int timeoutMillis) implements RecoveryRequest {}
+
+  /** Captures and resumes the paused shards. Answered once all captured states have committed. */
+  @Tag(1)
+  record Capture() implements RecoveryRequest {}
+
+  /** Asks for the next {@link AdminReply.Chunk} of a captured shard. */
+  @Tag(2)
+  record ReadCapture(int shard) implements RecoveryRequest {}
+
+  /**
+   * Makes a node without a cluster discard any incomplete restore, and refuse every cluster other
+   * than {@code descriptor}, which {@link AdminRequest.CreateCluster} creates after the last
+   * upload.
+   */
+  @Tag(3)
+  record BeginRestore(ClusterDescriptor descriptor) implements RecoveryRequest {}
+
+  /**
+   * Appends to the first state of {@code shard}. Empty {@code data} ends it and makes it durable.
+   */
+  @Tag(4)
+  record Upload(int shard, byte[] data) implements RecoveryRequest {}
+
+  /** Answered with {@link AdminReply.Survivors}. Reads all quarantined files. */
+  @Tag(5)
+  record FindSurvivors() implements RecoveryRequest {}
+
+  /**
+   * Makes this node the only voter of {@code shard}.
+   *
+   * @param epoch above every epoch that the cluster has used
+   * @param source one of the node's survivors, or null for an empty shard
+   */
+  @Tag(6)
+  record Force(int shard, int epoch, @Nullable Survivor source) implements RecoveryRequest {}
+}

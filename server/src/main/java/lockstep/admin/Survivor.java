@@ -1,0 +1,30 @@
+package lockstep.admin;
+
+import lockstep.raft.Membership;
+
+/**
+ * A copy of a shard on one node.
+ *
+ * @param incarnation the data directory that wrote it
+ * @param membership the latest one in its log
+ */
+public record Survivor(
+    int shard,
+    int nodeId,
+    long incarnation,
+    Condition condition,
+    long lastTerm,
+    long lastIndex,
+    Membership membership) {
+  /** From the least to the most trustworthy. */
+  public enum Condition {
+    QUARANTINED,
+    /** Loaded, but it refuses to lead, because a client has seen entries that it lacks. */
+    HALTED,
+    RUNNING
+  }
+
+  public boolean isQuarantined() {
+    return condition == Condition.QUARANTINED;
+  }
+}

@@ -1,0 +1,103 @@
+package lockstep.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.stream.Collectors;
+import lockstep.admin.Survivor;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ClusterStatus;
+import lockstep.recovery.ForcedRecovery;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "force",
+    sortOptions = false,
+    description = {
+      "Recover the shards that have lost a majority of their replicas for good.",
+      "It can lose acknowledged writes. If the servers can come back, start them instead."
+    })
+final class ForceCommand extends AdminCommand {
+  private static final String LOSS_WARNING =
+      """
+      What may be lost on these shards:
+        - Acknowledged writes, puts and acks that only the lost replicas had stored.
+        - The atomicity of cross-shard transactions among them: their other parts stay applied.
+        - All sessions. Requests in progress get an unknown outcome, and held values are delivered again.
+      """;
+
+  @Option(names = "--dry-run", description = "Print the plan and what may be lost; change nothing.")
+  boolean isDryRun;
+
+  @Option(names = "--accept-data-loss", description = "Carry out the plan.")
+  boolean acceptsDataLoss;
+
+  @Option(
+      names = "--allow-empty",
+      description = "Also restart, without any data, the shards of which no copy survives.")
+  boolean allowsEmptyShards;
+
+  @Override
+  void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+    if (isDryRun == acceptsDataLoss) {
+      throw new IllegalArgumentException("specify either --dry-run or --accept-data-loss");
+    }
+    try (ForcedRecovery recovery = ForcedRecovery.plan(admin)) {
+      List<ForcedRecovery.Step> steps = recovery.getSteps();
+      long emptyCount = steps.stream().filter(step -> step.source() == null).count();
+      printPlan(recovery.getStatus(), steps, emptyCount, output);
+      output.flush();
+      if (isDryRun || steps.isEmpty()) {
+        return;
+      }
+      if (emptyCount > 0 && !allowsEmptyShards) {
+        throw new IOException(
+            "nothing was changed, because no copy of %d shards survives: restore a backup, or add --allow-empty"
+                .formatted(emptyCount));
+      }
+      recovery.execute();
+      output.printf(
+          "forced %d shards; each has one replica until `lockstep status` reports healthy%n",
+          steps.size());
+    }
+  }
+
+  private static void printPlan(
+      ClusterStatus status, List<ForcedRecovery.Step> steps, long emptyCount, PrintWriter output) {
+    output.println(status.formatSummary());
+    long skippedCount = status.shards().size() - status.countShardsWithLeader() - steps.size();
+    if (skippedCount > 0) {
+      output.printf(
+          "%d shards without a leader are left alone: they have a majority, or a server saw their"
+              + " leader moments ago. If they stay so, repeat the command.%n",
+          skippedCount);
+    }
+    if (steps.isEmpty()) {
+      output.println("nothing to force");
+      return;
+    }
+    output.printf("%n%-6s %-12s %s%n", "SHARD", "LOST NODES", "CONTINUES FROM");
+    for (ForcedRecovery.Step step : steps) {
+      String lostNodes =
+          step.lostNodeIds().stream().map(String::valueOf).collect(Collectors.joining(","));
+      output.printf("%-6d %-12s %s%n", step.shard(), lostNodes, describeSource(step.source()));
+    }
+    output.println();
+    output.print(LOSS_WARNING);
+    if (emptyCount > 0) {
+      output.printf("  - Every atom, ref and channel of the %d shards with no copy.%n", emptyCount);
+    }
+  }
+
+  private static String describeSource(@Nullable Survivor source) {
+    return source == null
+        ? "nothing: no copy survives"
+        : "the %s on node %d, at log index %d"
+            .formatted(
+                source.isQuarantined() ? "quarantine" : "replica",
+                source.nodeId(),
+                source.lastIndex());
+  }
+}

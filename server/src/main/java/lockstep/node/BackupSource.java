@@ -1,0 +1,121 @@
+package lockstep.node;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import lockstep.admin.AdminReply;
+import lockstep.admin.RecoveryRequest;
+import lockstep.replica.BackupPause;
+import lockstep.shard.StateMachine;
+
+/**
+ * A node's part in one backup: it pauses and captures the shards that it leads, and streams them.
+ */
+final class BackupSource {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** A capture keeps overwritten values in memory, so a stalled backup must not keep it. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+  private final Node node;
+  private final ClusterNode cluster;
+  private final Map<Integer, BackupPause> pauses = new ConcurrentSkipListMap<>();
+  private final Map<Integer, StateMachine.Snapshot> snapshots = new ConcurrentHashMap<>();
+  private final Map<Integer, InputStream> streams = new ConcurrentHashMap<>();
+  private long readCount;
+
+  BackupSource(Node node, ClusterNode cluster) {
+    this.node = node;
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<AdminReply> pauseShards(RecoveryRequest.Pause request) {
+    discardCaptures();
+    long timeoutNanos =
+        Duration.ofMillis(Math.min(request.timeoutMillis(), RecoveryRequest.MAX_PAUSE_MILLIS))
+            .toNanos();
+    return RecoverySession.awaitAll(
+        request.shards().stream()
+            .map(shard -> runOnOwner(shard, () -> pauseShard(shard, timeoutNanos)))
+            .toList());
+  }
+
+  private CompletableFuture<?> pauseShard(int shard, long timeoutNanos) {
+    BackupPause pause = cluster.getHost(shard).pauseForBackup(timeoutNanos);
+    if (pause == null) {
+      return RecoverySession.refuse(
+          "shard " + shard + " has another leader, or another backup is capturing it");
+    }
+    pauses.put(shard, pause);
+    return CompletableFuture.completedFuture(pause);
+  }
+
+  CompletableFuture<AdminReply> captureShards() {
+    List<CompletableFuture<?>> captures = new ArrayList<>();
+    pauses.forEach(
+        (shard, pause) ->
+            captures.add(
+                runOnOwner(
+                    shard,
+                    () ->
+                        pause
+                            .captureSnapshot()
+                            .thenAccept(snapshot -> snapshots.put(shard, snapshot)))));
+    pauses.clear();
+    scheduleIdleCheck();
+    return RecoverySession.awaitAll(captures);
+  }
+
+  CompletableFuture<AdminReply> readChunk(int shard) {
+    readCount++;
+    return RecoverySession.runInBackground(
+        node,
+        () -> {
+          StateMachine.Snapshot snapshot = snapshots.remove(shard);
+          InputStream stream = snapshot != null ? snapshot.openStream() : streams.remove(shard);
+          if (stream == null) {
+            throw new IOException("the capture of shard " + shard + " has expired");
+          }
+          byte[] data = stream.readNBytes(CHUNK_BYTES);
+          if (data.length > 0) {
+            streams.put(shard, stream);
+          }
+          return new AdminReply.Chunk(data);
+        });
+  }
+
+  /** Resumes the paused shards, and frees the captured ones. */
+  void discardCaptures() {
+    pauses.forEach((shard, pause) -> cluster.getOwner(shard).execute(pause::cancel));
+    pauses.clear();
+    snapshots.clear();
+    streams.clear();
+  }
+
+  private void scheduleIdleCheck() {
+    long previousReadCount = readCount;
+    node.getEnvironment()
+        .controlLoop()
+        .schedule(
+            IDLE_TIMEOUT.toNanos(),
+            () -> {
+              if (readCount == previousReadCount) {
+                discardCaptures();
+              } else {
+                scheduleIdleCheck();
+              }
+            });
+  }
+
+  private CompletableFuture<?> runOnOwner(int shard, Supplier<CompletableFuture<?>> step) {
+    return CompletableFuture.completedFuture(shard)
+        .thenComposeAsync(unused -> step.get(), cluster.getOwner(shard)::execute);
+  }
+}

@@ -1,0 +1,105 @@
+package lockstep.node;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import lockstep.admin.AdminReply;
+import lockstep.admin.RecoveryRequest;
+import lockstep.replica.ReplicaContext;
+import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the {@link RecoveryRequest}s of one connection. Runs on the control loop. */
+final class RecoverySession {
+  private final Node node;
+  private final RestoreTarget restore;
+  private @Nullable BackupSource backup;
+  private @Nullable ForceTarget force;
+
+  RecoverySession(Node node) {
+    this.node = node;
+    restore = new RestoreTarget(node);
+  }
+
+  /** Runs {@code task} on the background executor. */
+  static <T> CompletableFuture<T> runInBackground(Node node, ReplicaContext.IoTask<T> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return task.run();
+          } catch (IOException failure) {
+            throw new CompletionException(failure);
+          }
+        },
+        node.getEnvironment().backgroundExecutor());
+  }
+
+  static <T> CompletableFuture<T> refuse(String reason) {
+    return CompletableFuture.failedFuture(new IOException(reason));
+  }
+
+  /** Answers once all {@code steps} have succeeded. */
+  static CompletableFuture<AdminReply> awaitAll(List<? extends CompletableFuture<?>> steps) {
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> new AdminReply.Done());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every outcome.
+  void handleRequest(RecoveryRequest request, Consumer<AdminReply> sender) {
+    CompletableFuture.completedFuture(request)
+        .thenComposeAsync(this::startRequest, node.getEnvironment().controlLoop())
+        .exceptionally(this::createRefusal)
+        .thenAccept(sender);
+  }
+
+  void handleClose() {
+    node.getEnvironment()
+        .controlLoop()
+        .execute(
+            () -> {
+              restore.close();
+              if (backup != null) {
+                backup.discardCaptures();
+              }
+              if (force != null) {
+                force.close();
+              }
+            });
+  }
+
+  private AdminReply createRefusal(Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    if (!(cause instanceof IOException || cause instanceof MalformedDataException)) {
+      node.getEnvironment().supervisor().halt(cause);
+    }
+    return new AdminReply.Refused(String.valueOf(cause.getMessage()));
+  }
+
+  private CompletableFuture<AdminReply> startRequest(RecoveryRequest request) {
+    ClusterNode cluster = node.getCluster();
+    if (request instanceof RecoveryRequest.BeginRestore begin) {
+      return restore.beginRestore(begin.descriptor());
+    } else if (request instanceof RecoveryRequest.Upload upload) {
+      return restore.writeChunk(upload);
+    } else if (cluster == null) {
+      return refuse(Node.NO_CLUSTER_MESSAGE);
+    }
+    if (backup == null || force == null) {
+      backup = new BackupSource(node, cluster);
+      force = new ForceTarget(node, cluster);
+    }
+    if (request instanceof RecoveryRequest.Pause pause) {
+      return backup.pauseShards(pause);
+    } else if (request instanceof RecoveryRequest.Capture) {
+      return backup.captureShards();
+    } else if (request instanceof RecoveryRequest.ReadCapture read) {
+      return backup.readChunk(read.shard());
+    } else if (request instanceof RecoveryRequest.Force forced) {
+      return force.forceShard(forced);
+    }
+    return force.findSurvivors();
+  }
+}

@@ -1,0 +1,116 @@
+package lockstep.recovery;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import lockstep.protocol.Limits;
+import lockstep.shard.state.ShardState;
+import lockstep.wire.MalformedDataException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A backup whose content has been verified: a ZIP archive of {@value #MANIFEST_ENTRY} and one
+ * snapshot per shard.
+ */
+public record BackupFile(Path path, int shardCount) {
+  static final String MANIFEST_ENTRY = "backup.properties";
+  static final String VERSION_KEY = "format-version";
+  static final String SHARD_COUNT_KEY = "shard-count";
+  static final int FORMAT_VERSION = 1;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
+
+  private interface EntryParser<T> {
+    T parse(InputStream input) throws IOException;
+  }
+
+  /** Checks every checksum of the backup at {@code path}, and that every shard can be loaded. */
+  public static BackupFile verify(Path path) throws IOException {
+    Properties manifest = new Properties();
+    int shardCount =
+        readEntry(
+            path,
+            MANIFEST_ENTRY,
+            input -> {
+              manifest.load(input);
+              return parseShardCount(manifest);
+            });
+    BackupFile file = new BackupFile(path, shardCount);
+    Progress progress = new Progress("Verified", shardCount);
+    for (int shard = 0; shard < shardCount; shard++) {
+      file.readState(shard);
+      progress.countShard();
+    }
+    LOGGER.info(
+        "{} holds cluster {} as of {}",
+        path,
+        manifest.getProperty("cluster-id"),
+        manifest.getProperty("time"));
+    return file;
+  }
+
+  private static int parseShardCount(Properties manifest) throws IOException {
+    String version = manifest.getProperty(VERSION_KEY);
+    if (!Integer.toString(FORMAT_VERSION).equals(version)) {
+      throw new IOException(
+          "it has format version %s, and this release reads version %d: use the release that wrote it, or a later one"
+              .formatted(version, FORMAT_VERSION));
+    }
+    int shardCount = Integer.parseInt(manifest.getProperty(SHARD_COUNT_KEY, ""));
+    if (shardCount < 1 || shardCount > Limits.MAX_SHARD_COUNT) {
+      throw new IOException("its shard count " + shardCount + " is out of range");
+    }
+    return shardCount;
+  }
+
+  static String getEntryName(int shard) {
+    return "shard-" + shard;
+  }
+
+  /** Loads the state of {@code shard} as it was captured, with its sessions. */
+  public ShardState readState(int shard) throws IOException {
+    return readEntry(
+        path,
+        getEntryName(shard),
+        input -> {
+          ShardState state = new ShardState(shard, shardCount);
+          state.restoreSnapshot(input);
+          return state;
+        });
+  }
+
+  /** Checks the entry's checksum, which {@link ZipFile} does not, before it parses any byte. */
+  private static <T> T readEntry(Path path, String name, EntryParser<T> parser) throws IOException {
+    try (ZipFile archive = new ZipFile(path.toFile())) {
+      ZipEntry entry = archive.getEntry(name);
+      if (entry == null) {
+        throw new IOException("its entry " + name + " is missing");
+      }
+      CRC32 checksum = new CRC32();
+      new CheckedInputStream(archive.getInputStream(entry), checksum)
+          .transferTo(OutputStream.nullOutputStream());
+      if (checksum.getValue() != entry.getCrc()) {
+        throw new IOException("its entry " + name + " fails its checksum");
+      }
+      return parser.parse(new BufferedInputStream(archive.getInputStream(entry)));
+    } catch (NoSuchFileException missing) {
+      throw new IOException("the backup " + path + " does not exist", missing);
+    } catch (ZipException | EOFException damage) {
+      throw new IOException(
+          path + " is truncated, damaged or not a backup (" + damage.getMessage() + ")", damage);
+    } catch (IOException | MalformedDataException | IllegalArgumentException failure) {
+      throw new IOException("cannot use the backup " + path + ": " + failure.getMessage(), failure);
+    }
+  }
+}

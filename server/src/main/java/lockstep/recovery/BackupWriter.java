@@ -1,0 +1,117 @@
+package lockstep.recovery;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import lockstep.cluster.ClusterDescriptor;
+
+/**
+ * Writes a {@link BackupFile} under a temporary name, which only its owner can read. Every failure
+ * is an {@link UncheckedIOException}, so that no caller takes it for a server's and retries.
+ */
+final class BackupWriter implements AutoCloseable {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private interface Write {
+    void run() throws IOException;
+  }
+
+  private final Path target;
+  private final Path temporary;
+  private final FileChannel channel;
+  private final ZipOutputStream archive;
+
+  BackupWriter(Path target) {
+    this.target = target.toAbsolutePath();
+    try {
+      if (Files.exists(target) && !Files.isRegularFile(target)) {
+        throw new IOException("it is not a regular file");
+      }
+      temporary =
+          Files.createTempFile(this.target.getParent(), target.getFileName() + ".", ".partial");
+      temporary.toFile().deleteOnExit();
+      channel = FileChannel.open(temporary, StandardOpenOption.WRITE);
+    } catch (IOException failure) {
+      throw describeFailure(target, failure);
+    }
+    archive =
+        new ZipOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+    archive.setLevel(Deflater.BEST_SPEED);
+  }
+
+  void writeManifest(ClusterDescriptor descriptor, Instant time) {
+    String manifest =
+        String.join(
+            "\n",
+            BackupFile.VERSION_KEY + "=" + BackupFile.FORMAT_VERSION,
+            BackupFile.SHARD_COUNT_KEY + "=" + descriptor.shardCount(),
+            "cluster-id=" + Long.toHexString(descriptor.clusterId()),
+            "time=" + time,
+            "");
+    runWrite(() -> archive.putNextEntry(new ZipEntry(BackupFile.MANIFEST_ENTRY)));
+    writeData(manifest.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  void startShard(int shard) {
+    runWrite(() -> archive.putNextEntry(new ZipEntry(BackupFile.getEntryName(shard))));
+  }
+
+  void writeData(byte[] data) {
+    runWrite(() -> archive.write(data));
+  }
+
+  /** Makes the file durable, and gives it its final name. */
+  void publish() {
+    runWrite(
+        () -> {
+          archive.finish();
+          archive.flush();
+          channel.force(true);
+          Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+          try (FileChannel directory =
+              FileChannel.open(target.getParent(), StandardOpenOption.READ)) {
+            directory.force(true);
+          }
+        });
+  }
+
+  /** Deletes the file, unless it is published. */
+  @Override
+  public void close() {
+    runWrite(
+        () -> {
+          Files.deleteIfExists(temporary);
+          archive.close();
+        });
+  }
+
+  private void runWrite(Write write) {
+    try {
+      write.run();
+    } catch (IOException failure) {
+      throw describeFailure(target, failure);
+    }
+  }
+
+  private static UncheckedIOException describeFailure(Path target, IOException failure) {
+    return new UncheckedIOException(
+        "cannot write "
+            + target
+            + " ("
+            + failure
+            + "): choose a file in a writable directory with enough space",
+        failure);
+  }
+}

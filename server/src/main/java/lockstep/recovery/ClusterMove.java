@@ -1,0 +1,64 @@
+package lockstep.recovery;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.storage.DirectoryAdoption;
+import lockstep.storage.FileDisk;
+import lockstep.transport.Address;
+
+/** Prepares the copied data directories of a stopped cluster for their servers. */
+public final class ClusterMove {
+  /** {@code wasQuarantined}: a server had been started on the copy, and its files are back. */
+  public record Adopted(int nodeId, long clusterId, boolean wasQuarantined) {}
+
+  private ClusterMove() {}
+
+  /** Verifies and adopts {@code directory}, and gives the nodes in {@code addresses} new ones. */
+  public static Adopted adoptDirectory(Path directory, Map<Integer, Address> addresses)
+      throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw new IOException(directory + " is not a directory: name a server's data directory");
+    }
+    try (FileDisk disk = FileDisk.open(directory)) {
+      DirectoryAdoption adoption = DirectoryAdoption.prepare(disk);
+      ClusterDescriptor descriptor =
+          changeAddresses(ClusterDescriptor.CODEC.decode(adoption.getDescriptor()), addresses);
+      adoption.commit(ClusterDescriptor.CODEC.encode(descriptor));
+      return new Adopted(adoption.getNodeId(), descriptor.clusterId(), adoption.isQuarantined());
+    } catch (IOException failure) {
+      throw new IOException("cannot adopt " + directory + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private static ClusterDescriptor changeAddresses(
+      ClusterDescriptor descriptor, Map<Integer, Address> addresses) {
+    List<ClusterDescriptor.NodeDescriptor> changedNodes = new ArrayList<>();
+    addresses.forEach(
+        (nodeId, address) -> {
+          ClusterDescriptor.NodeDescriptor node = descriptor.findNode(nodeId);
+          if (node == null) {
+            throw new IllegalArgumentException("the cluster has no node " + nodeId);
+          } else if (!node.address().equals(address)) {
+            changedNodes.add(
+                new ClusterDescriptor.NodeDescriptor(
+                    nodeId, address, node.zone(), node.state(), node.version() + 1));
+          }
+        });
+    ClusterDescriptor changed = descriptor.merge(changedNodes);
+    Set<Address> usedAddresses = new HashSet<>();
+    for (ClusterDescriptor.NodeDescriptor node : changed.getCurrentNodes()) {
+      if (!usedAddresses.add(node.address())) {
+        throw new IllegalArgumentException(
+            "two nodes would have the address " + node.address() + ": give each its own");
+      }
+    }
+    return changed;
+  }
+}

@@ -1,0 +1,78 @@
+package lockstep.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import lockstep.admin.AdminRequest;
+import lockstep.admin.RecoveryRequest;
+import lockstep.admin.client.AdminConnection;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ClusterLayout;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Placement;
+import lockstep.shard.state.ShardState;
+import lockstep.shard.state.StateRecovery;
+
+/**
+ * Creates a cluster with a new id from a backup. It exists only once every replica has its state.
+ */
+public final class ClusterRestore {
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+
+  private ClusterRestore() {}
+
+  /** Restores to all the seed servers of {@code admin}, which must not belong to a cluster. */
+  public static ClusterDescriptor restoreCluster(
+      ClusterAdmin admin, BackupFile backup, ClusterLayout layout) throws IOException {
+    if (layout.shardCount() != null && layout.shardCount() != backup.shardCount()) {
+      throw new IllegalArgumentException(
+          "the backup has %d shards, which cannot change to %d: omit --shards"
+              .formatted(backup.shardCount(), layout.shardCount()));
+    }
+    ClusterDescriptor descriptor =
+        admin.planNewCluster(new ClusterLayout(backup.shardCount(), layout.replicaCount()));
+    Map<Integer, AdminConnection> connections = new TreeMap<>();
+    try {
+      // In the order of node ids, like a creation, which the first server therefore refuses.
+      for (ClusterDescriptor.NodeDescriptor node : descriptor.nodes()) {
+        AdminConnection connection = admin.connect(node.address());
+        connections.put(node.nodeId(), connection);
+        connection.startStep(new RecoveryRequest.BeginRestore(descriptor), STEP_TIMEOUT).await();
+      }
+      Progress progress = new Progress("Restored", backup.shardCount());
+      for (int shard = 0; shard < backup.shardCount(); shard++) {
+        List<AdminConnection> replicas =
+            Placement.getInitialMembership(descriptor, shard).members().stream()
+                .map(member -> requireNonNull(connections.get(member.nodeId())))
+                .toList();
+        uploadState(backup.readState(shard), replicas, progress);
+      }
+    } finally {
+      connections.values().forEach(AdminConnection::close);
+    }
+    for (ClusterDescriptor.NodeDescriptor node : descriptor.nodes()) {
+      admin.sendRequest(node.address(), new AdminRequest.CreateCluster(descriptor));
+    }
+    return descriptor;
+  }
+
+  private static void uploadState(
+      ShardState state, List<AdminConnection> replicas, Progress progress) throws IOException {
+    StateRecovery.closeSessions(state);
+    InputStream input = state.captureSnapshot().openStream();
+    byte[] data;
+    do {
+      data = input.readNBytes(CHUNK_BYTES);
+      RecoveryRequest upload = new RecoveryRequest.Upload(state.shard, data);
+      AdminConnection.runStep(replicas, connection -> upload, STEP_TIMEOUT);
+      progress.countBytes(data.length);
+    } while (data.length > 0);
+    progress.countShard();
+  }
+}

@@ -1,0 +1,184 @@
+package lockstep.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import lockstep.admin.AdminReply;
+import lockstep.admin.RecoveryRequest;
+import lockstep.admin.Survivor;
+import lockstep.admin.client.AdminConnection;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ClusterStatus;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.raft.Member;
+import lockstep.shard.link.Epochs;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and carries out the recovery of every shard that has lost its majority. */
+public final class ForcedRecovery implements Closeable {
+  /** A server may first have to read all its quarantined files. */
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Raft's order of logs. A running replica is preferred to an equal quarantined one. */
+  private static final Comparator<Survivor> BY_RECENCY =
+      Comparator.comparingLong(Survivor::lastTerm)
+          .thenComparingLong(Survivor::lastIndex)
+          .thenComparing(Survivor::condition);
+
+  /**
+   * The recovery of one shard.
+   *
+   * @param nodeId the node that becomes its only voter
+   * @param source null if no copy of the shard survives
+   * @param lostNodeIds the nodes whose voting replica is gone or quarantined
+   */
+  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds) {}
+
+  private final ClusterAdmin admin;
+  private final ClusterStatus status;
+  private final Map<Integer, AdminConnection> connections = new TreeMap<>();
+  private final List<Step> steps = new ArrayList<>();
+  private int highestEpoch;
+
+  private ForcedRecovery(ClusterAdmin admin) throws IOException {
+    this.admin = admin;
+    status = admin.getStatus();
+  }
+
+  /** Asks every server that is up for its copies, and changes nothing. */
+  public static ForcedRecovery plan(ClusterAdmin admin) throws IOException {
+    ForcedRecovery recovery = new ForcedRecovery(admin);
+    try {
+      if (!recovery.status.hasAllLeaders()) {
+        recovery.planSteps();
+      }
+      return recovery;
+    } catch (IOException failure) {
+      recovery.close();
+      throw failure;
+    }
+  }
+
+  public List<Step> getSteps() {
+    return List.copyOf(steps);
+  }
+
+  /** Returns the state of the cluster when the plan was made. */
+  public ClusterStatus getStatus() {
+    return status;
+  }
+
+  private void planSteps() throws IOException {
+    List<AdminConnection.PendingReply> replies = new ArrayList<>();
+    for (ClusterDescriptor.NodeDescriptor node : status.descriptor().getCurrentNodes()) {
+      AdminReply.NodeStatus answer = status.nodeStatuses().get(node.nodeId());
+      if (answer != null && answer.descriptor() != null) {
+        AdminConnection connection = admin.connect(node.address());
+        connections.put(node.nodeId(), connection);
+        replies.add(connection.startStep(new RecoveryRequest.FindSurvivors(), STEP_TIMEOUT));
+      }
+    }
+    if (connections.isEmpty()) {
+      throw new IOException("no server answered at its address in the cluster's node list");
+    }
+    List<Survivor> survivors = new ArrayList<>();
+    Set<Integer> reachableShards = new HashSet<>();
+    for (AdminConnection.PendingReply reply : replies) {
+      AdminReply.Survivors answer = (AdminReply.Survivors) reply.await();
+      survivors.addAll(answer.survivors());
+      reachableShards.addAll(answer.reachableShards());
+      highestEpoch = Math.max(highestEpoch, answer.highestEpoch());
+    }
+    for (Survivor survivor : survivors) {
+      highestEpoch = Math.max(highestEpoch, Epochs.getEpoch(survivor.lastTerm()));
+    }
+    for (ClusterStatus.Shard shard : status.shards()) {
+      if (shard.leader() == null && !reachableShards.contains(shard.id())) {
+        planStep(shard, survivors.stream().filter(copy -> copy.shard() == shard.id()).toList());
+      }
+    }
+  }
+
+  private void planStep(ClusterStatus.Shard shard, List<Survivor> copies) {
+    // Equal copies are taken in rotation, which spreads the shards over the surviving nodes.
+    Survivor best =
+        copies.stream()
+            .filter(copy -> copy.lastIndex() > 0)
+            .max(
+                BY_RECENCY.thenComparingInt(
+                    copy -> Math.floorMod(copy.nodeId() + shard.id(), connections.size())))
+            .orElse(null);
+    if (canElectLeader(copies)) {
+      return;
+    }
+    if (best == null) {
+      int nodeId = List.copyOf(connections.keySet()).get(shard.id() % connections.size());
+      steps.add(new Step(shard.id(), nodeId, null, shard.replicas()));
+      return;
+    }
+    List<Integer> lostNodeIds =
+        best.membership().getVoters().stream()
+            .filter(voter -> !isRunning(voter, copies))
+            .map(Member::nodeId)
+            .sorted()
+            .toList();
+    steps.add(new Step(shard.id(), best.nodeId(), best, lostNodeIds));
+  }
+
+  /** Returns whether a majority of the voters of the most recent loaded replica is running. */
+  private static boolean canElectLeader(List<Survivor> copies) {
+    return copies.stream()
+        .filter(copy -> !copy.isQuarantined())
+        .max(BY_RECENCY)
+        .map(Survivor::membership)
+        .filter(
+            membership ->
+                membership.getVoters().stream().filter(voter -> isRunning(voter, copies)).count()
+                    >= membership.getQuorumSize())
+        .isPresent();
+  }
+
+  private static boolean isRunning(Member member, List<Survivor> copies) {
+    return copies.stream()
+        .anyMatch(
+            copy ->
+                copy.condition() == Survivor.Condition.RUNNING
+                    && copy.nodeId() == member.nodeId()
+                    && copy.incarnation() == member.incarnation());
+  }
+
+  /** Carries out the steps, and waits until their shards have leaders. */
+  public void execute() throws IOException {
+    Progress progress = new Progress("Forced", steps.size());
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      requireNonNull(connections.get(step.nodeId()))
+          .startStep(
+              new RecoveryRequest.Force(step.shard(), highestEpoch + 1, step.source()),
+              STEP_TIMEOUT)
+          .await();
+      progress.countShard();
+    }
+    admin.awaitStatus(
+        "a leader on every forced shard",
+        LEADER_TIMEOUT,
+        current ->
+            steps.stream().allMatch(step -> current.shards().get(step.shard()).leader() != null));
+  }
+
+  @Override
+  public void close() {
+    connections.values().forEach(AdminConnection::close);
+  }
+}

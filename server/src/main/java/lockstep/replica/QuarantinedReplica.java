@@ -1,0 +1,74 @@
+package lockstep.replica;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Placement;
+import lockstep.raft.LogPrefix;
+import lockstep.raft.RaftLog;
+import lockstep.shard.StateMachine;
+import lockstep.shard.StateMachineFactory;
+import lockstep.storage.DamagedStorageException;
+import lockstep.storage.InactiveStorage;
+import org.slf4j.LoggerFactory;
+
+/** What a discarded incarnation of the data directory holds of one shard. Its methods block. */
+public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix base, RaftLog log) {
+  /** Returns the replicas of {@code storage} whose log, as far as it is intact, fits a snapshot. */
+  public static List<QuarantinedReplica> readAll(
+      InactiveStorage storage, ClusterDescriptor descriptor) throws IOException {
+    WalReplay replay = new WalReplay();
+    storage.replayIntactRecords(replay);
+    List<Integer> shardsWithSnapshot = storage.getSnapshots().listShards();
+    List<QuarantinedReplica> replicas = new ArrayList<>();
+    for (int shard = 0; shard < descriptor.shardCount(); shard++) {
+      try {
+        RecoveredShard recovered =
+            replay.finishShard(
+                descriptor,
+                shardsWithSnapshot.contains(shard) ? storage.getSnapshots() : null,
+                shard);
+        LogPrefix base =
+            Objects.requireNonNullElse(
+                recovered.snapshot(),
+                new LogPrefix(0, 0, Placement.getInitialMembership(descriptor, shard)));
+        RaftLog log = Objects.requireNonNullElse(recovered.log(), new RaftLog(base));
+        if (recovered.snapshot() != null) {
+          try (InputStream input = storage.getSnapshots().open(shard)) {
+            input.transferTo(OutputStream.nullOutputStream());
+          }
+        }
+        if (!(recovered.identity() instanceof WalRecord.Tombstone) && log.getLastIndex() > 0) {
+          replicas.add(new QuarantinedReplica(storage, shard, base, log));
+        }
+      } catch (DamagedStorageException damage) {
+        LoggerFactory.getLogger(QuarantinedReplica.class)
+            .warn("shard {}: a quarantined copy is unusable: {}", shard, damage.getMessage());
+      }
+    }
+    return replicas;
+  }
+
+  /** Returns the state after the last entry, committed or not. */
+  public StateMachine loadState(StateMachineFactory factory, int shardCount) throws IOException {
+    StateMachine machine = factory.createEmpty(shard, shardCount);
+    if (base.index() > 0) {
+      try (InputStream input = storage.getSnapshots().open(shard)) {
+        SnapshotFormat.readPrefix(input);
+        machine = factory.restore(shard, shardCount, input);
+      }
+    }
+    long[] positions = log.getPositions(base.index() + 1, log.getLastIndex() + 1);
+    for (int offset = 0; offset < positions.length; offset++) {
+      ReplicaState.applyEntry(
+          machine,
+          base.index() + 1 + offset,
+          ReplicaState.decodeEntry(storage.readRecord(positions[offset]), positions[offset]));
+    }
+    return machine;
+  }
+}

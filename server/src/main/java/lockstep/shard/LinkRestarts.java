@@ -1,0 +1,48 @@
+package lockstep.shard;
+
+import lockstep.shard.link.Epochs;
+import lockstep.shard.state.Command;
+
+/**
+ * Moves links to a new epoch after a forced recovery, and keeps out the messages of other epochs.
+ */
+final class LinkRestarts {
+  private final LeaderLog log;
+  private final LinkTransport transport;
+  private final CoordinatorLeader coordinator;
+
+  LinkRestarts(LeaderLog log, LinkTransport transport, CoordinatorLeader coordinator) {
+    this.log = log;
+    this.transport = transport;
+    this.coordinator = coordinator;
+  }
+
+  /** Returns whether {@code message} needs no further handling. */
+  boolean consumeMessage(int source, LinkMessage message) {
+    int linkEpoch = log.state.links.getLink(source).getEpoch();
+    if (message instanceof LinkMessage.Deliver deliver) {
+      return Epochs.getEpoch(deliver.sequence()) != linkEpoch;
+    } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
+      return Epochs.getEpoch(acknowledgement.receivedCount()) != linkEpoch;
+    } else if (message instanceof LinkMessage.Restart restart) {
+      if (restart.epoch() > linkEpoch) {
+        // What the other shard reported to these attempts may be part of what it has lost.
+        coordinator.parkAttempts(source);
+        log.appendCommand(new Command.RestartLink(source, restart.epoch()));
+        transport.restartPeer(source);
+      }
+      return true;
+    }
+    return false;
+  }
+
+  /** Announces this shard's epoch on each link that has had no acknowledgement in it. */
+  void handleTick() {
+    int epoch = log.state.links.getOwnEpoch();
+    for (int shard = 0; epoch > 0 && shard < log.state.shardCount; shard++) {
+      if (log.state.links.getLink(shard).getFirstOutboxSequence() == Epochs.getBase(epoch)) {
+        log.context.sendToShard(shard, new LinkMessage.Restart(epoch));
+      }
+    }
+  }
+}

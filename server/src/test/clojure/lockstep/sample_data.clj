@@ -1,0 +1,93 @@
+(ns lockstep.sample-data
+  "A small application state, which the tests of recovery write before a fault and check after it."
+  (:require [clojure.core.async :as a]
+            [lockstep.async :as lsa]
+            [lockstep.core :as ls])
+  (:import (lockstep.protocol ObjectName)))
+
+(set! *warn-on-reflection* true)
+
+(def ^:private object-count 24)
+
+(def ^:private task-count 10)
+
+(defn connect [servers]
+  (ls/connect servers))
+
+(defn- create-value [index]
+  {:index index :tags #{:a :b} :ratio 1/3 :text (apply str (repeat 200 index))})
+
+(defn- get-accounts [client]
+  (mapv #(ls/ref client (str "account/" %)) (range object-count)))
+
+(defn- check-equal [subject expected actual]
+  (when (not= expected actual)
+    (throw (AssertionError. (str subject ": expected " (pr-str expected) ", found " (pr-str actual))))))
+
+(defn- take-task! [tasks]
+  (first (a/alts!! [tasks (a/timeout 30000)])))
+
+(defn rotate-balances!
+  "Moves 1 from each account to the next, in one transaction each. It leaves all balances equal."
+  [client]
+  (let [accounts (get-accounts client)]
+    (doseq [[from to] (map vector accounts (rest (cycle accounts)))]
+      (ls/dosync (alter from dec) (alter to inc)))))
+
+(defn write-data!
+  "Creates atoms, refs with a validator, and a channel of which `client` holds three values."
+  [client]
+  (let [minimum 0]
+    (dotimes [index object-count]
+      (ls/atom client (str "atom/" index) (create-value index) :meta {:owner index})
+      (ls/ref client (str "account/" index) 100 :validator (fn [balance] (>= balance minimum)))))
+  (rotate-balances! client)
+  (let [tasks (lsa/chan client "tasks" 100)]
+    (dotimes [index task-count]
+      (a/>!! tasks index))
+    (dotimes [_ 3]
+      (take-task! tasks))))
+
+(defn check-objects
+  "Throws unless the atoms and refs are as `write-data!` left them, and accept transactions."
+  [client]
+  (dotimes [index object-count]
+    (let [handle (ls/atom client (str "atom/" index))]
+      (check-equal "an atom" [(create-value index) {:owner index}] [@handle (meta handle)])))
+  (rotate-balances! client)
+  (doseq [account (get-accounts client)]
+    (check-equal "an overdraft" :refused (try
+                                           (ls/dosync (alter account - 101))
+                                           (catch IllegalStateException _ :refused)))
+    (check-equal "a balance" 100 @account)))
+
+(defn check-tasks
+  "Takes every task, and throws unless each arrives once."
+  [client]
+  (let [tasks (lsa/chan client "tasks" 100)
+        values (vec (repeatedly task-count #(take-task! tasks)))]
+    (check-equal "the tasks" (range task-count) (sort values))
+    (check-equal "a further task" nil (a/poll! tasks))
+    (run! #(lsa/ack! tasks %) values)))
+
+(defn- get-counters
+  "Returns a ref on each shard, in shard order."
+  [client shard-count]
+  (mapv (fn [shard]
+          (->> (map #(str "counter/" %) (range))
+               (filter #(= shard (.getShard (ObjectName/of ^String %) (int shard-count))))
+               first
+               (ls/ref client)))
+        (range shard-count)))
+
+(defn create-counters! [client shard-count]
+  (run! #(ls/create! % 0) (get-counters client shard-count)))
+
+(defn increment-counters!
+  "Increments the counters of shards 0, 1 and 2 in one transaction."
+  [client]
+  (let [[x y z] (get-counters client 3)]
+    (ls/dosync (alter x inc) (alter y inc) (alter z inc))))
+
+(defn read-counters [client shard-count]
+  (mapv deref (get-counters client shard-count)))

@@ -1,0 +1,179 @@
+package lockstep.cli;
+
+import static java.util.Objects.requireNonNull;
+import static lockstep.cli.CommandOutcome.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import lockstep.admin.RecoveryRequest;
+import lockstep.admin.client.AdminConnection;
+import lockstep.admin.client.ClusterLayout;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.local.LocalCluster;
+import lockstep.recovery.BackupFile;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class BackupCommandTest {
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
+  @TempDir Path directory;
+
+  private Path writeSampleBackup() throws IOException {
+    Path file = directory.resolve("sample.backup");
+    try (TestCluster cluster = TestCluster.start();
+        SampleClient client = new SampleClient(cluster)) {
+      client.call("write-data!");
+      assertThat(
+              runCommand("backup", "--servers", cluster.getServerList(), "--output", file)
+                  .requireOutput())
+          .contains("8 shards");
+      runCommand("init", "--servers", cluster.getServerList(), "--restore", file)
+          .assertFailure(1, "already belong to a cluster");
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", directory)
+          .assertFailure(1, "not a regular file");
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files).containsExactly(file);
+    }
+    return file;
+  }
+
+  private static void emptyServers(LocalCluster cluster) throws IOException {
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      cluster.kill(nodeId);
+      TestCluster.deleteRecursively(cluster.getDataDirectory(nodeId));
+    }
+    restartServers(cluster);
+  }
+
+  private static void restartServers(LocalCluster cluster) throws IOException {
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      cluster.restart(nodeId);
+    }
+  }
+
+  @Test
+  void restoreRefusesDamageAndSurvivesInterruption() throws IOException {
+    Path file = writeSampleBackup();
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(4))) {
+      emptyServers(cluster);
+      String servers = cluster.getServerList();
+      checkDamagedFiles(file, servers);
+      runCommand("init", "--servers", servers, "--restore", file, "--shards", 9)
+          .assertFailure(2, "the backup has 8 shards");
+
+      interruptRestore(cluster);
+      restartServers(cluster);
+      runCommand("status", "--servers", servers).assertFailure(1, "no cluster yet");
+      runCommand("init", "--servers", servers).assertFailure(1, "incomplete restore");
+
+      runCommand("init", "--servers", servers, "--restore", file).requireOutput();
+      cluster.kill(3);
+      TestCluster.deleteRecursively(cluster.getDataDirectory(3));
+      restartServers(cluster);
+      cluster.awaitHealthy();
+      cluster.kill(0);
+      SampleClient.checkData(cluster);
+    }
+  }
+
+  /** Leaves one complete upload, which is not a valid state, and one incomplete one. */
+  private static void interruptRestore(LocalCluster cluster) throws IOException {
+    ClusterDescriptor descriptor = cluster.getAdmin().planNewCluster(new ClusterLayout(8, null));
+    try (AdminConnection connection = cluster.getAdmin().connect(cluster.getAddresses().get(0))) {
+      for (RecoveryRequest step :
+          List.of(
+              new RecoveryRequest.BeginRestore(descriptor),
+              new RecoveryRequest.Upload(0, new byte[10]),
+              new RecoveryRequest.Upload(0, new byte[0]),
+              new RecoveryRequest.Upload(1, new byte[10]))) {
+        connection.startStep(step, STEP_TIMEOUT).await();
+      }
+    }
+  }
+
+  private void checkDamagedFiles(Path file, String servers) throws IOException {
+    Path damaged = directory.resolve("damaged.backup");
+    runCommand("init", "--servers", servers, "--restore", damaged)
+        .assertFailure(1, "does not exist");
+    byte[] content = Files.readAllBytes(file);
+    Files.write(damaged, Arrays.copyOf(content, content.length - 1));
+    runCommand("init", "--servers", servers, "--restore", damaged).assertFailure(1, "truncated");
+
+    BackupFile original = BackupFile.verify(file);
+    Random random = new Random(1);
+    int refusalCount = 0;
+    for (int trial = 0; trial < 100; trial++) {
+      byte[] changed = content.clone();
+      changed[random.nextInt(changed.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      Files.write(damaged, changed);
+      try {
+        // The bit may be in a field without meaning, such as a file time.
+        assertThat(encodeStates(BackupFile.verify(damaged))).isEqualTo(encodeStates(original));
+      } catch (IOException refusal) {
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isGreaterThan(50);
+
+    Files.write(damaged, content);
+    try (FileSystem archive = FileSystems.newFileSystem(damaged)) {
+      Files.writeString(archive.getPath("backup.properties"), "format-version=2\n");
+    }
+    runCommand("init", "--servers", servers, "--restore", damaged)
+        .assertFailure(1, "format version 2, and this release reads version 1");
+  }
+
+  private static byte[] encodeStates(BackupFile file) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (int shard = 0; shard < file.shardCount(); shard++) {
+      file.readState(shard).captureSnapshot().openStream().transferTo(output);
+    }
+    return output.toByteArray();
+  }
+
+  @Test
+  void pauseEndsWithoutItsBackupAndThenRefusesToCapture() throws IOException {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        SampleClient client = new SampleClient(cluster);
+        AdminConnection connection = cluster.getAdmin().connect(cluster.getAddresses().get(0))) {
+      connection.startStep(new RecoveryRequest.Pause(List.of(0, 1), 100), STEP_TIMEOUT).await();
+      client.call("create-counters!", 8);
+      assertThatThrownBy(connection.startStep(new RecoveryRequest.Capture(), STEP_TIMEOUT)::await)
+          .hasMessageContaining("resumed before all shards had paused");
+      assertThatThrownBy(
+              connection.startStep(new RecoveryRequest.Pause(List.of(8), 100), STEP_TIMEOUT)::await)
+          .hasMessageContaining("shard 8 is not in 0..7");
+    }
+  }
+
+  @Test
+  void leaderWithoutMajorityDoesNotConfirmItsCapture() throws IOException {
+    try (TestCluster cluster = TestCluster.start()) {
+      int leader = requireNonNull(cluster.awaitHealthy().shards().get(0).leader());
+      try (AdminConnection connection =
+          cluster.getAdmin().connect(cluster.getAddresses().get(leader))) {
+        connection.startStep(new RecoveryRequest.Pause(List.of(0), 2000), STEP_TIMEOUT).await();
+        cluster.kill((leader + 1) % 3);
+        cluster.kill((leader + 2) % 3);
+        assertThatThrownBy(connection.startStep(new RecoveryRequest.Capture(), STEP_TIMEOUT)::await)
+            .hasMessageContaining("shard 0");
+      }
+    }
+  }
+}

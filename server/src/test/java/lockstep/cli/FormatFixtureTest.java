@@ -1,0 +1,162 @@
+package lockstep.cli;
+
+import static lockstep.cli.CommandOutcome.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import lockstep.admin.client.ClusterLayout;
+import lockstep.local.LocalCluster;
+import lockstep.local.LocalClusterOptions;
+import lockstep.recovery.BackupFile;
+import lockstep.testing.TestCluster;
+import lockstep.wire.WireWriter;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the data directories and the backup that format version 1 wrote. Once that version is
+ * released, a failure here means that a change needs a new version and a migration. Until then,
+ * {@code -DregenerateFixture=true} writes the fixture again.
+ */
+@Timeout(180)
+class FormatFixtureTest {
+  private static final Path FIXTURE = Path.of("src/test/resources/format-1.zip");
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void regenerateOnRequest() throws Exception {
+    if (Boolean.getBoolean("regenerateFixture")) {
+      FormatFixture.writeFixture(FIXTURE);
+    }
+  }
+
+  @BeforeEach
+  void extractFixture() throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(FIXTURE)) {
+      Directories.copyTree(archive.getPath("/"), directory);
+    }
+  }
+
+  /** Returns a stopped cluster on free ports, whose data directories are those of the fixture. */
+  private TestCluster installDirectories() throws IOException {
+    TestCluster cluster = TestCluster.start();
+    for (int nodeId = 0; nodeId < FormatFixture.NODE_COUNT; nodeId++) {
+      cluster.kill(nodeId);
+      TestCluster.deleteRecursively(cluster.getDataDirectory(nodeId));
+      Files.move(directory.resolve("node-" + nodeId), cluster.getDataDirectory(nodeId));
+    }
+    return cluster;
+  }
+
+  private static CommandOutcome adoptDirectories(LocalCluster cluster) {
+    List<Object> arguments = new ArrayList<>(List.of("adopt"));
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      arguments.add(cluster.getDataDirectory(nodeId));
+      arguments.add("--address=" + nodeId + "=" + cluster.getAddresses().get(nodeId));
+    }
+    return runCommand(arguments.toArray());
+  }
+
+  private static void startServers(LocalCluster cluster) throws IOException {
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      cluster.restart(nodeId);
+    }
+  }
+
+  private static void checkContent(LocalCluster cluster) throws IOException {
+    cluster.awaitHealthy();
+    try (SampleClient client = new SampleClient(cluster)) {
+      assertThat(client.call("read-counters", 3)).isEqualTo(List.of(2L, 2L, 2L));
+    }
+    SampleClient.checkData(cluster);
+  }
+
+  @Test
+  void opensAdoptedDirectories() throws IOException {
+    try (TestCluster cluster = installDirectories()) {
+      assertThat(adoptDirectories(cluster).requireOutput()).doesNotContain("quarantine");
+      startServers(cluster);
+      checkContent(cluster);
+    }
+  }
+
+  @Test
+  void adoptsCopiesThatWereStartedByMistake() throws IOException {
+    try (TestCluster cluster = installDirectories()) {
+      adoptDirectories(cluster).requireOutput();
+      for (int mistake = 0; mistake < 2; mistake++) {
+        for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+          cluster.kill(nodeId);
+          Directories.replaceByCopy(cluster.getDataDirectory(nodeId));
+        }
+        startServers(cluster);
+      }
+      adoptDirectories(cluster).assertFailure(1, "in use by another server");
+      for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+        cluster.kill(nodeId);
+      }
+      assertThat(adoptDirectories(cluster).requireOutput()).contains("from its quarantine");
+      startServers(cluster);
+      checkContent(cluster);
+    }
+  }
+
+  @Test
+  void restoresBackup() throws IOException {
+    BackupFile backup = BackupFile.verify(directory.resolve(FormatFixture.BACKUP_NAME));
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setLayout(ClusterLayout.DEFAULTS).setBackup(backup))) {
+      SampleClient.checkData(cluster);
+    }
+  }
+
+  @Test
+  void adoptRefusesDamagedCopy() throws IOException {
+    Path node = directory.resolve("node-0");
+    runCommand("adopt", node, "--address", "7=127.0.0.1:1").assertFailure(2, "has no node 7");
+    try (Stream<Path> files = Files.list(node)) {
+      Path snapshot =
+          files
+              .filter(file -> file.toString().matches(".*/snapshot-\\w+-0"))
+              .findAny()
+              .orElseThrow();
+      byte[] content = Files.readAllBytes(snapshot);
+      content[content.length / 2] ^= 1;
+      Files.write(snapshot, content);
+    }
+    runCommand("adopt", node).assertFailure(1, "fails its checksum");
+  }
+
+  @Test
+  void refusesNewerFormatVersion() throws IOException {
+    Path node = directory.resolve("node-0");
+    byte[] content = Files.readAllBytes(node.resolve("node.meta"));
+    content[0]++;
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, 0, content.length - Long.BYTES);
+    WireWriter writer = new WireWriter();
+    writer.writeRaw(content, 0, content.length - Long.BYTES);
+    int truncatedChecksum = (int) checksum.getValue();
+    writer.writeFixedLong(truncatedChecksum);
+    Files.write(node.resolve("node.meta"), writer.toByteArray());
+    String message = "node.meta has format version 2, and this release reads version 1";
+    runCommand("adopt", node).assertFailure(1, message);
+    assertThatThrownBy(
+            () -> LocalCluster.start(new LocalClusterOptions(directory).setInProcess(true)))
+        .hasMessageContaining(message);
+    assertThat(node.resolve("node.meta")).hasBinaryContent(writer.toByteArray());
+  }
+}

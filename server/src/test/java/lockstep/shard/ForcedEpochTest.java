@@ -1,0 +1,162 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.link.LinkCommand;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Forces shards at random points of a run of cross-shard transactions, while messages of earlier
+ * epochs keep arriving. A transaction appends its id to each of its keys.
+ */
+class ForcedEpochTest {
+  private static final int SEED_COUNT = Integer.getInteger("lockstep.shard.seeds", 300);
+
+  private record Transaction(
+      int id, List<ObjectName> keys, TestClient client, long sequence, int epoch) {}
+
+  private static final class Run {
+    final Random random;
+    final ShardFixture fixture;
+    final boolean losesEntries;
+    final List<ObjectName> keys = new ArrayList<>();
+    final List<TestClient> clients = new ArrayList<>();
+    final List<StateMachine> survivors = new ArrayList<>();
+    final List<Transaction> transactions = new ArrayList<>();
+    final Set<Integer> forcedShards = new TreeSet<>();
+    int epoch;
+
+    Run(int seed, boolean losesEntries) {
+      this.losesEntries = losesEntries;
+      random = new Random(seed * 0x9E3779B97F4A7C15L);
+      fixture = new ShardFixture(2 + random.nextInt(3));
+      for (int shard = 0; shard < fixture.shardCount; shard++) {
+        survivors.add(fixture.shards.get(shard).copyCommittedState());
+        clients.add(fixture.connect(shard));
+        keys.add(fixture.createName("first", shard));
+        keys.add(fixture.createName("second", shard));
+      }
+    }
+
+    void runSteps(int stepCount, boolean canForce) {
+      for (int step = 0; step < stepCount; step++) {
+        int shard = random.nextInt(fixture.shardCount);
+        int choice = random.nextInt(200);
+        if (choice < 20) {
+          startTransaction(shard);
+        } else if (choice < 80) {
+          fixture.shards.get(shard).commit();
+        } else if (choice < 180) {
+          deliverMessage();
+        } else if (choice < 194) {
+          fixture.runTick();
+        } else if (choice < 196) {
+          survivors.set(shard, fixture.shards.get(shard).copyCommittedState());
+        } else if (choice < 198) {
+          fixture.failOver(shard);
+          clients.get(shard).reconnect();
+        } else if (canForce) {
+          forceShard(shard);
+        }
+      }
+    }
+
+    void startTransaction(int shard) {
+      List<ObjectName> chosen =
+          random
+              .ints(1 + random.nextInt(3), 0, keys.size())
+              .distinct()
+              .mapToObj(keys::get)
+              .toList();
+      int id = transactions.size();
+      TestClient client = clients.get(shard);
+      long sequence = client.append(id + ",", chosen.toArray(ObjectName[]::new));
+      transactions.add(new Transaction(id, chosen, client, sequence, epoch));
+    }
+
+    void deliverMessage() {
+      if (!fixture.sentMessages.isEmpty() && random.nextInt(20) == 0) {
+        fixture.deliverMessage(
+            fixture.sentMessages.get(random.nextInt(fixture.sentMessages.size())));
+      } else if (!fixture.messagesInFlight.isEmpty()) {
+        fixture.deliverMessage(fixture.messagesInFlight.removeFirst());
+      }
+    }
+
+    void forceShard(int shard) {
+      TestShard target = fixture.shards.get(shard);
+      long previousSessionId = clients.get(shard).sessionId;
+      target.forceState(losesEntries ? survivors.get(shard) : target.copyCommittedState(), ++epoch);
+      fixture.failOver(shard);
+      survivors.set(shard, target.copyCommittedState());
+      clients.set(shard, fixture.connect(shard));
+      assertThat(clients.get(shard).sessionId).isGreaterThan(previousSessionId);
+      forcedShards.add(shard);
+    }
+
+    /** Returns the number of transactions that were applied to only some of their keys. */
+    int checkTransactions() {
+      fixture.advanceTime(Duration.ofSeconds(3));
+      clients.forEach(client -> assertThat(client.unanswered).isEmpty());
+      fixture.checkQuiescence();
+      Map<ObjectName, List<Integer>> idsByKey = new HashMap<>();
+      for (ObjectName key : keys) {
+        idsByKey.put(key, History.parseIds(fixture.readValue(key)));
+        assertThat(idsByKey.get(key)).doesNotHaveDuplicates();
+      }
+      int partialCount = 0;
+      for (Transaction transaction : transactions) {
+        List<ObjectName> missingKeys =
+            transaction.keys().stream()
+                .filter(key -> !idsByKey.get(key).contains(transaction.id()))
+                .toList();
+        boolean isAcknowledged = transaction.client().results.containsKey(transaction.sequence());
+        boolean isPartial =
+            !missingKeys.isEmpty() && missingKeys.size() < transaction.keys().size();
+        partialCount += isPartial ? 1 : 0;
+        if ((isAcknowledged || isPartial) && !missingKeys.isEmpty()) {
+          assertThat(losesEntries && transaction.epoch() < epoch)
+              .as("%s may lack %s", transaction, missingKeys)
+              .isTrue();
+          assertThat(
+                  forcedShards.contains(transaction.client().shard)
+                      || missingKeys.stream()
+                          .allMatch(key -> forcedShards.contains(key.getShard(fixture.shardCount))))
+              .as("%s lacks %s only because of a forced shard", transaction, missingKeys)
+              .isTrue();
+        }
+      }
+      return partialCount;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardsStayLiveAndLoseOnlyWhatTheSurvivorLacks(boolean losesEntries) {
+    int partialCount = 0;
+    long replayCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Run run = new Run(seed, losesEntries);
+      try {
+        run.runSteps(500, true);
+        run.runSteps(200, false);
+        partialCount += run.checkTransactions();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed + " failed", e);
+      }
+      replayCount += run.fixture.countCommands(LinkCommand.Replay.class);
+    }
+    assertThat(replayCount).isGreaterThan(SEED_COUNT / 4);
+    assertThat(partialCount > 0).isEqualTo(losesEntries);
+  }
+}
