@@ -3,6 +3,7 @@ package lockstep.simulation;
 import java.io.PrintWriter;
 import java.util.NavigableMap;
 import java.util.concurrent.Callable;
+import lockstep.simulation.contention.ContentionCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "simulate",
     description = "Run servers and clients in the deterministic simulator, under faults.",
+    subcommands = ContentionCommand.class,
     showDefaultValues = true)
 public final class SimulateCommand implements Callable<Integer> {
   private static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.defaultLogLevel";

@@ -76,16 +76,31 @@ final class PlantedBugs {
             "} else { gateway.sendResult(state, sequence, NOT_APPLIED); } return true;"),
         new PlantedBug(
             "a read ignores a key that is released to a coordinator",
-            "shard.ReleaseWaiters",
-            "Claim claim = findReleasedClaim(read.name());",
-            "Claim claim = null;"),
+            "shard.ReadResponder",
+            "if (!releaseWaiters.isReleased(read.name())) {",
+            "if (true) {"),
         new PlantedBug(
-            "a shard does not raise its clock to the final timestamp",
-            "shard.transaction.ClaimTable",
-            "clock = Math.max(clock, timestamp);",
+            "a read waits for only one of the attempts that share a key",
+            "shard.ReleaseWaiters",
+            "lock != null && lock.isHeldSince(waiter.releaseCount)",
+            "false"),
+        new PlantedBug(
+            "an attempt ignores the writes of others that share its keys",
+            "shard.RemoteWrites",
+            "entry.commandCount > receivedCount ?",
+            "false ?"),
+        new PlantedBug(
+            "an attempt prefers its coordinator's last write to a newer report",
+            "shard.RemoteWrites",
+            "entry.commandCount > receivedCount ?",
+            "entry.commandCount > 0 ?"),
+        new PlantedBug(
+            "a coordinator ignores recalls",
+            "shard.CoordinatorLeader",
+            "part.isRecalled = true;",
             ""),
         new PlantedBug(
-            "a coordinator accepts values from before Sequence",
+            "a coordinator accepts values from before Yield",
             "shard.CoordinatorLeader",
             "|| report.receivedCount() < part.commandCount",
             ""),
@@ -115,10 +130,10 @@ final class PlantedBugs {
             "measureSilence(session, nowNanos) > timeout.toNanos()",
             "(session.client == null || measureSilence(session, nowNanos) > timeout.toNanos())"),
         new PlantedBug(
-            "a snapshot omits the transaction clock",
+            "a snapshot omits locks",
             "shard.transaction.ClaimTable",
-            "clock = snapshot.read(CLOCK_CODEC);",
-            "snapshot.read(CLOCK_CODEC);"),
+            "if (image.isReleased()) {",
+            "if (false) {"),
         new PlantedBug(
             "transactions wait in their queues for a dead shard",
             "replica.Leadership",

@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
@@ -32,9 +34,6 @@ final class CoordinatorLeader {
   /** Attempts with one participant at which further transactions for it are parked. */
   static final int MAX_ATTEMPTS_PER_LINK = 16_384;
 
-  /** New attempts of one transaction because it discovered a busy key. */
-  static final int MAX_RESTARTS = 256;
-
   private static final long QUERY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final LeaderLog log;
@@ -43,6 +42,9 @@ final class CoordinatorLeader {
   private final BundleManager bundles;
   private final LinkTransport transport;
   private final WithheldResults withheldResults;
+  private final KeyScheduler scheduler;
+  private final KeyLoadTracker loads;
+  private final RemoteWrites remoteWrites;
   private final ParkedTransactions parked;
   private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
 
@@ -59,13 +61,18 @@ final class CoordinatorLeader {
       BundleManager bundles,
       LinkTransport transport,
       ProbeResponder probeResponder,
-      WithheldResults withheldResults) {
+      WithheldResults withheldResults,
+      KeyScheduler scheduler,
+      KeyLoadTracker loads) {
     this.log = log;
     this.evaluator = evaluator;
     this.bundles = bundles;
     this.transport = transport;
     this.withheldResults = withheldResults;
+    this.scheduler = scheduler;
+    this.loads = loads;
     state = log.state;
+    remoteWrites = new RemoteWrites(state);
     attemptCountsByShard = new int[state.shardCount];
     parked = new ParkedTransactions(log, probeResponder, this::canBegin);
   }
@@ -81,7 +88,8 @@ final class CoordinatorLeader {
   void startTransaction(LeaderSession session, long sequence, Operation.Transact operation) {
     Evaluation evaluation = null;
     if (isLocalAndFree(operation)) {
-      TransactionView view = new TransactionView(state, operation.deliveries(), null, List.of());
+      TransactionView view =
+          new TransactionView(state, scheduler, operation.deliveries(), null, List.of(), Map.of());
       evaluation = evaluateCall(operation.call(), view);
       if (evaluation instanceof Evaluation.Completed completed) {
         log.appendCommand(
@@ -95,6 +103,7 @@ final class CoordinatorLeader {
     }
     RunningTransaction transaction =
         new RunningTransaction(++lastTransactionId, session, sequence, operation, state, onStopped);
+    transaction.hasRun = evaluation != null;
     if (evaluation instanceof Evaluation.NeedsKeys needs) {
       transaction.growFootprint(needs);
     }
@@ -105,13 +114,13 @@ final class CoordinatorLeader {
   private boolean isLocalAndFree(Operation.Transact operation) {
     for (int index = 0; index < operation.keys().size(); index++) {
       ObjectName key = operation.keys().get(index);
-      if (!state.isLocal(key) || state.claims.findHead(key) != null) {
+      if (!state.isLocal(key) || !scheduler.isAvailable(key, null)) {
         return false;
       }
     }
     for (int index = 0; index < operation.deliveries().size(); index++) {
       DeliveryId delivery = operation.deliveries().get(index);
-      if (!state.isLocal(delivery.channel()) || state.claims.findHead(delivery) != null) {
+      if (!state.isLocal(delivery.channel()) || !scheduler.isAvailable(delivery, null)) {
         return false;
       }
     }
@@ -168,19 +177,34 @@ final class CoordinatorLeader {
         new Command.Begin(
             session.getId(),
             transaction.sequence,
+            scheduler.takeTimestamp(),
             transaction.getFootprint(),
             transaction.canOverflow));
     Claim claim = state.coordinator.getLastClaim();
     transaction.claim = claim;
-    transaction.isFastPathPossible = !claim.isBlocked();
+    trackKeys(transaction);
     transaction.lastCheckNanos = log.context.nanoTime();
     transaction.clearBusyKeys();
-    transaction.addBusyKeys(claim.findBusyKeys());
+    loads.countCoordination(claim.getFootprint().keys());
+    transaction.addBusyKeys(loads.findBusyKeys(claim.getFootprint().keys()));
     attempts.put(claim.getAttemptId(), transaction);
     awaitReports(transaction, transaction.getFootprintsByShard().keySet());
-    if (transaction.parts.isEmpty()) {
+    if (!transaction.parts.isEmpty()) {
+      if (transaction.hasRun) {
+        scheduler.waitLocally(claim, false);
+      }
+    } else if (claim.getFootprint().listLockKeys().isEmpty()) {
       scheduleAttempt(transaction);
+    } else {
+      // Enqueued at once, so that the session's next request cannot overtake it.
+      scheduler.waitLocally(claim, true);
     }
+  }
+
+  private void trackKeys(RunningTransaction transaction) {
+    List<ObjectName> keys = transaction.getFootprint().keys();
+    remoteWrites.addKeys(keys.subList(transaction.trackedKeys.size(), keys.size()));
+    transaction.trackedKeys = keys;
   }
 
   /** Discards what {@code shards} reported before the command that each was just sent. */
@@ -198,29 +222,34 @@ final class CoordinatorLeader {
       }
       part.commandCount = state.links.getLink(shard).getSentCount();
       part.values = null;
+      part.isBlocked = false;
+      part.isRecalled = false;
     }
   }
 
   void handleReport(int source, LinkMessage.Report report) {
     RunningTransaction transaction = attempts.get(report.attemptId());
     RunningTransaction.Part part = transaction == null ? null : transaction.parts.get(source);
-    if (transaction == null
-        || part == null
-        || report.receivedCount() < part.commandCount
-        || part.values != null) {
+    if (transaction == null || part == null || report.receivedCount() < part.commandCount) {
       return;
     }
-    if (report instanceof LinkMessage.Status status) {
-      if (part.timestamp == 0) {
+    if (report instanceof LinkMessage.Recall) {
+      part.isRecalled = true;
+      advanceAttempt(transaction);
+    } else if (part.values != null) {
+      return;
+    } else if (report instanceof LinkMessage.Status status) {
+      scheduler.raiseClock(status.clock());
+      if (!part.hasReported) {
+        part.hasReported = true;
         transaction.addBusyKeys(status.busyKeys());
       }
-      part.timestamp = status.timestamp();
       part.values = status.values();
+      part.valuesReceivedCount = status.receivedCount();
+      part.isBlocked = status.values() == null;
       advanceAttempt(transaction);
     } else if (report instanceof LinkMessage.Oversized) {
       rejectTransaction(transaction, createReadLimitFailure());
-    } else if (transaction.isExtended) {
-      restartTransaction(transaction);
     } else {
       parkTransaction(transaction, null);
     }
@@ -233,11 +262,8 @@ final class CoordinatorLeader {
     }
   }
 
-  void handleUnblocked(Claim claim) {
-    RunningTransaction transaction = attempts.get(claim.getAttemptId());
-    if (transaction != null) {
-      scheduleAttempt(transaction);
-    }
+  void handleRunnable(Claim claim) {
+    advanceAttempt(requireNonNull(attempts.get(claim.getAttemptId())));
   }
 
   private void scheduleAttempt(RunningTransaction transaction) {
@@ -258,22 +284,43 @@ final class CoordinatorLeader {
       return;
     }
     List<LinkMessage.ReleasedValues> remoteValues = transaction.findRemoteValues();
-    if (!transaction.isOrdered) {
-      long timestamp = transaction.findFinalTimestamp();
-      if (timestamp == 0) {
-        return;
-      }
-      transaction.isOrdered = true;
-      if (!transaction.parts.isEmpty()
-          && (!transaction.isFastPathPossible || remoteValues == null)) {
-        log.appendCommand(new Command.Sequence(claim.getAttemptId(), timestamp));
-        awaitReports(transaction, transaction.parts.keySet());
-        return;
-      }
-    }
-    if (remoteValues != null && !claim.isBlocked()) {
+    if (remoteValues != null && scheduler.canRun(claim)) {
       runCall(transaction, claim, remoteValues);
+      return;
     }
+    // An attempt that waits only for reports in transit keeps its recalled keys.
+    boolean hasYielded =
+        (remoteValues != null || transaction.isBlockedRemotely()) && yieldKeys(transaction, claim);
+    boolean isReady = remoteValues != null && !hasYielded;
+    if (isReady || transaction.hasRun) {
+      scheduler.waitLocally(claim, isReady);
+    } else {
+      scheduler.removeWaiter(claim);
+    }
+  }
+
+  /** Gives back the keys that were recalled, and returns whether there were any. */
+  private boolean yieldKeys(RunningTransaction transaction, Claim claim) {
+    boolean hasYielded = false;
+    for (int shard : transaction.parts.keySet().toIntArray()) {
+      if (transaction.parts.get(shard).isRecalled) {
+        log.appendCommand(new Command.Yield(claim.getAttemptId(), shard));
+        awaitReports(transaction, IntSet.of(shard));
+        hasYielded = true;
+      }
+    }
+    return hasYielded;
+  }
+
+  private Map<ObjectName, LinkMessage.KeyState> collectRemoteObjects(
+      RunningTransaction transaction) {
+    Map<ObjectName, LinkMessage.KeyState> objects = new HashMap<>();
+    for (RunningTransaction.Part part : transaction.parts.values()) {
+      for (LinkMessage.KeyState key : requireNonNull(part.values).objects()) {
+        objects.put(key.name(), remoteWrites.getCurrentState(key, part.valuesReceivedCount));
+      }
+    }
+    return objects;
   }
 
   private void runCall(
@@ -287,7 +334,14 @@ final class CoordinatorLeader {
       return;
     }
     TransactionView view =
-        new TransactionView(state, transaction.operation.deliveries(), claim, remoteValues);
+        new TransactionView(
+            state,
+            scheduler,
+            transaction.operation.deliveries(),
+            claim,
+            remoteValues,
+            collectRemoteObjects(transaction));
+    transaction.hasRun = true;
     Evaluation evaluation = evaluateCall(transaction.operation.call(), view);
     if (evaluation instanceof Evaluation.Completed completed) {
       Outcome outcome = Outcomes.createOutcome(completed, view);
@@ -296,6 +350,7 @@ final class CoordinatorLeader {
       }
       forgetAttempt(transaction);
       log.appendCommand(new Command.Execute(claim.getAttemptId(), outcome));
+      remoteWrites.recordWrites(completed.writes());
       withheldResults.trackAttempt(claim.getAttemptId());
     } else if (evaluation instanceof Evaluation.Failed failed) {
       rejectTransaction(transaction, failed.failure());
@@ -330,12 +385,10 @@ final class CoordinatorLeader {
                   + " channels; split it into smaller parts"));
     } else if (!canBegin(transaction)) {
       parkTransaction(transaction, null);
-    } else if (!state.claims.areKeysFree(
-        additionsByShard.getOrDefault(state.shard, Footprint.EMPTY))) {
-      restartTransaction(transaction);
     } else {
       log.appendCommand(new Command.Extend(claim.getAttemptId(), addition));
-      transaction.isExtended = true;
+      trackKeys(transaction);
+      scheduler.waitLocally(claim, false);
       awaitReports(transaction, additionsByShard.keySet());
       scheduleAttempt(transaction);
     }
@@ -352,6 +405,7 @@ final class CoordinatorLeader {
         };
     Integer source = view.findBundleSource(id);
     transaction.isAwaitingBundle = true;
+    scheduler.waitLocally(requireNonNull(transaction.claim), false);
     if (bundles.markUsed(id)) {
       bundles.loadBundle(id, resume);
     } else if (source == null) {
@@ -365,21 +419,6 @@ final class CoordinatorLeader {
     } else {
       parkTransaction(transaction, null);
     }
-  }
-
-  private void restartTransaction(RunningTransaction transaction) {
-    if (++transaction.restartCount > MAX_RESTARTS) {
-      rejectTransaction(
-          transaction,
-          new Result.Failed(
-              FailureKind.LIMIT_EXCEEDED,
-              "the transaction discovered a busy key more than "
-                  + MAX_RESTARTS
-                  + " times; let its body capture the refs that it uses"));
-      return;
-    }
-    cancelAttempt(transaction);
-    beginAttempt(transaction);
   }
 
   private void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
@@ -417,6 +456,7 @@ final class CoordinatorLeader {
       for (IntIterator shards = transaction.parts.keySet().iterator(); shards.hasNext(); ) {
         attemptCountsByShard[shards.nextInt()]--;
       }
+      remoteWrites.removeKeys(transaction.trackedKeys);
       transaction.resetAttempt();
     }
   }

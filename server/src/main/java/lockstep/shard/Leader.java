@@ -20,6 +20,8 @@ import lockstep.shard.transaction.ClaimTable;
 /** Routes the inputs of one term to the components that handle them. */
 final class Leader implements ShardLeader {
   private final LeaderLog log;
+  private final KeyLoadTracker loads;
+  private final KeyScheduler scheduler;
   private final SessionGateway gateway;
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
@@ -37,7 +39,9 @@ final class Leader implements ShardLeader {
 
   Leader(ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
     log = new LeaderLog(state, context);
-    gateway = new SessionGateway(log, options);
+    loads = new KeyLoadTracker(context);
+    scheduler = new KeyScheduler(log, new SchedulerEvents());
+    gateway = new SessionGateway(log, options, loads);
     bundles = new BundleManager(log, evaluator);
     releaseWaiters = new ReleaseWaiters(log);
     reads = new ReadResponder(log, releaseWaiters);
@@ -45,10 +49,11 @@ final class Leader implements ShardLeader {
     watches = new WatchStreams(log, gateway);
     transport = new LinkTransport(log);
     probeResponder = new ProbeResponder(log, this::sendProbeReply);
-    participant = new ParticipantLeader(log, transport);
+    participant = new ParticipantLeader(log, transport, scheduler, loads);
     withheldResults = new WithheldResults(log, transport);
     coordinator =
-        new CoordinatorLeader(log, evaluator, bundles, transport, probeResponder, withheldResults);
+        new CoordinatorLeader(
+            log, evaluator, bundles, transport, probeResponder, withheldResults, scheduler, loads);
     admission = new RequestAdmission(log, gateway, bundles, releaseWaiters, watches, coordinator);
 
     linkRestarts = new LinkRestarts(log, transport, coordinator);
@@ -132,6 +137,7 @@ final class Leader implements ShardLeader {
   @Override
   public void handleTick() {
     startTerm();
+    loads.handleTick();
     gateway.handleTick();
     watches.handleTick();
     reads.handleTick();
@@ -177,10 +183,10 @@ final class Leader implements ShardLeader {
     }
   }
 
-  private final class ClaimEvents implements ClaimTable.Listener {
+  private final class SchedulerEvents implements KeyScheduler.Listener {
     @Override
-    public void onUnblocked(Claim claim) {
-      coordinator.handleUnblocked(claim);
+    public void onRunnable(Claim claim) {
+      coordinator.handleRunnable(claim);
     }
 
     @Override
@@ -189,8 +195,21 @@ final class Leader implements ShardLeader {
     }
 
     @Override
+    public void onRecalled(Claim claim) {
+      participant.sendRecall(claim);
+    }
+  }
+
+  private final class ClaimEvents implements ClaimTable.Listener {
+    @Override
     public void onReleaseEnded(Claim claim) {
       releaseWaiters.resumeWaiters(claim);
+      scheduler.handleReleaseEnded(claim);
+    }
+
+    @Override
+    public void onRemoved(Claim claim) {
+      scheduler.removeWaiter(claim);
     }
   }
 

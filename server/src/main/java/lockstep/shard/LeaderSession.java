@@ -36,6 +36,9 @@ final class LeaderSession {
   /** The sequence numbers of the abandons in {@link #waitingMessages}. */
   final LongOpenHashSet abandonedSequences = new LongOpenHashSet(0);
 
+  /** The version of the list of busiest keys that a reply last carried. */
+  long keyListVersion;
+
   long waitingBytes;
   boolean isRetryScheduled;
   @Nullable BundleId awaitedBundle;

@@ -44,15 +44,16 @@ public sealed interface LinkMessage {
   record Query(long attemptId) implements LinkMessage {}
 
   /**
-   * The participant holds the attempt at {@code timestamp}.
+   * The participant has the attempt.
    *
-   * @param values present if the attempt is released
+   * @param clock the highest timestamp that the participant has seen
+   * @param values present if the attempt is released; otherwise it waits for a key
    */
   @Tag(4)
   record Status(
       long receivedCount,
       long attemptId,
-      long timestamp,
+      long clock,
       @Nullable ReleasedValues values,
       List<KeyLoad> busyKeys)
       implements Report {}
@@ -89,7 +90,11 @@ public sealed interface LinkMessage {
   @Tag(20)
   record Restart(int epoch) implements LinkMessage {}
 
-  /** What an attempt may read on a participant. It stays true until the attempt ends. */
+  /** An older attempt waits for a released key, so this one must execute or yield. */
+  @Tag(11)
+  record Recall(long receivedCount, long attemptId) implements Report {}
+
+  /** What an attempt may read on a participant. Only its coordinator can change the objects. */
   record ReleasedValues(
       List<KeyState> objects, List<DeliveryId> revokedDeliveries, List<Reservation> reservations) {
     long countBytes() {

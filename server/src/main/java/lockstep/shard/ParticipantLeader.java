@@ -13,6 +13,7 @@ import lockstep.shard.link.LinkCommand;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
+import lockstep.shard.transaction.KeyLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,15 @@ final class ParticipantLeader {
 
   private final LeaderLog log;
   private final LinkTransport transport;
+  private final KeyScheduler scheduler;
+  private final KeyLoadTracker loads;
   private final ShardState state;
   private long lastWithdrawalNanos;
 
-  ParticipantLeader(LeaderLog log, LinkTransport transport) {
+  ParticipantLeader(
+      LeaderLog log, LinkTransport transport, KeyScheduler scheduler, KeyLoadTracker loads) {
+    this.scheduler = scheduler;
+    this.loads = loads;
     this.log = log;
     this.transport = transport;
     state = log.state;
@@ -35,30 +41,42 @@ final class ParticipantLeader {
 
   /** Returns whether a key of {@code footprint} is released to a shard that is unreachable. */
   static boolean hasStuckKey(LeaderLog log, Footprint footprint) {
-    return log.state.claims.hasHead(
-        footprint,
-        head -> head.isReleased() && !log.context.isShardReachable(head.getCoordinator()));
+    for (Object key : footprint.listLockKeys()) {
+      KeyLock lock = log.state.claims.findLock(key);
+      if (lock != null && !log.context.isShardReachable(lock.getCoordinator())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<ObjectName> findStuckKeys(int limit) {
     return findUnreachableClaims()
         .filter(Claim::isReleased)
         .flatMap(claim -> claim.getFootprint().keys().stream())
+        .distinct()
         .limit(limit)
         .toList();
   }
 
   private Stream<Claim> findUnreachableClaims() {
-    return Arrays.stream(state.claims.findRemoteCoordinators())
-        .filter(coordinator -> !log.context.isShardReachable(coordinator))
-        .boxed()
-        .flatMap(coordinator -> state.claims.getClaims(coordinator).stream());
+    return findRemoteClaims()
+        .filter(claim -> !log.context.isShardReachable(claim.getCoordinator()));
   }
 
   void start() {
-    for (int coordinator : state.claims.findRemoteCoordinators()) {
-      sendReports(coordinator);
+    for (Claim claim : findRemoteClaims().sorted(Claim.ORDER).toList()) {
+      if (!claim.isReleased()) {
+        scheduler.requestLocks(claim, false);
+      }
+      sendReport(claim.getCoordinator(), claim.getAttemptId());
     }
+  }
+
+  private Stream<Claim> findRemoteClaims() {
+    return Arrays.stream(state.claims.findRemoteCoordinators())
+        .boxed()
+        .flatMap(coordinator -> state.claims.getClaims(coordinator).stream());
   }
 
   void handleDeliver(int source, LinkMessage.Deliver deliver) {
@@ -77,11 +95,14 @@ final class ParticipantLeader {
     boolean isRefused =
         command instanceof LinkCommand.Propose propose && hasStuckKey(log, propose.footprint());
     log.appendCommand(new Command.Receive(source, isRefused ? null : command));
-    // A sequenced claim is reported when it is released.
-    if (!(command instanceof LinkCommand.Sequence)
-        || state.claims.findClaim(source, command.attemptId()) == null) {
-      sendReport(source, command.attemptId());
+    Claim claim = state.claims.findClaim(source, command.attemptId());
+    if (claim != null) {
+      if (command instanceof LinkCommand.Propose) {
+        loads.countParticipation(claim.getFootprint().keys());
+      }
+      scheduler.requestLocks(claim, command instanceof LinkCommand.Extend);
     }
+    sendReport(source, command.attemptId());
   }
 
   private LinkCommand.Apply removeInstalledBundle(LinkCommand.Apply apply) {
@@ -112,9 +133,20 @@ final class ParticipantLeader {
     } else {
       report =
           new LinkMessage.Status(
-              receivedCount, attemptId, claim.getTimestamp(), values, claim.findBusyKeys());
+              receivedCount,
+              attemptId,
+              scheduler.getClock(),
+              values,
+              loads.findBusyKeys(claim.getFootprint().keys()));
     }
     log.context.sendToShard(coordinator, report);
+  }
+
+  void sendRecall(Claim claim) {
+    int coordinator = claim.getCoordinator();
+    log.context.sendToShard(
+        coordinator,
+        new LinkMessage.Recall(transport.reportReceivedCount(coordinator), claim.getAttemptId()));
   }
 
   /** Returns the values of a released claim, or null if they are too large. */
@@ -148,15 +180,19 @@ final class ParticipantLeader {
       return;
     }
     lastWithdrawalNanos = nowNanos;
+    scheduler.repeatRecalls();
+    if (Arrays.stream(state.claims.findRemoteCoordinators())
+        .allMatch(log.context::isShardReachable)) {
+      return;
+    }
     List<Claim> blockedClaims =
-        findUnreachableClaims()
-            .flatMap(
-                claim -> claim.isReleased() ? claim.findWaitingClaims().stream() : Stream.of(claim))
-            .filter(claim -> claim.getCoordinator() != state.shard)
-            .distinct()
-            .sorted(Claim.ORDER.reversed())
+        findRemoteClaims()
+            .filter(claim -> !claim.isReleased())
+            .filter(
+                claim ->
+                    !log.context.isShardReachable(claim.getCoordinator())
+                        || hasStuckKey(log, claim.getFootprint()))
             .toList();
-    // Withdrawing a claim can release later ones only, so the latest go first.
     for (Claim claim : blockedClaims) {
       log.appendCommand(new Command.Withdraw(claim.getCoordinator(), claim.getAttemptId()));
       sendReport(claim.getCoordinator(), claim.getAttemptId());

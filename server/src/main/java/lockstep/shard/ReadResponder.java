@@ -7,7 +7,6 @@ import java.util.Map;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.StoredObject;
-import lockstep.shard.transaction.Claim;
 
 /**
  * Answers reads. A read waits while its key is released to another shard, and while its client has
@@ -64,12 +63,11 @@ final class ReadResponder {
   }
 
   private void startRead(ClientEndpoint client, ClientMessage.Read read) {
-    Claim claim = releaseWaiters.findReleasedClaim(read.name());
-    if (claim == null) {
+    if (!releaseWaiters.isReleased(read.name())) {
       answerRead(client, read);
     } else if (tryStartWaiting(client, read)) {
       releaseWaiters.addWaiter(
-          claim,
+          read.name(),
           () -> {
             endWaiting(client);
             if (client.isCongested()) {

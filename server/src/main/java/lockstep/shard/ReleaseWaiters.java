@@ -1,33 +1,37 @@
 package lockstep.shard;
 
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import lockstep.shard.transaction.Claim;
-import org.jspecify.annotations.Nullable;
+import lockstep.shard.transaction.KeyLock;
 
 /**
  * Holds the reads, watches and acknowledgements of a key that is released to another shard, which
  * may already have committed a write to it.
  *
- * <p>A waiter runs in the input that ends the release. The next claim may be released by then, but
- * its values have not left this shard, so it cannot have committed.
+ * <p>A waiter waits only for the claims that held the key when it arrived. A later claim cannot
+ * have committed before then, and its write is applied after those of the claims that executed
+ * earlier.
  */
 final class ReleaseWaiters {
 
-  private static final class Waiter implements RunningRequest, Runnable {
-    final Set<Waiter> queue;
+  private final class Waiter implements RunningRequest, Runnable {
+    final Object key;
+    final long releaseCount = log.state.claims.getReleaseCount();
     final Runnable task;
+    boolean isStopped;
 
-    Waiter(Set<Waiter> queue, Runnable task) {
-      this.queue = queue;
+    Waiter(Object key, Runnable task) {
+      this.key = key;
       this.task = task;
     }
 
     @Override
     public void run() {
-      if (queue.remove(this)) {
+      if (!isStopped) {
         task.run();
       }
     }
@@ -39,35 +43,55 @@ final class ReleaseWaiters {
 
     @Override
     public void stop() {
-      queue.remove(this);
+      isStopped = true;
+      Set<Waiter> waiters = waitersByKey.get(key);
+      if (waiters != null && waiters.remove(this) && waiters.isEmpty()) {
+        waitersByKey.remove(key);
+      }
     }
   }
 
   private final LeaderLog log;
-  private final Map<Claim, Set<Waiter>> waitersByClaim = new HashMap<>();
+  private final Map<Object, Set<Waiter>> waitersByKey = new HashMap<>();
 
   ReleaseWaiters(LeaderLog log) {
     this.log = log;
   }
 
-  /** Returns the released claim on an {@link ObjectName} or a {@link DeliveryId}, if any. */
-  @Nullable Claim findReleasedClaim(Object key) {
-    Claim head = log.state.claims.findHead(key);
-    return head != null && head.isReleased() ? head : null;
+  /** Returns whether an {@link ObjectName} or a {@link DeliveryId} is released to another shard. */
+  boolean isReleased(Object key) {
+    return log.state.claims.findLock(key) != null;
   }
 
-  /** Runs {@code task} when the release of {@code claim} ends, unless the result is stopped. */
-  RunningRequest addWaiter(Claim claim, Runnable task) {
-    Waiter waiter =
-        new Waiter(waitersByClaim.computeIfAbsent(claim, unused -> new LinkedHashSet<>()), task);
-    waiter.queue.add(waiter);
+  /**
+   * Runs {@code task} when the current releases of {@code key} end, unless the result is stopped.
+   */
+  RunningRequest addWaiter(Object key, Runnable task) {
+    Waiter waiter = new Waiter(key, task);
+    waitersByKey.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(waiter);
     return waiter;
   }
 
   void resumeWaiters(Claim claim) {
-    Set<Waiter> waiters = waitersByClaim.isEmpty() ? null : waitersByClaim.remove(claim);
-    if (waiters != null) {
-      waiters.forEach(log::scheduleUrgently);
+    if (!waitersByKey.isEmpty()) {
+      claim.getFootprint().listLockKeys().forEach(this::resumeWaitersOfKey);
     }
+  }
+
+  private void resumeWaitersOfKey(Object key) {
+    Set<Waiter> waiters = waitersByKey.get(key);
+    if (waiters == null) {
+      return;
+    }
+    KeyLock lock = log.state.claims.findLock(key);
+    for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+      Waiter waiter = iterator.next();
+      if (lock != null && lock.isHeldSince(waiter.releaseCount)) {
+        return;
+      }
+      iterator.remove();
+      log.scheduleUrgently(waiter);
+    }
+    waitersByKey.remove(key);
   }
 }

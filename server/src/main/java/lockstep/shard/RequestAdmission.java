@@ -10,7 +10,6 @@ import lockstep.protocol.Result;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;
-import lockstep.shard.transaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the requests of each session in sequence order, and starts them. */
@@ -200,7 +199,7 @@ final class RequestAdmission {
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, sequence, transact);
     } else {
-      runOperation(session, sequence, operation, findReleasedClaim(operation));
+      runOperation(session, sequence, operation, findReleasedKey(operation));
     }
     return true;
   }
@@ -226,25 +225,26 @@ final class RequestAdmission {
     return true;
   }
 
-  /** Returns the claim whose coordinator may have changed what {@code operation} depends on. */
-  private @Nullable Claim findReleasedClaim(Operation operation) {
+  /** Returns the key of {@code operation} if another shard may have changed it, or else null. */
+  private @Nullable Object findReleasedKey(Operation operation) {
+    Object key = null;
     if (operation instanceof Operation.Ack ack) {
-      return releaseWaiters.findReleasedClaim(ack.delivery());
+      key = ack.delivery();
     } else if (operation instanceof Operation.Nack nack) {
-      return releaseWaiters.findReleasedClaim(nack.delivery());
+      key = nack.delivery();
     } else if (operation instanceof Operation.Watch watch) {
-      return releaseWaiters.findReleasedClaim(watch.name());
+      key = watch.name();
+    } else if (operation instanceof Operation.Unwatch unwatch) {
+      // An unwatch waits only so that it does not overtake a watch.
+      key = unwatch.name();
     }
-    // An unwatch waits only so that it does not overtake a watch.
-    return operation instanceof Operation.Unwatch unwatch
-        ? releaseWaiters.findReleasedClaim(unwatch.name())
-        : null;
+    return key != null && releaseWaiters.isReleased(key) ? key : null;
   }
 
   private void runOperation(
-      LeaderSession session, long sequence, Operation operation, @Nullable Claim blocker) {
-    if (blocker != null) {
-      deferOperation(session, sequence, operation, blocker);
+      LeaderSession session, long sequence, Operation operation, @Nullable Object releasedKey) {
+    if (releasedKey != null) {
+      deferOperation(session, sequence, operation, releasedKey);
     } else if (operation instanceof Operation.ChannelOperation channelOperation) {
       log.appendCommand(new Command.UseChannel(session.getId(), sequence, channelOperation));
     } else if (operation instanceof Operation.Watch watch) {
@@ -259,17 +259,17 @@ final class RequestAdmission {
   }
 
   private void deferOperation(
-      LeaderSession session, long sequence, Operation operation, Claim blocker) {
+      LeaderSession session, long sequence, Operation operation, Object releasedKey) {
     if (sequence == session.session.getNextSequence()) {
       log.appendCommand(new Command.Defer(session.getId(), sequence));
     }
     Runnable resume =
         () -> {
           session.stopRequest(sequence);
-          // Like a read, a watch waits for one claim only. A delivery may be locked again.
+          // Like a read, a watch waits only once. A delivery may be locked again.
           boolean isWatch = !(operation instanceof Operation.ChannelOperation);
-          runOperation(session, sequence, operation, isWatch ? null : findReleasedClaim(operation));
+          runOperation(session, sequence, operation, isWatch ? null : findReleasedKey(operation));
         };
-    session.addRunningRequest(sequence, releaseWaiters.addWaiter(blocker, resume));
+    session.addRunningRequest(sequence, releaseWaiters.addWaiter(releasedKey, resume));
   }
 }

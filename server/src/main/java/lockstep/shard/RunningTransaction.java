@@ -1,7 +1,5 @@
 package lockstep.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -31,10 +29,16 @@ final class RunningTransaction implements RunningRequest {
     /** A report counts only if the participant had applied this many commands of the link. */
     long commandCount;
 
-    /** The proposed timestamp, or 0 if it is unknown. */
-    long timestamp;
-
     LinkMessage.@Nullable ReleasedValues values;
+
+    /** The number of commands of the link that {@link #values} reflect. */
+    long valuesReceivedCount;
+
+    /** Whether the participant has reported that the attempt waits for a key. */
+    boolean isBlocked;
+
+    boolean isRecalled;
+    boolean hasReported;
   }
 
   final long id;
@@ -55,16 +59,16 @@ final class RunningTransaction implements RunningRequest {
   @Nullable Claim claim;
 
   final Int2ObjectMap<Part> parts = new Int2ObjectLinkedOpenHashMap<>(2);
-  boolean isFastPathPossible;
 
-  /** Whether the attempt has its final position, by the fast path or by sequencing. */
-  boolean isOrdered;
+  /** The keys of the current attempt on all shards, which {@link RemoteWrites} tracks. */
+  List<ObjectName> trackedKeys = List.of();
 
-  boolean isExtended;
+  /** Whether the call has run, so that the attempt keeps younger ones from its local keys. */
+  boolean hasRun;
+
   boolean isAwaitingBundle;
   boolean isScheduled;
   boolean canOverflow;
-  int restartCount;
 
   /** When the timer of the attempt, or of the parked transaction, last fired. */
   long lastCheckNanos;
@@ -138,16 +142,14 @@ final class RunningTransaction implements RunningRequest {
         == 1;
   }
 
-  /** Returns the largest proposal, or 0 if one is unknown. */
-  long findFinalTimestamp() {
-    long timestamp = requireNonNull(claim).getTimestamp();
+  /** Returns whether a participant has reported that the attempt waits for a key. */
+  boolean isBlockedRemotely() {
     for (Part part : parts.values()) {
-      if (part.timestamp == 0) {
-        return 0;
+      if (part.isBlocked) {
+        return true;
       }
-      timestamp = Math.max(timestamp, part.timestamp);
     }
-    return timestamp;
+    return false;
   }
 
   /** Returns the values of all participants, or null if one has not released them. */
@@ -162,7 +164,7 @@ final class RunningTransaction implements RunningRequest {
     return remoteValues;
   }
 
-  /** Records the load that the first proposal on a shard met. */
+  /** Records loads for the reply. */
   void addBusyKeys(List<KeyLoad> loads) {
     if (!loads.isEmpty()) {
       busyKeys = new ArrayList<>(busyKeys);
@@ -174,8 +176,8 @@ final class RunningTransaction implements RunningRequest {
   void resetAttempt() {
     claim = null;
     parts.clear();
-    isOrdered = false;
-    isExtended = false;
+    trackedKeys = List.of();
+    hasRun = false;
     isAwaitingBundle = false;
   }
 

@@ -35,6 +35,7 @@ final class SessionGateway {
   private static final long MAX_TICK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final LeaderLog log;
+  private final KeyLoadTracker loads;
   private final ShardOptions options;
   private final Long2ObjectLinkedOpenHashMap<LeaderSession> sessions =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -48,7 +49,8 @@ final class SessionGateway {
   private long graceStartNanos;
   private long lastTickNanos;
 
-  SessionGateway(LeaderLog log, ShardOptions options) {
+  SessionGateway(LeaderLog log, ShardOptions options, KeyLoadTracker loads) {
+    this.loads = loads;
     this.log = log;
     this.options = options;
     graceStartNanos = log.context.nanoTime();
@@ -175,7 +177,8 @@ final class SessionGateway {
     LeaderSession target = sessions.get(session.getId());
     if (target != null) {
       RunningRequest request = target.stopRequest(sequence);
-      List<KeyLoad> busyKeys = request == null ? List.of() : request.getBusyKeys();
+      List<KeyLoad> busyKeys =
+          request == null ? List.of() : loads.addBusiestKeys(target, request.getBusyKeys());
       sendMessage(
           target,
           new ServerMessage.Reply(

@@ -1,6 +1,5 @@
 package lockstep.shard;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lockstep.evaluation.TransactionInput;
@@ -19,42 +18,36 @@ final class TransactionView implements TransactionInput {
   private final ShardState state;
   private final List<DeliveryId> deliveries;
   private final @Nullable Claim claim;
+  private final KeyScheduler scheduler;
   private final List<LinkMessage.ReleasedValues> remoteValues;
   private final Map<ObjectName, LinkMessage.KeyState> remoteObjects;
   private @Nullable ObjectName lastName;
   private @Nullable StoredObject lastObject;
 
-  /** {@code claim} is null for a transaction that runs on free keys without an attempt. */
+  /**
+   * {@code claim} is null for a transaction that runs on free keys without an attempt. {@code
+   * remoteObjects} supersedes the objects in {@code remoteValues}.
+   */
   TransactionView(
       ShardState state,
+      KeyScheduler scheduler,
       List<DeliveryId> deliveries,
       @Nullable Claim claim,
-      List<LinkMessage.ReleasedValues> remoteValues) {
+      List<LinkMessage.ReleasedValues> remoteValues,
+      Map<ObjectName, LinkMessage.KeyState> remoteObjects) {
     this.state = state;
+    this.scheduler = scheduler;
     this.deliveries = deliveries;
     this.claim = claim;
     this.remoteValues = remoteValues;
-    remoteObjects = remoteValues.isEmpty() ? Map.of() : indexObjects(remoteValues);
-  }
-
-  private static Map<ObjectName, LinkMessage.KeyState> indexObjects(
-      List<LinkMessage.ReleasedValues> remoteValues) {
-    Map<ObjectName, LinkMessage.KeyState> objects = new HashMap<>();
-    for (LinkMessage.ReleasedValues values : remoteValues) {
-      for (LinkMessage.KeyState key : values.objects()) {
-        objects.put(key.name(), key);
-      }
-    }
-    return objects;
+    this.remoteObjects = remoteObjects;
   }
 
   @Override
   public boolean isAvailable(ObjectName name) {
-    if (!state.isLocal(name)) {
-      return remoteObjects.containsKey(name);
-    }
-    Claim head = state.claims.findHead(name);
-    return head == null || head.equals(claim);
+    return state.isLocal(name)
+        ? scheduler.isAvailable(name, claim)
+        : remoteObjects.containsKey(name);
   }
 
   @Override

@@ -20,7 +20,7 @@ class RandomizedShardTest {
 
   @Test
   void historiesAreStrictlySerializableAndReplicasAgree() {
-    long sequenceCount = 0;
+    long yieldCount = 0;
     long extendCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       RandomWorkload workload = new RandomWorkload(seed);
@@ -31,10 +31,10 @@ class RandomizedShardTest {
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed + " failed", e);
       }
-      sequenceCount += workload.fixture.countCommands(LinkCommand.Sequence.class);
+      yieldCount += workload.fixture.countCommands(LinkCommand.Yield.class);
       extendCount += workload.fixture.countCommands(LinkCommand.Extend.class);
     }
-    assertThat(sequenceCount).isGreaterThan(SEED_COUNT);
+    assertThat(yieldCount).isGreaterThan(SEED_COUNT);
     assertThat(extendCount).isGreaterThan(SEED_COUNT);
   }
 

@@ -47,7 +47,7 @@ class TransactionTest {
   }
 
   @Test
-  void uncontendedTransactionTakesFastPath() {
+  void uncontendedTransactionTakesThreeCommits() {
     long startIndex = fixture.shards.get(0).lastIndex;
     long sequence = client.append("a", first, second, third);
     fixture.settle();
@@ -70,16 +70,113 @@ class TransactionTest {
         .isEqualTo(fixture.readValue(second))
         .isEqualTo(fixture.readValue(third));
     assertThat(fixture.evaluator.runCount).isEqualTo(3);
-    assertThat(fixture.countCommands(LinkCommand.Sequence.class)).isEqualTo(6);
+    assertThat(fixture.countCommands(LinkCommand.Yield.class)).isPositive();
   }
 
   @Test
-  void replyNamesContendedKey() {
-    client.append("a", first, second);
-    client.append("b", fixture.createName("other", 0), second);
+  void replyNamesBusyKeyOfParticipant() {
+    for (int index = 0; index < 6; index++) {
+      client.append("a", fixture.createName("cold" + index, 0), second);
+      fixture.settle();
+    }
+    assertThat(client.findMessages(ServerMessage.Reply.class).get(5).busyKeys())
+        .containsExactly(new KeyLoad(second, 12));
+  }
+
+  @Test
+  void sessionIsToldOnceOfBusyKeysThatItNeverUsed() {
+    for (int index = 0; index < 40; index++) {
+      clients.get(1).append("a", fixture.createName("cold" + index, 1), first);
+    }
+    fixture.advanceTime(Duration.ofMillis(300));
+    client.append("b", fixture.createName("cold", 0), third);
+    client.append("c", fixture.createName("cold", 0), third);
     fixture.settle();
-    assertThat(client.findMessages(ServerMessage.Reply.class).get(1).busyKeys())
-        .containsExactly(new KeyLoad(second, 1));
+    assertThat(client.findMessages(ServerMessage.Reply.class))
+        .extracting(ServerMessage.Reply::busyKeys)
+        .containsExactly(List.of(new KeyLoad(first, 80)), List.of());
+  }
+
+  @Test
+  void transactionsOfOneCoordinatorShareOneRoundTrip() {
+    holdCommands(LinkCommand.Apply.class);
+    List.of("a", "b", "c").forEach(suffix -> client.append(suffix, first, second));
+    fixture.settle();
+    assertThat(client.unanswered).isEmpty();
+    fixture.releaseMessages();
+    assertThat(fixture.readValue(second)).isEqualTo("abc");
+  }
+
+  @Test
+  void waitingTransactionsAreReleasedInBatchesByCoordinator() {
+    fixture.holdMessages(envelope -> envelope.target() == 0);
+    client.append("t", first, second);
+    fixture.settle();
+    for (int count = 0; count < 3; count++) {
+      clients.get(2).append("x", third, second);
+      fixture.settle();
+      client.append("a", first, second);
+      fixture.settle();
+    }
+    fixture.releaseMessages();
+    assertThat(fixture.readValue(second)).isEqualTo("txxxaaa");
+  }
+
+  @Test
+  void transactionThatWaitsForRemoteKeyDoesNotBlockItsLocalKey() {
+    holdCommands(LinkCommand.Apply.class);
+    clients.get(2).append("t", third, second);
+    fixture.settle();
+    client.append("a", first, second);
+    long swap = client.append("b", first);
+    fixture.settle();
+    assertThat(client.getReturned(swap)).isEqualTo("b");
+    fixture.releaseMessages();
+    assertThat(fixture.readValue(first)).isEqualTo("ba");
+  }
+
+  @Test
+  void deadlockEndsAfterLostRecall() {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Recall);
+    client.append("a", first, second);
+    clients.get(1).append("b", second, first);
+    fixture.settle();
+    assertThat(client.unanswered).hasSize(1);
+    assertThat(fixture.takeHeldMessages()).hasSize(1);
+    fixture.advanceTime(Duration.ofMillis(300));
+    assertThat(fixture.readValue(first)).isEqualTo("ab");
+  }
+
+  @Test
+  void readWaitsForEveryHolderOfSharedKey() {
+    holdCommands(LinkCommand.Apply.class);
+    client.append("a", first, second);
+    client.append("b", first, second);
+    fixture.settle();
+    long readId = clients.get(1).read(second);
+    List<ShardFixture.Envelope> applies = fixture.takeHeldMessages();
+    fixture.deliverMessage(applies.get(0));
+    fixture.settle();
+    assertThat(clients.get(1).readValues).isEmpty();
+    fixture.deliverMessage(applies.get(1));
+    fixture.settle();
+    assertThat(clients.get(1).readValues.get(readId)).isEqualTo("ab");
+  }
+
+  @Test
+  void sharingOfLargeValueIsBounded() {
+    clients
+        .get(1)
+        .transact(List.of(second), run -> run.write(second, "x".repeat(1 << 20)).substring(0, 1));
+    fixture.settle();
+    holdCommands(LinkCommand.Apply.class);
+    for (int count = 0; count < 20; count++) {
+      client.transact(List.of(first, second), run -> run.append(first, "a"));
+    }
+    fixture.settle();
+    assertThat(fixture.readValue(first)).hasSize(8);
+    fixture.releaseMessages();
+    assertThat(fixture.readValue(first)).hasSize(20);
   }
 
   @Test
@@ -125,32 +222,23 @@ class TransactionTest {
   }
 
   @Test
-  void earlyValuesAreIgnoredAfterSequencing() {
-    // Shard 2 proposes late and does not release, so the early release on shard 1 is void.
-    for (int count = 0; count < 3; count++) {
-      clients.get(2).append("x", third, fixture.createName("clock", 0));
-    }
+  void valuesFromBeforeYieldAreIgnored() {
+    holdCommands(LinkCommand.Yield.class);
+    long sequence = clients.get(1).append("b", second, first);
+    client.append("a", first, second);
     fixture.settle();
-    clients.get(2).append("x", third, fixture.createName("clock", 0));
+    List<ShardFixture.Envelope> yields = fixture.takeHeldMessages();
+    assertThat(yields).hasSize(1);
+    List.copyOf(fixture.sentMessages).stream()
+        .filter(envelope -> envelope.message() instanceof LinkMessage.Status)
+        .forEach(fixture::deliverMessage);
     fixture.holdMessages(
-        envelope -> envelope.hasCommand(LinkCommand.Sequence.class) && envelope.target() == 1);
-    client.append("t", first, second, third);
+        envelope -> envelope.target() == 1 && envelope.message() instanceof LinkMessage.Status);
+    yields.forEach(fixture::deliverMessage);
     fixture.settle();
-    ShardFixture.Envelope earlyStatus =
-        fixture.sentMessages.stream()
-            .filter(
-                envelope ->
-                    envelope.source() == 1
-                        && envelope.message() instanceof LinkMessage.Status status
-                        && status.values() != null)
-            .findFirst()
-            .orElseThrow();
-    clients.get(1).append("u", second);
-    fixture.deliverMessage(earlyStatus);
-    fixture.settle();
-    assertThat(client.unanswered).hasSize(1);
+    assertThat(clients.get(1).results).doesNotContainKey(sequence);
     fixture.releaseMessages();
-    assertThat(fixture.readValue(second)).isEqualTo("ut");
+    assertThat(fixture.readValue(first)).isEqualTo("ab");
   }
 
   @Test
@@ -261,19 +349,21 @@ class TransactionTest {
 
   @Test
   void unreleasedAttemptOfUnreachableCoordinatorIsWithdrawn() {
-    fixture.holdMessages(envelope -> envelope.target() == 0);
-    client.append("a", first, third);
+    holdCommands(LinkCommand.Apply.class);
+    clients.get(2).append("a", third, second);
+    fixture.settle();
     client.append("b", first, second);
     fixture.settle();
-    fixture.takeHeldMessages();
     fixture.shards.get(0).isDown = true;
     long swap = clients.get(1).append("c", second);
     fixture.advanceTime(Duration.ofMillis(300));
-    assertThat(clients.get(1).getReturned(swap)).isEqualTo("c");
+    fixture.releaseMessages();
+    assertThat(clients.get(1).getReturned(swap)).isEqualTo("ac");
+    assertThat(fixture.readValue(second)).isEqualTo("ac");
     // The same leader continues, and must find out that its attempt was withdrawn.
     fixture.shards.get(0).isDown = false;
     fixture.advanceTime(Duration.ofSeconds(1));
-    assertThat(fixture.readValue(second)).isEqualTo("cb");
+    assertThat(fixture.readValue(second)).isEqualTo("acb");
   }
 
   @Test
@@ -309,7 +399,7 @@ class TransactionTest {
   }
 
   @Test
-  void discoveredBusyKeyStartsNewAttempt() {
+  void discoveredBusyKeyIsAwaited() {
     holdCommands(LinkCommand.Apply.class);
     clients.get(2).append("t", third, second);
     fixture.settle();

@@ -18,10 +18,12 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.node.NodeOptions;
 import lockstep.node.ResourceLimits;
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.StateMachineFactory;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.transport.Address;
+import org.jspecify.annotations.Nullable;
 
 /** The servers of a simulation, as an operator sees them. */
 public final class SimulatedCluster {
@@ -40,6 +42,16 @@ public final class SimulatedCluster {
   /** Creates stopped servers. Each wait of this class fails after {@code progressTimeout}. */
   public SimulatedCluster(
       Scheduler scheduler, SimulatedNetwork network, ClusterProfile profile, long progressTimeout) {
+    this(scheduler, network, profile, progressTimeout, null);
+  }
+
+  /** With an {@code uncheckedFactory}, the servers use it and their replicas are not compared. */
+  public SimulatedCluster(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      ClusterProfile profile,
+      long progressTimeout,
+      @Nullable StateMachineFactory uncheckedFactory) {
     this.scheduler = scheduler;
     this.profile = profile;
     this.progressTimeout = progressTimeout;
@@ -62,7 +74,8 @@ public final class SimulatedCluster {
               profile.minWalBytes(),
               profile.logCacheBytes(),
               ResourceLimits.createDefaults(64L << 30));
-      servers.add(new SimulatedServer(scheduler, network, profile, comparator, options));
+      servers.add(
+          new SimulatedServer(scheduler, network, profile, comparator, options, uncheckedFactory));
     }
   }
 

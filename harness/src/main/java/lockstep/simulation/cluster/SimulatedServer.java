@@ -37,6 +37,7 @@ public final class SimulatedServer {
   private final ClusterProfile profile;
   private final ReplicaComparator comparator;
   private final NodeOptions options;
+  private final @Nullable StateMachineFactory uncheckedFactory;
   private final Host host;
   private final SimulatedDisk disk;
   private final Map<Integer, CheckedStateMachine> stateMachines = new TreeMap<>();
@@ -54,7 +55,9 @@ public final class SimulatedServer {
       SimulatedNetwork network,
       ClusterProfile profile,
       ReplicaComparator comparator,
-      NodeOptions options) {
+      NodeOptions options,
+      @Nullable StateMachineFactory uncheckedFactory) {
+    this.uncheckedFactory = uncheckedFactory;
     this.scheduler = scheduler;
     this.network = network;
     this.profile = profile;
@@ -174,9 +177,11 @@ public final class SimulatedServer {
             disk.mount(started),
             () -> 1L << 40,
             scheduler.getRandom().split(),
-            new CheckedFactory(
-                new ShardStateMachineFactory(
-                    profile.shardOptions(), new ProgramEvaluator(scheduler, background))),
+            uncheckedFactory != null
+                ? uncheckedFactory
+                : new CheckedFactory(
+                    new ShardStateMachineFactory(
+                        profile.shardOptions(), new ProgramEvaluator(scheduler, background))),
             supervisor);
     try {
       Node.start(options, environment);

@@ -1,7 +1,6 @@
 package lockstep.shard.channel;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.snapshot.ChunkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one channel, and the requests and takers that wait on it. */
@@ -22,7 +22,7 @@ public final class Channel {
   final long id;
 
   final ChannelBuffer buffer;
-  final ArrayDeque<BufferedValue> values = new ArrayDeque<>(0);
+  final ChunkedQueue<BufferedValue> values = new ChunkedQueue<>();
 
   /** Values that a taker gave back. They precede {@link #values}, and are never dropped. */
   final PriorityQueue<BufferedValue> returnedValues =

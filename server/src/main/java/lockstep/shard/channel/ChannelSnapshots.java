@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
@@ -94,7 +94,7 @@ public final class ChannelSnapshots {
   }
 
   private static void captureContent(Channel channel, SnapshotWriter snapshot) {
-    snapshot.addAll(VALUE_CODEC, new ArrayList<>(channel.values));
+    snapshot.addLazily(VALUE_CODEC, channel.values.captureElements());
     List<BufferedValue> returnedValues = new ArrayList<>(channel.returnedValues);
     snapshot.addLazily(
         VALUE_CODEC,
@@ -148,9 +148,10 @@ public final class ChannelSnapshots {
 
   private static void restoreContent(ChannelTable table, Channel channel, SnapshotReader snapshot)
       throws IOException {
-    for (Collection<BufferedValue> values : List.of(channel.values, channel.returnedValues)) {
+    for (Consumer<BufferedValue> addValue :
+        List.<Consumer<BufferedValue>>of(channel.values::addLast, channel.returnedValues::add)) {
       for (BufferedValue value : snapshot.readAll(VALUE_CODEC)) {
-        values.add(value);
+        addValue.accept(value);
         channel.byteCount += value.value().length;
       }
     }

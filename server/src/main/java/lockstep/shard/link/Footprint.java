@@ -16,6 +16,14 @@ public record Footprint(
     return keys.isEmpty() && deliveries.isEmpty() && putChannels.isEmpty();
   }
 
+  /** Returns what a transaction locks: each {@link ObjectName} and {@link DeliveryId}. */
+  public List<?> listLockKeys() {
+    if (deliveries.isEmpty()) {
+      return keys;
+    }
+    return keys.isEmpty() ? deliveries : Footprint.<Object>concatenate(keys, deliveries);
+  }
+
   /** Returns the union with {@code other}, which must be disjoint from this footprint. */
   public Footprint merge(Footprint other) {
     return new Footprint(
@@ -45,7 +53,7 @@ public record Footprint(
         (int unused) -> new Footprint(new ArrayList<>(1), new ArrayList<>(0), new ArrayList<>(0)));
   }
 
-  private static <T> List<T> concatenate(List<T> first, List<T> second) {
+  private static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
     List<T> elements = new ArrayList<>(first);
     elements.addAll(second);
     return elements;

@@ -10,24 +10,22 @@ public sealed interface LinkCommand {
   long attemptId();
 
   /**
-   * Enqueues the attempt at the participant's next timestamp.
+   * Asks for the keys of {@code footprint}.
    *
-   * @param canRelease whether the fast path is still possible
+   * @param timestamp the priority of the attempt; lower is older
    * @param canOverflow see {@link lockstep.shard.channel.Channel#countTransactionRoom}
    */
   @Tag(0)
-  record Propose(long attemptId, Footprint footprint, boolean canRelease, boolean canOverflow)
+  record Propose(long attemptId, long timestamp, Footprint footprint, boolean canOverflow)
       implements LinkCommand {}
 
-  /** Moves the attempt to its final timestamp. */
+  /** Gives the released keys back unused; the attempt waits for them again. */
   @Tag(1)
-  record Sequence(long attemptId, long timestamp) implements LinkCommand {}
+  record Yield(long attemptId) implements LinkCommand {}
 
-  /**
-   * Adds {@code footprint} and releases it if all its keys are free; otherwise drops the attempt.
-   */
+  /** Like {@link Yield}, and also asks for {@code footprint}. The participant may be a new one. */
   @Tag(2)
-  record Extend(long attemptId, Footprint footprint) implements LinkCommand {}
+  record Extend(long attemptId, long timestamp, Footprint footprint) implements LinkCommand {}
 
   /**
    * Installs {@code effects} and dequeues the attempt. With no effects it is a cancellation.

@@ -173,23 +173,24 @@ public sealed interface Command {
     }
   }
 
-  /** Starts an attempt with the next id: enqueues it here and proposes it to the other shards. */
+  /** Starts an attempt with the next id, and proposes it to the other shards. */
   @Tag(22)
-  record Begin(long sessionId, long sequence, Footprint footprint, boolean canOverflow)
+  record Begin(
+      long sessionId, long sequence, long timestamp, Footprint footprint, boolean canOverflow)
       implements Command {
     @Override
     public void applyTo(ShardState state) {
       state.coordinator.beginAttempt(
-          state.sessions.getSession(sessionId), sequence, footprint, canOverflow);
+          state.sessions.getSession(sessionId), sequence, timestamp, footprint, canOverflow);
     }
   }
 
-  /** Fixes the timestamp of an attempt that left the fast path. */
+  /** Gives the keys that {@code participant} recalled back to it. */
   @Tag(23)
-  record Sequence(long attemptId, long timestamp) implements Command {
+  record Yield(long attemptId, int participant) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.sequenceAttempt(attemptId, timestamp);
+      state.coordinator.yieldKeys(attemptId, participant);
     }
   }
 
@@ -249,6 +250,15 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       state.participant.withdrawClaim(coordinator, attemptId);
+    }
+  }
+
+  /** Locks the keys of another shard's claim for that shard. */
+  @Tag(33)
+  record Grant(int coordinator, long attemptId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.participant.releaseClaim(coordinator, attemptId);
     }
   }
 

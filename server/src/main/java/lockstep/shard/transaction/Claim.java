@@ -5,30 +5,32 @@ import java.util.Comparator;
 import java.util.List;
 import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.ServerMessage.KeyLoad;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
 
-/** The position of one attempt in the queues of its keys on this shard. */
+/** The part of one attempt that is on this shard. */
 public final class Claim {
+  /** Oldest first. All shards order two attempts alike. */
   public static final Comparator<Claim> ORDER =
-      Comparator.<Claim>comparingLong(claim -> claim.timestamp)
-          .thenComparingInt(Claim::getCoordinator)
-          .thenComparingLong(Claim::getAttemptId);
+      (first, second) -> {
+        if (first.timestamp != second.timestamp) {
+          return Long.compare(first.timestamp, second.timestamp);
+        }
+        return first.coordinator != second.coordinator
+            ? Integer.compare(first.coordinator, second.coordinator)
+            : Long.compare(first.attemptId, second.attemptId);
+      };
 
   private final int coordinator;
   private final long attemptId;
-  final List<KeyQueue> queues = new ArrayList<>(2);
+  private final long timestamp;
   Footprint footprint = Footprint.EMPTY;
   final List<Reservation> reservations = new ArrayList<>(0);
-  long timestamp;
-
-  /** The number of {@link #queues} that another claim heads. */
-  int blockedCount;
-
-  boolean isSequenced;
   boolean isReleased;
+
+  /** The {@link ClaimTable#getReleaseCount} just after the last release of this claim. */
+  long releaseNumber;
 
   Claim(int coordinator, long attemptId, long timestamp) {
     this.coordinator = coordinator;
@@ -56,10 +58,6 @@ public final class Claim {
     return timestamp;
   }
 
-  public boolean isBlocked() {
-    return blockedCount > 0;
-  }
-
   /** Returns whether a remote coordinator may use the values, so that only it can end the claim. */
   public boolean isReleased() {
     return isReleased;
@@ -72,24 +70,5 @@ public final class Claim {
       }
     }
     return null;
-  }
-
-  /** Returns the objects that other claims are queued on too, with the number of those claims. */
-  public List<KeyLoad> findBusyKeys() {
-    List<KeyLoad> loads = List.of();
-    for (KeyQueue queue : queues) {
-      if (queue.getSize() > 1 && queue.key instanceof ObjectName name) {
-        loads = loads.isEmpty() ? new ArrayList<>(2) : loads;
-        loads.add(new KeyLoad(name, queue.getSize() - 1));
-      }
-    }
-    return loads;
-  }
-
-  /** Returns the claims that wait behind this one, which must not be blocked. */
-  public List<Claim> findWaitingClaims() {
-    List<Claim> claims = new ArrayList<>();
-    queues.forEach(queue -> claims.addAll(queue.waitingClaims));
-    return claims;
   }
 }

@@ -1,5 +1,7 @@
 package lockstep.shard.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -8,7 +10,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
@@ -23,42 +24,36 @@ import lockstep.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The logical clock and key queues of a shard. A claim is enqueued above the clock and only ever
- * moves to a later timestamp, so nothing overtakes a claim that heads a queue.
+ * The claims on a shard, and the keys that are locked for other shards. Only the locks matter for
+ * safety: the leader chooses the order in which claims get them, and logs each choice.
  */
 public final class ClaimTable {
   /** Observes claims. It must not change the state. */
   public interface Listener {
     Listener NONE = new Listener() {};
 
-    /** Reports that a claim of this shard's own heads all its queues. Reports can repeat. */
-    default void onUnblocked(Claim claim) {}
-
-    /** Reports that a sequenced claim of another shard was released. */
-    default void onReleased(Claim claim) {}
-
     default void onReleaseEnded(Claim claim) {}
+
+    default void onRemoved(Claim claim) {}
   }
 
   private record ClaimImage(
       int coordinator,
       long attemptId,
       long timestamp,
-      boolean isSequenced,
       boolean isReleased,
       Footprint footprint,
       List<Reservation> reservations) {}
 
-  private static final Codec<Long> CLOCK_CODEC = Codec.of(Long.class);
   private static final Codec<ClaimImage> CLAIM_CODEC = Codec.of(ClaimImage.class);
 
   private final int shard;
   private final ObjectTable objects;
   private final ChannelTable channels;
-  private final Map<Object, KeyQueue> queues = new HashMap<>();
+  private final Map<Object, KeyLock> locks = new HashMap<>();
   private final Int2ObjectMap<Long2ObjectLinkedOpenHashMap<Claim>> claimsByCoordinator =
       new Int2ObjectLinkedOpenHashMap<>();
-  private long clock;
+  private long releaseCount;
   private int claimCount;
   private Listener listener = Listener.NONE;
 
@@ -96,36 +91,19 @@ public final class ClaimTable {
         .toArray();
   }
 
-  /** Returns the first claim on an {@link ObjectName} or a {@link DeliveryId}. */
-  public @Nullable Claim findHead(Object key) {
-    KeyQueue queue = queues.isEmpty() ? null : queues.get(key);
-    return queue == null ? null : queue.head;
+  /** Returns the lock on an {@link ObjectName} or a {@link DeliveryId}, if any. */
+  public @Nullable KeyLock findLock(Object key) {
+    return locks.isEmpty() ? null : locks.get(key);
   }
 
-  public boolean areKeysFree(Footprint footprint) {
-    return !hasHead(footprint, claim -> true);
+  /** Returns a counter of releases, for {@link KeyLock#isHeldSince}. It is not replicated. */
+  public long getReleaseCount() {
+    return releaseCount;
   }
 
-  /**
-   * Returns whether the first claim on any key of {@code footprint} satisfies {@code condition}.
-   */
-  public boolean hasHead(Footprint footprint, Predicate<Claim> condition) {
-    return hasHead(footprint.keys(), condition) || hasHead(footprint.deliveries(), condition);
-  }
-
-  private boolean hasHead(List<?> keys, Predicate<Claim> condition) {
-    for (int index = 0; index < keys.size(); index++) {
-      Claim head = findHead(keys.get(index));
-      if (head != null && condition.test(head)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Enqueues a claim on {@code footprint} at the next timestamp. */
-  Claim addClaim(int coordinator, long attemptId, Footprint footprint, boolean canOverflow) {
-    Claim claim = new Claim(coordinator, attemptId, ++clock);
+  Claim addClaim(
+      int coordinator, long attemptId, long timestamp, Footprint footprint, boolean canOverflow) {
+    Claim claim = new Claim(coordinator, attemptId, timestamp);
     registerClaim(claim);
     extendClaim(claim, footprint, canOverflow);
     return claim;
@@ -139,63 +117,58 @@ public final class ClaimTable {
     claimCount++;
   }
 
-  /** Adds {@code footprint}, whose keys must be free unless {@code claim} is new. */
+  /** Adds {@code footprint} to {@code claim}, and ends its release. */
   void extendClaim(Claim claim, Footprint footprint, boolean canOverflow) {
-    joinQueues(claim, footprint);
+    endRelease(claim);
+    claim.footprint = claim.footprint.isEmpty() ? footprint : claim.footprint.merge(footprint);
     for (ObjectName channel : footprint.putChannels()) {
       claim.reservations.add(channels.reserveRoom(channel, canOverflow));
     }
   }
 
-  private void joinQueues(Claim claim, Footprint footprint) {
-    claim.footprint = claim.footprint.isEmpty() ? footprint : claim.footprint.merge(footprint);
-    for (ObjectName key : footprint.keys()) {
-      joinQueue(claim, key);
-    }
-    for (DeliveryId delivery : footprint.deliveries()) {
-      joinQueue(claim, delivery);
-    }
-  }
-
-  private void joinQueue(Claim claim, Object key) {
-    KeyQueue queue = queues.computeIfAbsent(key, KeyQueue::new);
-    queue.addClaim(claim);
-    claim.queues.add(queue);
-  }
-
-  /** Lets the coordinator of the unblocked {@code claim} use its values. */
+  /** Locks the keys of {@code claim} for its coordinator, which may then use their values. */
   void releaseClaim(Claim claim) {
-    claim.isReleased = true;
+    lockKeys(claim);
     for (DeliveryId delivery : claim.footprint.deliveries()) {
       channels.lockDelivery(delivery);
     }
   }
 
-  /** Moves {@code claim} to its final {@code timestamp}, which ends an early release. */
-  void sequenceClaim(Claim claim, long timestamp) {
-    if (timestamp < claim.timestamp) {
-      throw new IllegalStateException(
-          "final timestamp " + timestamp + " is below proposal " + claim.timestamp);
+  private void lockKeys(Claim claim) {
+    claim.isReleased = true;
+    claim.releaseNumber = ++releaseCount;
+    for (Object key : claim.footprint.listLockKeys()) {
+      KeyLock lock = locks.get(key);
+      if (lock == null) {
+        lock = new KeyLock(claim.getCoordinator());
+        locks.put(key, lock);
+      } else if (lock.getCoordinator() != claim.getCoordinator() || key instanceof DeliveryId) {
+        throw createLockedException(key, lock);
+      }
+      lock.holders.add(claim);
     }
-    clock = Math.max(clock, timestamp);
-    endRelease(claim);
-    claim.queues.forEach(queue -> queue.removeClaim(claim));
-    claim.timestamp = timestamp;
-    claim.isSequenced = true;
-    claim.queues.forEach(queue -> queue.addClaim(claim));
-    advanceClaim(claim);
-    claim.queues.forEach(this::advanceQueue);
   }
 
-  /** Dequeues {@code claim} and ends its reservations. */
+  /** Throws if a key of {@code claim} is locked. */
+  void checkUnlocked(Claim claim) {
+    for (Object key : claim.footprint.listLockKeys()) {
+      KeyLock lock = findLock(key);
+      if (lock != null) {
+        throw createLockedException(key, lock);
+      }
+    }
+  }
+
+  private static IllegalStateException createLockedException(Object key, KeyLock lock) {
+    return new IllegalStateException(key + " is locked for shard " + lock.getCoordinator());
+  }
+
+  /** Removes {@code claim} and ends its reservations. */
   void removeClaim(Claim claim) {
     endRelease(claim);
     claimsByCoordinator.get(claim.getCoordinator()).remove(claim.getAttemptId());
     claimCount--;
-    for (KeyQueue queue : claim.queues) {
-      queue.removeClaim(claim);
-      advanceQueue(queue);
-    }
+    listener.onRemoved(claim);
     for (Reservation reservation : claim.reservations) {
       channels.endReservation(reservation);
     }
@@ -217,38 +190,26 @@ public final class ClaimTable {
     }
   }
 
-  private void endRelease(Claim claim) {
-    if (claim.isReleased) {
-      claim.isReleased = false;
-      for (DeliveryId delivery : claim.footprint.deliveries()) {
-        channels.unlockDelivery(delivery);
-      }
-      listener.onReleaseEnded(claim);
-    }
-  }
-
-  private void advanceQueue(KeyQueue queue) {
-    if (queue.head == null) {
-      queues.remove(queue.key);
-    } else {
-      advanceClaim(queue.head);
-    }
-  }
-
-  private void advanceClaim(Claim claim) {
-    if (claim.isBlocked()) {
+  /** Gives up the locks of {@code claim}, if it is released. */
+  void endRelease(Claim claim) {
+    if (!claim.isReleased) {
       return;
     }
-    if (claim.getCoordinator() == shard) {
-      listener.onUnblocked(claim);
-    } else if (claim.isSequenced && !claim.isReleased) {
-      releaseClaim(claim);
-      listener.onReleased(claim);
+    claim.isReleased = false;
+    for (Object key : claim.footprint.listLockKeys()) {
+      KeyLock lock = requireNonNull(locks.get(key));
+      lock.holders.remove(claim);
+      if (lock.holders.isEmpty()) {
+        locks.remove(key);
+      }
     }
+    for (DeliveryId delivery : claim.footprint.deliveries()) {
+      channels.unlockDelivery(delivery);
+    }
+    listener.onReleaseEnded(claim);
   }
 
   public void capture(SnapshotWriter snapshot) {
-    snapshot.add(CLOCK_CODEC, clock);
     snapshot.addAll(
         CLAIM_CODEC,
         claimsByCoordinator.values().stream()
@@ -259,8 +220,7 @@ public final class ClaimTable {
                     new ClaimImage(
                         claim.getCoordinator(),
                         claim.getAttemptId(),
-                        claim.timestamp,
-                        claim.isSequenced,
+                        claim.getTimestamp(),
                         claim.isReleased,
                         claim.footprint,
                         List.copyOf(claim.reservations)))
@@ -268,14 +228,14 @@ public final class ClaimTable {
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    clock = snapshot.read(CLOCK_CODEC);
     for (ClaimImage image : snapshot.readAll(CLAIM_CODEC)) {
       Claim claim = new Claim(image.coordinator(), image.attemptId(), image.timestamp());
-      claim.isSequenced = image.isSequenced();
-      claim.isReleased = image.isReleased();
+      claim.footprint = image.footprint();
       claim.reservations.addAll(image.reservations());
       registerClaim(claim);
-      joinQueues(claim, image.footprint());
+      if (image.isReleased()) {
+        lockKeys(claim);
+      }
     }
   }
 }

@@ -144,11 +144,12 @@ public final class Coordinator {
   }
 
   public void beginAttempt(
-      Session session, long sequence, Footprint footprint, boolean canOverflow) {
+      Session session, long sequence, long timestamp, Footprint footprint, boolean canOverflow) {
     long attemptId = ++lastAttemptId;
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(shardCount);
     Claim claim =
-        claims.addClaim(shard, attemptId, parts.getOrDefault(shard, Footprint.EMPTY), canOverflow);
+        claims.addClaim(
+            shard, attemptId, timestamp, parts.getOrDefault(shard, Footprint.EMPTY), canOverflow);
     Attempt attempt = new Attempt(session, sequence, claim);
     addAttempt(attempt);
     for (Int2ObjectMap.Entry<Footprint> part : parts.int2ObjectEntrySet()) {
@@ -156,21 +157,15 @@ public final class Coordinator {
         attempt.participants.add(part.getIntKey());
         links.sendCommand(
             part.getIntKey(),
-            new LinkCommand.Propose(attemptId, part.getValue(), !claim.isBlocked(), canOverflow));
+            new LinkCommand.Propose(attemptId, timestamp, part.getValue(), canOverflow));
       }
     }
   }
 
-  public void sequenceAttempt(long attemptId, long timestamp) {
-    Attempt attempt = getAttempt(attemptId);
-    for (int index = 0; index < attempt.participants.size(); index++) {
-      links.sendCommand(
-          attempt.participants.getInt(index), new LinkCommand.Sequence(attemptId, timestamp));
-    }
-    claims.sequenceClaim(attempt.claim, timestamp);
+  public void yieldKeys(long attemptId, int participant) {
+    links.sendCommand(participant, new LinkCommand.Yield(attemptId));
   }
 
-  /** Adds {@code footprint}, whose keys on this shard must be free. */
   public void extendAttempt(long attemptId, Footprint footprint) {
     Attempt attempt = getAttempt(attemptId);
     for (Int2ObjectMap.Entry<Footprint> part :
@@ -183,7 +178,9 @@ public final class Coordinator {
       if (!attempt.participants.contains(partShard)) {
         attempt.participants.add(partShard);
       }
-      links.sendCommand(partShard, new LinkCommand.Extend(attemptId, part.getValue()));
+      links.sendCommand(
+          partShard,
+          new LinkCommand.Extend(attemptId, attempt.claim.getTimestamp(), part.getValue()));
     }
   }
 
@@ -197,9 +194,7 @@ public final class Coordinator {
   /** The commit point of an attempt. */
   public void executeAttempt(long attemptId, Outcome outcome) {
     Attempt attempt = getAttempt(attemptId);
-    if (attempt.claim.isBlocked()) {
-      throw new IllegalStateException("attempt " + attemptId + " does not head its queues");
-    }
+    claims.checkUnlocked(attempt.claim);
     attempts.remove(attemptId);
     Int2ObjectMap<Effects> parts = outcome.effects().splitByShard(shardCount);
     List<LinkPosition> putPositions = new ArrayList<>(0);

@@ -26,9 +26,6 @@ public final class Participant {
    */
   public boolean canApply(int coordinator, LinkCommand command) {
     Claim claim = claims.findClaim(coordinator, command.attemptId());
-    if (command instanceof LinkCommand.Sequence sequence) {
-      return claim == null || sequence.timestamp() >= claim.getTimestamp();
-    }
     if (!(command instanceof LinkCommand.Apply apply) || apply.effects().equals(Effects.NONE)) {
       return true;
     }
@@ -53,12 +50,12 @@ public final class Participant {
 
   public void applyCommand(int coordinator, LinkCommand command) {
     if (command instanceof LinkCommand.Propose propose) {
-      Claim claim =
-          claims.addClaim(
-              coordinator, propose.attemptId(), propose.footprint(), propose.canOverflow());
-      if (propose.canRelease() && !claim.isBlocked()) {
-        claims.releaseClaim(claim);
-      }
+      claims.addClaim(
+          coordinator,
+          propose.attemptId(),
+          propose.timestamp(),
+          propose.footprint(),
+          propose.canOverflow());
       return;
     }
     Claim claim = claims.findClaim(coordinator, command.attemptId());
@@ -67,18 +64,27 @@ public final class Participant {
     } else if (command instanceof LinkCommand.Extend extend) {
       extendClaim(coordinator, claim, extend);
     } else if (claim != null) {
-      claims.sequenceClaim(claim, ((LinkCommand.Sequence) command).timestamp());
+      claims.endRelease(claim);
     }
+  }
+
+  /** Locks the keys of a waiting claim for {@code coordinator}. */
+  public void releaseClaim(int coordinator, long attemptId) {
+    claims.releaseClaim(getWaitingClaim(coordinator, attemptId));
   }
 
   /** Drops a claim on this shard's own decision, which is safe only while it is not released. */
   public void withdrawClaim(int coordinator, long attemptId) {
+    claims.removeClaim(getWaitingClaim(coordinator, attemptId));
+  }
+
+  private Claim getWaitingClaim(int coordinator, long attemptId) {
     Claim claim = claims.findClaim(coordinator, attemptId);
     if (claim == null || claim.isReleased()) {
       throw new IllegalStateException(
           "attempt " + attemptId + " of shard " + coordinator + " is absent or released");
     }
-    claims.removeClaim(claim);
+    return claim;
   }
 
   private void finishClaim(int coordinator, @Nullable Claim claim, LinkCommand.Apply apply) {
@@ -104,14 +110,9 @@ public final class Participant {
 
   /** A coordinator extends only once it has every value, so an absent claim is a new one. */
   private void extendClaim(int coordinator, @Nullable Claim claim, LinkCommand.Extend extend) {
-    if (!claims.areKeysFree(extend.footprint())) {
-      // The attempt cannot execute without the new keys, so even a released claim may end.
-      if (claim != null) {
-        claims.removeClaim(claim);
-      }
-    } else if (claim == null) {
-      claims.releaseClaim(
-          claims.addClaim(coordinator, extend.attemptId(), extend.footprint(), false));
+    if (claim == null) {
+      claims.addClaim(
+          coordinator, extend.attemptId(), extend.timestamp(), extend.footprint(), false);
     } else {
       claims.extendClaim(claim, extend.footprint(), false);
     }

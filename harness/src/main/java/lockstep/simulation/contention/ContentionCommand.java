@@ -1,0 +1,99 @@
+package lockstep.simulation.contention;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code lockstep simulate contention}. */
+@Command(
+    name = "contention",
+    description = "Measure the latency of transactions on skewed keys, in virtual time.",
+    showDefaultValues = true)
+public final class ContentionCommand implements Runnable {
+  private static final long DRAIN_TIMEOUT = 2 * SECOND;
+
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  CommandSpec spec;
+
+  @Option(names = "--pattern", description = "One of: ${COMPLETION-CANDIDATES}.")
+  KeyPattern pattern = KeyPattern.DISPATCH;
+
+  @Option(
+      names = "--rates",
+      paramLabel = "N",
+      split = ",",
+      defaultValue = "3000,30000,30000,30000,30000",
+      description = "Transactions to submit in each virtual second.")
+  List<Integer> rates = List.of();
+
+  @Option(names = "--commit-ms", paramLabel = "MS", description = "Approximate time of a commit.")
+  double commitMillis = 5;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Number of shards.")
+  int shardCount = 64;
+
+  @Option(names = "--clients", paramLabel = "N", description = "Number of clients.")
+  int clientCount = 400;
+
+  @Option(
+      names = "--power-loss-at",
+      paramLabel = "S",
+      description = "Cut the power of one of the five servers as second S begins; 0 is never.")
+  int powerLossSecond;
+
+  @Option(names = "--seed", paramLabel = "S", description = "The seed.")
+  long seed = 1;
+
+  @Override
+  public void run() {
+    if (!(commitMillis >= 0.01 && commitMillis <= 50)) {
+      throw new ParameterException(spec.commandLine(), "--commit-ms must be from 0.01 to 50");
+    }
+    if (shardCount < 1 || clientCount < 1 || rates.stream().anyMatch(rate -> rate < 1)) {
+      throw new ParameterException(
+          spec.commandLine(), "--shards, --clients and each of --rates must be at least 1");
+    }
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    ContentionRun run =
+        new ContentionRun(
+            seed, pattern, (long) (commitMillis * MILLISECOND), shardCount, clientCount);
+    List<ContentionRun.Window> windows = new ArrayList<>();
+    List<Long> pendingCounts = new ArrayList<>();
+    for (int rate : rates) {
+      if (windows.size() + 1 == powerLossSecond) {
+        run.stopServer();
+      }
+      windows.add(run.runSecond(rate));
+      pendingCounts.add(run.getPendingCount());
+    }
+    run.finishTransactions(DRAIN_TIMEOUT);
+    PrintWriter output = spec.commandLine().getOut();
+    output.println("second  submitted  pending  unfinished   p50 ms   p99 ms   max ms");
+    for (int index = 0; index < windows.size(); index++) {
+      ContentionRun.Window window = windows.get(index);
+      Histogram latencies = window.latencies();
+      output.println(
+          String.format(
+              Locale.ROOT,
+              "%6d %10d %8d %11d %8.1f %8.1f %8.1f",
+              index + 1,
+              window.submittedCount(),
+              pendingCounts.get(index),
+              window.submittedCount() - latencies.getTotalCount(),
+              latencies.getValueAtPercentile(50) / 1e3,
+              latencies.getValueAtPercentile(99) / 1e3,
+              latencies.getMaxValue() / 1e3));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package lockstep.simulation.contention;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import lockstep.benchmark.measurement.ZipfDistribution;
+import lockstep.protocol.ObjectName;
+
+/** How the keys of a transaction are chosen, as in {@code bench dispatch} and {@code transfer}. */
+public enum KeyPattern {
+  /** One uniform key, which shows the time of a commit plus a round trip. */
+  SWAP,
+
+  /** A new key on one fixed shard stands for the delivery. */
+  DISPATCH,
+  UNIFORM,
+  ZIPF,
+  HUB,
+  PAIR;
+
+  private static final int PARCEL_COUNT = 1_800_000;
+  private static final int ACCOUNT_COUNT = 50_000;
+  private static final ZipfDistribution DRIVERS = new ZipfDistribution(200_000, 0.8);
+  private static final ZipfDistribution ACCOUNTS = new ZipfDistribution(ACCOUNT_COUNT, 0.99);
+
+  List<ObjectName> drawKeys(SplittableRandom random, long index) {
+    return switch (this) {
+      case SWAP -> List.of(getAccount(random.nextInt(ACCOUNT_COUNT)));
+      case DISPATCH -> drawDispatchKeys(random, index);
+      case UNIFORM ->
+          orderAccounts(
+              random,
+              2 * random.nextInt(ACCOUNT_COUNT / 2),
+              2 * random.nextInt(ACCOUNT_COUNT / 2) + 1);
+      case ZIPF -> drawZipfAccounts(random);
+      case HUB -> orderAccounts(random, 0, random.nextInt(1, ACCOUNT_COUNT));
+      case PAIR -> orderAccounts(random, 0, 1);
+    };
+  }
+
+  private static List<ObjectName> drawDispatchKeys(SplittableRandom random, long index) {
+    List<ObjectName> keys = new ArrayList<>();
+    keys.add(ObjectName.of("parcel-" + random.nextInt(PARCEL_COUNT)));
+    keys.add(ObjectName.of("driver-" + DRIVERS.drawIndex(random)));
+    if (random.nextInt(10) == 0) {
+      keys.addAll(drawZipfAccounts(random));
+    }
+    if (index % 10 == 0) {
+      keys.add(ObjectName.of("intake-" + index));
+      keys.add(ObjectName.of("delivered-" + index));
+    }
+    keys.add(ObjectName.of("{tasks}" + index));
+    return keys;
+  }
+
+  private static List<ObjectName> drawZipfAccounts(SplittableRandom random) {
+    int first = ACCOUNTS.drawIndex(random);
+    return orderAccounts(random, first, ACCOUNTS.drawOtherIndex(random, first));
+  }
+
+  private static List<ObjectName> orderAccounts(SplittableRandom random, int first, int second) {
+    return random.nextBoolean()
+        ? List.of(getAccount(first), getAccount(second))
+        : List.of(getAccount(second), getAccount(first));
+  }
+
+  private static ObjectName getAccount(int index) {
+    return ObjectName.of("account-" + index);
+  }
+}

@@ -1,0 +1,131 @@
+package lockstep.shard;
+
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ServerMessage.KeyLoad;
+
+/**
+ * Estimates how many attempts use each key of this shard, so that clients can send a transaction to
+ * the shard of its busiest key. A load is the weighted number of attempts in about the last second.
+ */
+final class KeyLoadTracker {
+  private static final long DECAY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LIST_INTERVAL_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** The higher weight makes all clients converge on one of two equally busy keys. */
+  private static final int COORDINATOR_WEIGHT = 3;
+
+  private static final int PARTICIPANT_WEIGHT = 2;
+  private static final int MIN_TRACKED_LOAD = 4;
+  private static final int MIN_REPORTED_LOAD = 12;
+
+  /** A listed key whose load is at least this, and has doubled, makes the list due at once. */
+  private static final int MIN_URGENT_LOAD = 64;
+
+  private static final int MAX_TRACKED_KEYS = 4096;
+  private static final int MAX_LISTED_KEYS = 32;
+
+  private final LeaderContext context;
+  private final Object2IntLinkedOpenHashMap<ObjectName> loads = new Object2IntLinkedOpenHashMap<>();
+  private List<KeyLoad> busiestKeys = List.of();
+
+  /** The loads in {@link #busiestKeys} when {@link #listVersion} last changed. */
+  private final Object2IntMap<ObjectName> versionLoads = new Object2IntLinkedOpenHashMap<>();
+
+  private long listVersion;
+  private long lastVersionNanos;
+  private long lastDecayNanos;
+
+  KeyLoadTracker(LeaderContext context) {
+    this.context = context;
+    lastDecayNanos = context.nanoTime();
+    lastVersionNanos = lastDecayNanos;
+  }
+
+  void countCoordination(List<ObjectName> keys) {
+    addLoad(keys, COORDINATOR_WEIGHT);
+  }
+
+  void countParticipation(List<ObjectName> keys) {
+    addLoad(keys, PARTICIPANT_WEIGHT);
+  }
+
+  private void addLoad(List<ObjectName> keys, int weight) {
+    for (ObjectName key : keys) {
+      if (loads.size() < MAX_TRACKED_KEYS || loads.containsKey(key)) {
+        loads.addTo(key, weight);
+      }
+    }
+  }
+
+  /** Returns the loads of those {@code keys} that are busy. */
+  List<KeyLoad> findBusyKeys(List<ObjectName> keys) {
+    List<KeyLoad> busyKeys = List.of();
+    for (ObjectName key : keys) {
+      int load = loads.getInt(key);
+      if (load >= MIN_REPORTED_LOAD && busyKeys.size() < MAX_LISTED_KEYS) {
+        busyKeys = busyKeys.isEmpty() ? new ArrayList<>(2) : busyKeys;
+        busyKeys.add(new KeyLoad(key, load));
+      }
+    }
+    return busyKeys;
+  }
+
+  /** Returns {@code busyKeys}, preceded by the shard's busiest keys if they are due. */
+  List<KeyLoad> addBusiestKeys(LeaderSession session, List<KeyLoad> busyKeys) {
+    if (session.keyListVersion == listVersion || busiestKeys.isEmpty()) {
+      return busyKeys;
+    }
+    session.keyListVersion = listVersion;
+    List<KeyLoad> allKeys = new ArrayList<>(busiestKeys);
+    allKeys.addAll(busyKeys);
+    return allKeys;
+  }
+
+  void handleTick() {
+    long nowNanos = context.nanoTime();
+    if (nowNanos - lastDecayNanos < DECAY_INTERVAL_NANOS) {
+      return;
+    }
+    lastDecayNanos = nowNanos;
+    busiestKeys = decayLoads();
+    if (nowNanos - lastVersionNanos >= LIST_INTERVAL_NANOS
+        || busiestKeys.stream().anyMatch(this::isUrgent)) {
+      listVersion++;
+      lastVersionNanos = nowNanos;
+      versionLoads.clear();
+      busiestKeys.forEach(key -> versionLoads.put(key.name(), key.load()));
+    }
+  }
+
+  private boolean isUrgent(KeyLoad key) {
+    return key.load() >= Math.max(MIN_URGENT_LOAD, 2L * versionLoads.getInt(key.name()));
+  }
+
+  /** Returns the busiest keys before the decay. */
+  private List<KeyLoad> decayLoads() {
+    List<KeyLoad> busyKeys = new ArrayList<>();
+    for (Iterator<Object2IntMap.Entry<ObjectName>> iterator =
+            loads.object2IntEntrySet().fastIterator();
+        iterator.hasNext(); ) {
+      Object2IntMap.Entry<ObjectName> entry = iterator.next();
+      int load = entry.getIntValue();
+      if (load >= MIN_REPORTED_LOAD) {
+        busyKeys.add(new KeyLoad(entry.getKey(), load));
+      }
+      if (load < MIN_TRACKED_LOAD) {
+        iterator.remove();
+      } else {
+        entry.setValue(load - load / 4);
+      }
+    }
+    busyKeys.sort(Comparator.comparingInt(KeyLoad::load).reversed());
+    return List.copyOf(busyKeys.subList(0, Math.min(busyKeys.size(), MAX_LISTED_KEYS)));
+  }
+}
