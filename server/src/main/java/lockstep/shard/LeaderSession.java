@@ -30,6 +30,9 @@ final class LeaderSession {
   /** The last activity on connections that are no longer this session's, or its creation. */
   long lastActivityNanos;
 
+  /** When this leader last added to the logged silence, or first knew the session. */
+  long silenceLoggedNanos;
+
   /** The requests and abandons that wait, in order, for capacity or a bundle. */
   final ArrayDeque<ClientMessage.ShardMessage> waitingMessages = new ArrayDeque<>(0);
 
@@ -56,10 +59,15 @@ final class LeaderSession {
   LeaderSession(Session session, long nowNanos) {
     this.session = session;
     this.lastActivityNanos = nowNanos;
+    this.silenceLoggedNanos = nowNanos;
   }
 
   long getId() {
     return session.getId();
+  }
+
+  long getActivityNanos() {
+    return client == null ? lastActivityNanos : client.getLastActivityNanos();
   }
 
   long getRunningBytes() {

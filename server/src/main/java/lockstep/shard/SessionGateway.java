@@ -34,6 +34,12 @@ final class SessionGateway {
   /** A longer gap between ticks means that this process, not its clients, was paused. */
   private static final long MAX_TICK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Session timeouts of silence, summed over all leaders, after which a session expires. */
+  private static final int MAX_TOTAL_TIMEOUT_COUNT = 2;
+
+  /** Silence is logged in steps of this fraction of the session timeout. */
+  private static final int SILENCE_STEP_DIVISOR = 32;
+
   private final LeaderLog log;
   private final KeyLoadTracker loads;
   private final ShardOptions options;
@@ -46,6 +52,7 @@ final class SessionGateway {
   private final Set<ClientEndpoint> notifiedClients = new LinkedHashSet<>();
 
   private final Map<String, Integer> sessionCountsByHost = new HashMap<>();
+  private final long silenceStepNanos;
   private long graceStartNanos;
   private long lastTickNanos;
 
@@ -53,6 +60,11 @@ final class SessionGateway {
     this.loads = loads;
     this.log = log;
     this.options = options;
+    // A live client is never silent for the taker timeout, so it causes no log entry.
+    silenceStepNanos =
+        Math.max(
+            options.takerTimeout().toNanos(),
+            options.sessionTimeout().toNanos() / SILENCE_STEP_DIVISOR);
     graceStartNanos = log.context.nanoTime();
     lastTickNanos = graceStartNanos;
     for (Session session : log.state.sessions.getSessions()) {
@@ -207,16 +219,36 @@ final class SessionGateway {
     lastTickNanos = nowNanos;
     expireTakers(nowNanos);
     for (int count = countSweptPerTick(sessions.size()); count > 0; count--) {
-      LeaderSession session = sessions.getAndMoveToLast(sessions.firstLongKey());
-      if (measureSilence(session, nowNanos) > options.sessionTimeout().toNanos()) {
-        closeSession(session);
-      }
+      checkSilence(sessions.getAndMoveToLast(sessions.firstLongKey()), nowNanos);
     }
     for (int count = countSweptPerTick(notifiedClients.size()); count > 0; count--) {
       ClientEndpoint client = notifiedClients.iterator().next();
       notifiedClients.remove(client);
       if (client.isOpen()) {
         notifiedClients.add(client);
+      }
+    }
+  }
+
+  /**
+   * Each leader grants a session a full timeout. That alone would never expire one on a shard whose
+   * leader changes more often, so the silence is also summed in the log.
+   */
+  private void checkSilence(LeaderSession session, long nowNanos) {
+    long silenceNanos = measureSilence(session, nowNanos);
+    long unloggedNanos = Math.min(silenceNanos, nowNanos - session.silenceLoggedNanos);
+    long loggedMillis = session.session.getSilenceMillis();
+    if (silenceNanos > options.sessionTimeout().toNanos()) {
+      closeSession(session);
+    } else if (loggedMillis > 0 && session.getActivityNanos() - session.silenceLoggedNanos > 0) {
+      log.appendCommand(new Command.SetSilence(session.getId(), 0));
+    } else if (unloggedNanos > silenceStepNanos) {
+      long totalMillis = loggedMillis + Duration.ofNanos(unloggedNanos).toMillis();
+      session.silenceLoggedNanos = nowNanos;
+      if (totalMillis > MAX_TOTAL_TIMEOUT_COUNT * options.sessionTimeout().toMillis()) {
+        closeSession(session);
+      } else {
+        log.appendCommand(new Command.SetSilence(session.getId(), totalMillis));
       }
     }
   }
@@ -241,8 +273,6 @@ final class SessionGateway {
   }
 
   private long measureSilence(LeaderSession session, long nowNanos) {
-    long activityNanos =
-        session.client == null ? session.lastActivityNanos : session.client.getLastActivityNanos();
-    return Math.min(nowNanos - activityNanos, nowNanos - graceStartNanos);
+    return Math.min(nowNanos - session.getActivityNanos(), nowNanos - graceStartNanos);
   }
 }

@@ -206,6 +206,27 @@ class SessionTest {
   }
 
   @Test
+  void silentSessionExpiresThoughEveryLeaderLastsLessThanTheTimeout() {
+    TestClient returningClient = fixture.connect(0);
+    client.append("a", key);
+    client.connection.freeze();
+    for (int term = 1; term <= 24; term++) {
+      fixture.failOver(0);
+      if (term % 5 == 0) {
+        returningClient.attach();
+      }
+      fixture.advanceTime(Duration.ofSeconds(30));
+      if (term == 12) {
+        assertThat(shard.getStatistics().sessionCount()).isEqualTo(2);
+      }
+    }
+    assertThat(shard.getStatistics().sessionCount()).isEqualTo(1);
+    assertThat(shard.getStatistics().retainedResultCount()).isZero();
+    assertThat(returningClient.findMessages(ServerMessage.SessionExpired.class)).isEmpty();
+    fixture.checkReplicas();
+  }
+
+  @Test
   void invalidRequestsFailAndConsumeTheirSequenceNumbers() {
     client.call(
         new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));

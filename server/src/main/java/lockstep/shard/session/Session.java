@@ -16,6 +16,7 @@ public final class Session {
   final Long2ObjectOpenHashMap<PendingRequest> pendingRequests = new Long2ObjectOpenHashMap<>(0);
   long nextSequence = 1;
   long releasedBelow = 1;
+  private long silenceMillis;
   private long retainedBytes;
   private long parkedBytes;
   private int parkedCount;
@@ -40,6 +41,15 @@ public final class Session {
 
   public long getReleasedBelow() {
     return releasedBelow;
+  }
+
+  /** Returns the time without activity that the leaders have logged since the last activity. */
+  public long getSilenceMillis() {
+    return silenceMillis;
+  }
+
+  public void setSilenceMillis(long millis) {
+    silenceMillis = millis;
   }
 
   public @Nullable Result findResult(long sequence) {

@@ -27,7 +27,7 @@ public final class SessionTable {
   }
 
   private record SessionImage(
-      long id, SessionNonce nonce, long nextSequence, long releasedBelow, List<Long> pending) {}
+      long id, SessionNonce nonce, long nextSequence, long releasedBelow, long silenceMillis, List<Long> pending) {}
 
   private record ResultImage(long sequence, Result result) {}
 
@@ -128,6 +128,7 @@ public final class SessionTable {
               session.getNonce(),
               session.nextSequence,
               session.releasedBelow,
+              session.getSilenceMillis(),
               LongArrayList.wrap(sortSequences(session.pendingRequests))));
     }
     snapshot.addAll(SESSION_CODEC, images);
@@ -147,6 +148,7 @@ public final class SessionTable {
       Session session = new Session(image.id(), image.nonce());
       session.nextSequence = image.nextSequence();
       session.releasedBelow = image.releasedBelow();
+      session.setSilenceMillis(image.silenceMillis());
       for (long sequence : image.pending()) {
         session.addPending(sequence, PendingRequest.DEFERRED);
       }

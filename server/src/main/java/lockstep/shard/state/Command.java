@@ -49,6 +49,15 @@ public sealed interface Command {
     }
   }
 
+  /** Tells later leaders for how long a session has been silent. */
+  @Tag(15)
+  record SetSilence(long sessionId, long millis) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.getSession(sessionId).setSilenceMillis(millis);
+    }
+  }
+
   /** Frees the results below {@code sequence}. */
   @Tag(2)
   record ReleaseBelow(long sessionId, long sequence) implements Command {
