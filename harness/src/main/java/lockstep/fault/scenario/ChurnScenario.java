@@ -83,7 +83,7 @@ public final class ChurnScenario implements Scenario {
         report, "retained results", Sample::resultCount, MAX_GROWTH_FACTOR, processSessionCount);
     checkLevel(report, "live heap MiB", Sample::heapMib, MAX_HEAP_GROWTH_FACTOR, 8);
     checkLevel(report, "disk MiB", Sample::diskMib, MAX_GROWTH_FACTOR, 8);
-    Thread.sleep(TimeUnit.SECONDS.toMillis(sessionTimeoutSeconds) / 2);
+    Thread.sleep(TimeUnit.SECONDS.toMillis(sessionTimeoutSeconds));
     run.awaitZeroCount(
         "the expiry of all sessions", shard -> shard.sessionCount() + shard.retainedResultCount());
     report.addFigure("no session or result left");
@@ -133,7 +133,10 @@ public final class ChurnScenario implements Scenario {
     }
   }
 
-  /** Runs a full collection. The histogram's last line is {@code Total INSTANCES BYTES}. */
+  /**
+   * Runs a full collection, which on a large heap also causes elections. The histogram's last line
+   * is {@code Total INSTANCES BYTES}.
+   */
   private static long measureLiveHeap(long processId) throws IOException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     Process process =

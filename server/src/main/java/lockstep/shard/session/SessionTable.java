@@ -27,7 +27,12 @@ public final class SessionTable {
   }
 
   private record SessionImage(
-      long id, SessionNonce nonce, long nextSequence, long releasedBelow, long silenceMillis, List<Long> pending) {}
+      long id,
+      SessionNonce nonce,
+      long nextSequence,
+      long releasedBelow,
+      long silenceMillis,
+      List<Long> pending) {}
 
   private record ResultImage(long sequence, Result result) {}
 

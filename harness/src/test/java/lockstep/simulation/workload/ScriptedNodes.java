@@ -1,0 +1,202 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.client.core.ClientCore;
+import lockstep.client.core.ReadHandler;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
+import lockstep.protocol.Call;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.ShardOptions;
+import lockstep.simulation.cluster.ClusterProfile;
+import lockstep.simulation.cluster.ClusterStatus;
+import lockstep.simulation.cluster.SimulatedCluster;
+import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.environment.Host;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.environment.SimulatedProcess;
+
+/**
+ * Whole production nodes in virtual time, each with a replica of every shard, and no random fault.
+ */
+final class ScriptedNodes {
+  static final int WAL_SEGMENT_BYTES = 64 << 10;
+  static final int MIN_WAL_BYTES = 256 << 10;
+  private static final long TIMEOUT = 30 * SECOND;
+
+  final Scheduler scheduler = new Scheduler(1, null);
+  final SimulatedCluster cluster;
+  private final SimulatedNetwork network =
+      new SimulatedNetwork(scheduler, 200 * MICROSECOND, 256 << 10);
+  private int clientCount;
+  private long lastOperationId;
+
+  ScriptedNodes(int nodeCount, int shardCount) {
+    ClusterProfile profile =
+        new ClusterProfile(
+            nodeCount,
+            nodeCount,
+            shardCount,
+            /* maxLoopCount= */ 1,
+            WAL_SEGMENT_BYTES,
+            MIN_WAL_BYTES,
+            /* logCacheBytes= */ 16 << 10,
+            /* replacementDelay= */ Duration.ofHours(1),
+            ShardOptions.DEFAULTS,
+            /* maxNetworkLatency= */ 200 * MICROSECOND,
+            /* socketBufferBytes= */ 256 << 10,
+            /* maxSyncLatency= */ MILLISECOND,
+            /* maxWakeUpDelay= */ 20 * MICROSECOND);
+    cluster = new SimulatedCluster(scheduler, network, profile, TIMEOUT);
+    cluster.createCluster();
+  }
+
+  /** A client whose operations count the writes of one key per shard, and have no timeout. */
+  final class Client {
+    final Host host = network.addHost("client" + clientCount++);
+    private final ClientCore core;
+
+    Client() {
+      SimulatedProcess process = new SimulatedProcess(scheduler, host.toString(), 20 * MICROSECOND);
+      core =
+          new ClientCore(
+              process.createLoop(),
+              network.attachProcess(host, process),
+              cluster.getAddresses(),
+              new SplittableRandom(clientCount));
+      var unused = core.connect(ClientCore.NO_TIMEOUT);
+    }
+
+    /** Returns the count after the increment. */
+    CompletableFuture<Long> increment(int shard) {
+      Key key = new Key(shard, getKeyName(shard), null);
+      Program program =
+          new Program(
+              ++lastOperationId, List.of(new Program.Write(key, Program.ValidatorChange.KEEP)), 0);
+      Call call = new Call(null, Program.CODEC.encode(program));
+      CompletableFuture<Long> count = new CompletableFuture<>();
+      core.submit(
+          new Operation.Transact(call, List.of(key.name()), List.of(), List.of()),
+          null,
+          ClientCore.NO_TIMEOUT,
+          new ResultHandler() {
+            @Override
+            public void handleResult(Result result) {
+              Program.Output output =
+                  Program.Output.CODEC.decode(((Result.Returned) result).value());
+              count.complete(output.accesses().get(0).version().number() + 1);
+            }
+
+            @Override
+            public void handleFailure(RequestFailure failure) {
+              count.completeExceptionally(new AssertionError(failure));
+            }
+          });
+      return count;
+    }
+
+    CompletableFuture<Long> readCount(int shard) {
+      CompletableFuture<Long> count = new CompletableFuture<>();
+      core.read(
+          getKeyName(shard),
+          ClientCore.NO_TIMEOUT,
+          new ReadHandler() {
+            @Override
+            public void handleObject(StoredObject object) {
+              count.complete(
+                  object == null
+                      ? 0
+                      : Program.Value.CODEC.decode(object.value()).version().number());
+            }
+
+            @Override
+            public void handleFailure(RequestFailure failure) {
+              count.completeExceptionally(new AssertionError(failure));
+            }
+          });
+      return count;
+    }
+  }
+
+  Client connectClient() {
+    return new Client();
+  }
+
+  private ObjectName getKeyName(int shard) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> ObjectName.of("key" + index))
+        .filter(name -> name.getShard(cluster.getProfile().shardCount()) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  long awaitResult(CompletableFuture<Long> result) {
+    assertThat(scheduler.runUntil(result::isDone, TIMEOUT)).as("an answer").isTrue();
+    return result.join();
+  }
+
+  /** Runs for much longer than any timeout of elections and recovery. */
+  void assertUnanswered(CompletableFuture<Long> result) {
+    scheduler.runFor(10 * SECOND);
+    assertThat(result).isNotDone();
+  }
+
+  ClusterStatus awaitHealthy() {
+    return cluster.waitForStatus(
+        "all replicas are current", status -> status.isHealthy() && status.areReplicasCurrent());
+  }
+
+  NodeStatus getStatus(SimulatedServer server) {
+    return cluster.waitForStatus("any status", status -> true).nodes().stream()
+        .filter(node -> node.nodeId() == server.getOptions().nodeId())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  ReplicaStatus getReplicaStatus(SimulatedServer server, int shard) {
+    return getStatus(server).replicas().stream()
+        .filter(replica -> replica.shard() == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  SimulatedServer getLeader(int shard) {
+    return cluster.getServers().stream()
+        .filter(server -> server.isLeading(shard))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  List<SimulatedServer> getPeers(SimulatedServer server) {
+    return cluster.getServers().stream().filter(peer -> !peer.equals(server)).toList();
+  }
+
+  /** Drops the packets between {@code host} and {@code servers}, and returns what ends that. */
+  Runnable separate(Host host, List<SimulatedServer> servers) {
+    for (SimulatedServer server : servers) {
+      network.blockPath(host, server.getHost());
+      network.blockPath(server.getHost(), host);
+    }
+    return () -> {
+      for (SimulatedServer server : servers) {
+        network.unblockPath(host, server.getHost());
+        network.unblockPath(server.getHost(), host);
+      }
+    };
+  }
+}
