@@ -22,6 +22,7 @@
     <clojure.version>1.12.7</clojure.version>
     <asm.version>9.11.1</asm.version>
     <netty.version>4.2.21.Final</netty.version>
+    <prometheus.version>1.10.0</prometheus.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- The newest releases that run on JDK 17; the jdk-21 profile overrides them. -->
     <error-prone.version>2.42.0</error-prone.version>
