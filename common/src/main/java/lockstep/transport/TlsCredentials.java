@@ -1,16 +1,25 @@
 package lockstep.transport;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +79,23 @@ public final class TlsCredentials {
             new DefaultThreadFactory("lockstep-tls", true));
     pool.allowCoreThreadTimeOut(true);
     return pool;
+  }
+
+  /** Returns a handler for an accepted connection, which demands a trusted certificate. */
+  public SslHandler createServerHandler(ByteBufAllocator allocator) {
+    return getContext().serverContext().newHandler(allocator, WORKERS);
+  }
+
+  /** Throws unless the peer's certificate is current and trusted now, also in a resumed session. */
+  public void verifyPeer(SSLSession session)
+      throws SSLPeerUnverifiedException, CertificateException {
+    Certificate[] chain = session.getPeerCertificates();
+    getContext().verifyCertificates(Arrays.copyOf(chain, chain.length, X509Certificate[].class));
+  }
+
+  /** Returns when this credential's certificate expires. */
+  public Instant getExpiry() {
+    return getContext().file().certificate().getNotAfter().toInstant();
   }
 
   /** Returns the current context without blocking, and starts a reload if one is due. */

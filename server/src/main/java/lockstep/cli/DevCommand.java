@@ -12,6 +12,8 @@ import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.recovery.BackupFile;
 import lockstep.server.ServerConfiguration;
+import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +70,7 @@ final class DevCommand implements Callable<Integer> {
         new LocalClusterOptions(directory)
             .setLayout(layoutOptions.createLayout())
             .setDefaultBasePort(ServerConfiguration.DEFAULT_PORT)
+            .enableHttp()
             .addJvmOptions(jvmOptions);
     if (nodeCount != null) {
       options.setNodeCount(nodeCount);
@@ -85,6 +88,10 @@ final class DevCommand implements Callable<Integer> {
     // The cluster's shutdown hook stops the servers on SIGTERM or SIGINT.
     try (LocalCluster cluster = LocalCluster.start(options)) {
       System.err.println("Logs are in " + directory + "/node-*.log. Press Ctrl-C to stop.");
+      Address httpAddress = cluster.findHttpAddress(0);
+      if (httpAddress != null && cluster.getCredentialFile(CredentialRole.NODE) == null) {
+        System.err.println("The status page is at http://" + httpAddress + "/");
+      }
       System.out.println("ready " + cluster.getServerList());
       BitSet reportedNodes = new BitSet();
       while (true) {

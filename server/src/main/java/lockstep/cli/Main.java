@@ -22,6 +22,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InitCommand.class,
       StatusCommand.class,
       LocateCommand.class,
+      InspectCommand.class,
+      MoveLeaderCommand.class,
       CertificatesCommand.class,
       NodeCommand.class,
       BackupCommand.class,

@@ -2,17 +2,22 @@ package lockstep.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.cluster.Shortage;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Print the state of a cluster's nodes and shards.")
 final class StatusCommand extends AdminCommand {
-  private static final String NODE_FORMAT = "%-5s %-22s %-12s %-5s %8s %7s %8s%n";
+  private static final String NODE_FORMAT = "%-5s %-22s %-12s %-14s %8s %7s %8s%n";
   private static final String SHARD_FORMAT = "%-6s %-7s %-16s %-8s %10s %9s%n";
+
+  private static final int MAX_LISTED_STUCK_KEYS = 20;
 
   @Option(names = "--json", description = "Print one JSON object.")
   boolean isJson;
@@ -20,9 +25,19 @@ final class StatusCommand extends AdminCommand {
   @Option(names = "--all", description = "List every shard, not only the unhealthy ones.")
   boolean listsAllShards;
 
+  @Option(
+      names = "--wait-healthy-s",
+      paramLabel = "SECONDS",
+      description = "Wait until the cluster is healthy, and fail if that takes longer.")
+  @Nullable Long waitSeconds;
+
   @Override
   void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
-    ClusterStatus status = admin.getStatus();
+    ClusterStatus status =
+        waitSeconds == null
+            ? admin.getStatus()
+            : admin.awaitStatus(
+                "a healthy cluster", Duration.ofSeconds(waitSeconds), ClusterStatus::isHealthy);
     StatusReport report = StatusReport.create(status);
     if (isJson) {
       output.println(formatJson(report));
@@ -38,11 +53,12 @@ final class StatusCommand extends AdminCommand {
           node.id(),
           node.address(),
           node.zone(),
-          node.up() ? "up" : "DOWN",
+          (node.up() ? "up" : "DOWN") + (node.draining() ? ", draining" : ""),
           node.replicaCount(),
           node.leaderCount(),
           walBytes == null ? "-" : Long.toString(walBytes >> 20));
     }
+    printWarnings(status, report, output);
     List<StatusReport.Shard> shards =
         report.shards().stream().filter(shard -> listsAllShards || !shard.healthy()).toList();
     if (!shards.isEmpty()) {
@@ -58,6 +74,29 @@ final class StatusCommand extends AdminCommand {
           shard.healthy() ? "yes" : "NO",
           Objects.toString(shard.objectCount(), "-"),
           Objects.toString(shard.sessionCount(), "-"));
+    }
+  }
+
+  private static void printWarnings(ClusterStatus status, StatusReport report, PrintWriter output) {
+    for (StatusReport.Node node : report.nodes()) {
+      Shortage shortage = status.findShortage(node.id());
+      if (shortage != null) {
+        output.printf(
+            "%nNode %d is %s: its shards refuse writes that add data.%n",
+            node.id(), shortage.describeResource());
+      }
+    }
+    List<String> keys = report.stuckKeys();
+    if (!keys.isEmpty()) {
+      output.printf("%nSTUCK KEYS, which wait for a shard without a leader%n");
+      keys.stream()
+          .limit(MAX_LISTED_STUCK_KEYS)
+          .map(TerminalText::escapeControls)
+          .forEach(output::println);
+    }
+    if (keys.size() > MAX_LISTED_STUCK_KEYS) {
+      output.printf(
+          "and %d more; see `lockstep inspect stuck`%n", keys.size() - MAX_LISTED_STUCK_KEYS);
     }
   }
 }

@@ -2,21 +2,32 @@ package lockstep.cli;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
+import lockstep.cluster.Shortage;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.ShardStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@code status}. Component names are the JSON keys; unknown counts are null. */
-record StatusReport(boolean healthy, String clusterId, List<Node> nodes, List<Shard> shards) {
+record StatusReport(
+    boolean healthy,
+    String clusterId,
+    List<Node> nodes,
+    List<Shard> shards,
+    List<String> stuckKeys) {
   record Node(
       int id,
       String address,
       String zone,
       boolean up,
+      boolean draining,
+      @Nullable String shortage,
       long replicaCount,
       long leaderCount,
       @Nullable Long walBytes) {}
@@ -42,17 +53,21 @@ record StatusReport(boolean healthy, String clusterId, List<Node> nodes, List<Sh
         status.descriptor().getCurrentNodes().stream()
             .map(node -> createNode(node, status))
             .toList(),
-        status.shards().stream().map(StatusReport::createShard).toList());
+        status.shards().stream().map(StatusReport::createShard).toList(),
+        status.findStuckKeys().stream().map(ObjectName::toString).toList());
   }
 
   private static Node createNode(NodeDescriptor node, ClusterStatus status) {
     NodeStatus answer = status.nodeStatuses().get(node.nodeId());
     Integer nodeId = node.nodeId();
+    Shortage shortage = status.findShortage(nodeId);
     return new Node(
         nodeId,
         node.address().toString(),
         node.zone(),
         answer != null,
+        node.state() == ClusterDescriptor.NodeState.DRAINING,
+        shortage == null ? null : shortage.resource().name().toLowerCase(Locale.ROOT),
         status.shards().stream().filter(shard -> shard.replicas().contains(nodeId)).count(),
         status.shards().stream().filter(shard -> Objects.equals(shard.leader(), nodeId)).count(),
         answer == null ? null : answer.walBytes());

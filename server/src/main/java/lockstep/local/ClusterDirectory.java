@@ -99,7 +99,7 @@ record ClusterDirectory(Path path) {
 
   /** Writes the configuration file of a further server, on a free port, and returns its address. */
   Address prepareAddedServer(LocalClusterOptions options, int nodeId) throws IOException {
-    Address address = new Address(HOST, findFreePorts(1));
+    Address address = new Address(HOST, findFreePorts(1, false));
     ConfigurationFile file = planFile(options, nodeId, address);
     applyOptions(file, options);
     file.write();
@@ -157,10 +157,15 @@ record ClusterDirectory(Path path) {
     int nodeCount =
         Objects.requireNonNullElse(options.nodeCount, LocalClusterOptions.DEFAULT_NODE_COUNT);
     Integer requestedPort = options.basePort != null ? options.basePort : options.defaultBasePort;
-    int basePort = requestedPort != null ? requestedPort : findFreePorts(nodeCount);
+    int basePort =
+        requestedPort != null ? requestedPort : findFreePorts(nodeCount, options.servesHttp);
     List<ConfigurationFile> files = new ArrayList<>();
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       files.add(planFile(options, nodeId, new Address(HOST, basePort + nodeId)));
+    }
+    for (int nodeId = 0; options.servesHttp && nodeId < nodeCount; nodeId++) {
+      Address address = new Address(HOST, basePort + LocalClusterOptions.HTTP_PORT_OFFSET + nodeId);
+      files.get(nodeId).setValue(Setting.HTTP_ADDRESS.getKey(), address.toString());
     }
     return files;
   }
@@ -182,12 +187,15 @@ record ClusterDirectory(Path path) {
   }
 
   /** Returns the first of {@code portCount} consecutive free ports. */
-  private static int findFreePorts(int portCount) throws IOException {
+  private static int findFreePorts(int portCount, boolean servesHttp) throws IOException {
     for (int attempt = 1; ; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT);
       try {
         for (int port = basePort; port < basePort + portCount; port++) {
           Server.requireFreePort(new Address(HOST, port));
+          if (servesHttp) {
+            Server.requireFreePort(new Address(HOST, port + LocalClusterOptions.HTTP_PORT_OFFSET));
+          }
         }
         return basePort;
       } catch (IOException inUse) {

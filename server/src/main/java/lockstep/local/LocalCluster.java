@@ -17,6 +17,8 @@ import lockstep.admin.client.NodeAdmin;
 import lockstep.admin.client.Polling;
 import lockstep.recovery.ClusterRestore;
 import lockstep.sandbox.SandboxEvaluator;
+import lockstep.server.ConfigurationFile;
+import lockstep.server.ServerConfiguration;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.NettyNetwork;
@@ -165,6 +167,12 @@ public class LocalCluster implements Closeable {
 
   public final Path getDataDirectory(int nodeId) {
     return directory.getDataDirectory(nodeId);
+  }
+
+  /** Returns the server's HTTP address, or null if it has none. */
+  public final @Nullable Address findHttpAddress(int nodeId) throws IOException {
+    return ServerConfiguration.parse(ConfigurationFile.read(getConfigurationFile(nodeId)))
+        .httpAddress();
   }
 
   /** Returns a credential of this cluster, or null if it does not use TLS. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalClusterOptions {
   public static final int DEFAULT_NODE_COUNT = 3;
   public static final int MAX_NODE_COUNT = 50;
+  public static final int HTTP_PORT_OFFSET = MAX_NODE_COUNT;
 
   /** Selects the address at which peers and clients reach a server. */
   public interface AddressMapper {
@@ -34,6 +35,7 @@ public final class LocalClusterOptions {
   @Nullable BackupFile backup;
   boolean isInProcess;
   boolean usesTls;
+  boolean servesHttp;
 
   /** {@code directory} holds each server's configuration, data, log and process id. */
   public LocalClusterOptions(Path directory) {
@@ -107,6 +109,12 @@ public final class LocalClusterOptions {
   /** Creates the cluster from {@code file}. The directory must not hold a cluster yet. */
   public LocalClusterOptions setBackup(BackupFile file) {
     backup = file;
+    return this;
+  }
+
+  /** Gives each server of a new cluster an HTTP port, {@link #HTTP_PORT_OFFSET} above its own. */
+  public LocalClusterOptions enableHttp() {
+    servesHttp = true;
     return this;
   }
 

@@ -12,13 +12,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import lockstep.admin.client.Polling;
+import lockstep.monitoring.MonitoringServer;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
 import lockstep.sandbox.SandboxEvaluator;
 import lockstep.shard.ShardStateMachineFactory;
 import lockstep.storage.FileDisk;
 import lockstep.transport.Address;
+import lockstep.transport.CredentialRole;
 import lockstep.transport.Network;
+import lockstep.transport.TlsCredentials;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,9 @@ public final class Server implements Closeable {
   private final Network network;
   private final FileDisk disk;
   private final Consumer<Throwable> failureHandler;
+
+  private final NodeMonitor monitor = new NodeMonitor();
+  private @Nullable MonitoringServer httpServer;
 
   /** Null once the server is closed. */
   private @Nullable NodeRun currentRun;
@@ -65,6 +71,7 @@ public final class Server implements Closeable {
       requireFreePort(configuration.nodeOptions().listenAddress());
       writePidFile(configuration);
 
+      server.startHttpServer();
       server.startNode();
       return server;
     } catch (IOException | RuntimeException failure) {
@@ -98,6 +105,20 @@ public final class Server implements Closeable {
               + failure.getMessage()
               + "): choose a free port and an address of this machine",
           failure);
+    }
+  }
+
+  private synchronized void startHttpServer() throws IOException {
+    Address address = configuration.httpAddress();
+    Path credentialFile = configuration.tlsCredentialFile();
+    if (address != null) {
+      httpServer =
+          MonitoringServer.start(
+              address,
+              credentialFile == null
+                  ? null
+                  : TlsCredentials.load(credentialFile, CredentialRole.NODE),
+              monitor);
     }
   }
 
@@ -148,6 +169,9 @@ public final class Server implements Closeable {
   /** Stops the server without telling its peers, who see its connections close. Idempotent. */
   @Override
   public synchronized void close() throws IOException {
+    if (httpServer != null) {
+      httpServer.close();
+    }
     NodeRun run = currentRun;
     currentRun = null;
     if (run != null) {
@@ -174,7 +198,9 @@ public final class Server implements Closeable {
           new NodeEnvironment(
               threads.getControlLoop(),
               threads.getShardLoops(),
-              threads.getWalExecutor(),
+              configuration.httpAddress() == null
+                  ? threads.getWalExecutor()
+                  : monitor.measureTasks(threads.getWalExecutor()),
               threads.getBackgroundExecutor(),
               network,
               disk,
@@ -183,10 +209,12 @@ public final class Server implements Closeable {
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
               this);
       node = Node.start(configuration.nodeOptions(), environment);
+      monitor.attachNode(node, threads.getControlLoop());
     }
 
     void stop() throws IOException {
       isEnding.set(true);
+      monitor.detachNode();
       if (diskSpace != null) {
         diskSpace.close();
       }

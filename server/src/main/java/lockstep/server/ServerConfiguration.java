@@ -23,6 +23,7 @@ public record ServerConfiguration(
     Path dataDirectory,
     @Nullable Path pidFile,
     @Nullable Path tlsCredentialFile,
+    @Nullable Address httpAddress,
     @Nullable Long diskQuotaBytes,
     int eventLoopCount,
     NodeOptions nodeOptions,
@@ -41,6 +42,7 @@ public record ServerConfiguration(
         file.getRequiredValue(Setting.DATA_DIRECTORY, file::resolvePath, "/var/lib/lockstep"),
         file.findValue(Setting.PID_FILE, file::resolvePath),
         file.findValue(Setting.TLS_CREDENTIAL_FILE, file::resolvePath),
+        parseHttpAddress(file),
         file.findValue(Setting.DISK_QUOTA, createSizeParser("1MiB", "1048576GiB")),
         file.getValue(
             Setting.EVENT_LOOP_COUNT,
@@ -109,10 +111,27 @@ public record ServerConfiguration(
             defaults.maxConnectionsPerHost()));
   }
 
+  private static @Nullable Address parseHttpAddress(ConfigurationFile file)
+      throws ConfigurationException {
+    Address address = file.findValue(Setting.HTTP_ADDRESS, Address::parse);
+    return address == null
+        ? null
+        : requireProtected(file, Setting.HTTP_ADDRESS, address, "read the cluster's status");
+  }
+
   private static Address parseListenAddress(ConfigurationFile file) throws ConfigurationException {
     Address address =
         file.getValue(
             Setting.LISTEN_ADDRESS, Address::parse, new Address("127.0.0.1", DEFAULT_PORT));
+    return requireProtected(file, Setting.LISTEN_ADDRESS, address, "change all data");
+  }
+
+  /**
+   * Returns the address to bind, or throws if it is exposed without TLS or the operator's consent.
+   */
+  private static Address requireProtected(
+      ConfigurationFile file, Setting setting, Address address, String risk)
+      throws ConfigurationException {
     if (file.getValue(Setting.ALLOW_INSECURE_NETWORK, ValueParsers::parseBoolean, false)
         || file.findValue(Setting.TLS_CREDENTIAL_FILE, file::resolvePath) != null) {
       return address;
@@ -125,13 +144,15 @@ public record ServerConfiguration(
       }
     } catch (UnknownHostException unknown) {
       throw file.createError(
-          "listen-address " + address + " cannot be resolved: use an address of this machine");
+          setting.getKey() + " " + address + " cannot be resolved: use an address of this machine");
     }
     throw file.createError(
-        "listen-address "
+        setting.getKey()
+            + " "
             + address
-            + " is not a loopback address, and anyone who can connect to it could change all data:"
-            + " set tls-credential-file, or allow-insecure-network=true on a trusted network");
+            + " is not a loopback address, and anyone who can connect to it could "
+            + risk
+            + ": set tls-credential-file, or allow-insecure-network=true on a trusted network");
   }
 
   private static ShardOptions parseShardOptions(ConfigurationFile file)

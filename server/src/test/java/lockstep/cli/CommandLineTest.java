@@ -160,6 +160,8 @@ class CommandLineTest {
           .extracting(node -> node.getAsJsonObject().get("up").getAsBoolean())
           .containsExactly(true, false, true);
       assertThat(runCommand("status", "--servers", all).output()).contains("UNHEALTHY", "DOWN");
+      runCommand("status", "--servers", all, "--wait-healthy-s", 0)
+          .assertFailure(1, "2 of 3 nodes up");
 
       cluster.kill(2);
       cluster

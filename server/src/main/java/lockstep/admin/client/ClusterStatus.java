@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.NodeHealth;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Shortage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardRoute;
 import lockstep.shard.ShardStatistics;
@@ -113,6 +116,24 @@ public record ClusterStatus(
 
   public boolean isNodeUp(int nodeId) {
     return nodeStatuses.containsKey(nodeId);
+  }
+
+  /** Returns the keys that wait for an unreachable shard, in order. */
+  public List<ObjectName> findStuckKeys() {
+    return nodeStatuses.values().stream()
+        .map(NodeStatus::health)
+        .filter(Objects::nonNull)
+        .flatMap(health -> health.stuckKeys().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns what node {@code nodeId} says that it lacks, or null. */
+  public @Nullable Shortage findShortage(int nodeId) {
+    NodeStatus answer = nodeStatuses.get(nodeId);
+    NodeHealth health = answer == null ? null : answer.health();
+    return health == null ? null : health.findShortage(nodeId);
   }
 
   /** Returns the shard that owns the atom, ref or channel {@code objectName}. */

@@ -1,0 +1,88 @@
+# Prometheus alert rules. They assume one job per cluster, and that LockstepServerDown names it.
+groups:
+  - name: lockstep
+    rules:
+      - alert: LockstepServerDown
+        expr: up{job="lockstep"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          runbook: docs/operations.md#replace-a-node
+      - alert: LockstepNotReady
+        expr: lockstep_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; /readyz says why."
+          runbook: docs/operations.md#first-checks
+      - alert: LockstepShardWithoutLeader
+        expr: min by (job) (lockstep_shards_without_leader) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader."
+          runbook: docs/operations.md#lost-majority-and-backup
+      - alert: LockstepUnderReplicated
+        expr: sum by (job) (lockstep_shards_under_replicated) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have too few live replicas."
+          runbook: docs/operations.md#replace-a-node
+      - alert: LockstepStuckKeys
+        expr: sum by (job) (lockstep_stuck_keys) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} keys wait for an unreachable shard."
+          runbook: docs/operations.md#lost-majority-and-backup
+      - alert: LockstepRefusingWrites
+        expr: lockstep_shortage == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is short of {{ $labels.resource }}."
+          runbook: docs/operations.md#full-disk-or-heap
+      - alert: LockstepDiskFilling
+        expr: predict_linear(lockstep_disk_spare_bytes[1h], 4 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will refuse writes within 4 hours."
+          runbook: docs/operations.md#full-disk-or-heap
+      - alert: LockstepHeapFilling
+        expr: lockstep_state_heap_bytes / lockstep_state_heap_limit_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of max-state-size."
+          runbook: docs/operations.md#full-disk-or-heap
+      - alert: LockstepSlowDisk
+        expr: histogram_quantile(0.99, rate(lockstep_wal_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "1% of the syncs of {{ $labels.instance }} take over 100 ms."
+          runbook: docs/operations.md#replace-a-node
+      - alert: LockstepFrequentElections
+        expr: sum by (job) (increase(lockstep_leader_terms_total[10m])) > 3 * sum by (job) (lockstep_replicas{role="leader"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards change their leader over 3 times in 10 minutes; the logs give the causes."
+          runbook: docs/operations.md#first-checks
+      - alert: LockstepBacklogGrowing
+        expr: deriv(sum by (job) (lockstep_channel_backlog_values)[10m:30s]) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Channels have filled faster than they drain for 30 minutes."
+          runbook: docs/operations.md#first-checks
+      - alert: LockstepCertificateExpiring
+        expr: lockstep_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+          runbook: docs/operations.md#renew-certificates

@@ -1,0 +1,112 @@
+package lockstep.admin.client;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import lockstep.admin.AdminReply;
+import lockstep.admin.AdminRequest;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to the leaders of shards, and follows a leader that moves. */
+public final class ShardAdmin {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The answers of the shards that have a leader, and the ids of the others. */
+  public record Reports(List<ShardReport> reports, List<Integer> missingShards) {
+    /** Throws if the reports are incomplete. */
+    public void requireComplete() throws IOException {
+      if (!missingShards.isEmpty()) {
+        throw new IOException(
+            "the result is incomplete, because shards " + missingShards + " have no leader");
+      }
+    }
+  }
+
+  private final ClusterAdmin admin;
+  private ClusterStatus status;
+
+  public ShardAdmin(ClusterAdmin admin) throws IOException {
+    this.admin = admin;
+    status = admin.getStatus();
+  }
+
+  public ShardReport.Description describeName(String name) throws IOException {
+    return (ShardReport.Description)
+        inspectShard(
+            status.locateObject(name).id(), new ShardQuery.DescribeName(ObjectName.of(name)));
+  }
+
+  public Reports inspectAllShards(ShardQuery query) throws IOException {
+    Reports result = new Reports(new ArrayList<>(), new ArrayList<>());
+    for (ClusterStatus.Shard shard : status.shards()) {
+      if (shard.leader() == null) {
+        result.missingShards().add(shard.id());
+      } else {
+        result.reports().add(inspectShard(shard.id(), query));
+      }
+    }
+    return result;
+  }
+
+  private ShardReport inspectShard(int shard, ShardQuery query) throws IOException {
+    List<AdminReply> replies = new ArrayList<>();
+    Polling.waitUntil(
+        "the leader of shard " + shard,
+        LEADER_TIMEOUT,
+        () -> trySend(shard, new AdminRequest.Inspect(shard, query), replies::add));
+    return ((AdminReply.Inspected) replies.get(0)).report();
+  }
+
+  /** Makes {@code nodeId} the preferred leader of {@code shard}, and waits until it leads. */
+  public void moveLeader(int shard, int nodeId) throws IOException {
+    if (shard < 0 || shard >= status.shards().size()) {
+      throw new IllegalArgumentException(
+          "shard " + shard + " is not in 0.." + (status.shards().size() - 1));
+    }
+    List<Integer> replicas = status.shards().get(shard).replicas();
+    if (!replicas.contains(nodeId)) {
+      throw new IllegalArgumentException(
+          "node " + nodeId + " has no replica of shard " + shard + ": choose one of " + replicas);
+    } else if (!status.isNodeUp(nodeId)) {
+      throw new IOException("node " + nodeId + " is down");
+    }
+    Polling.waitUntil(
+        "shard " + shard + " to accept the move",
+        MOVE_TIMEOUT,
+        () -> trySend(shard, new AdminRequest.TransferLeadership(shard, nodeId), reply -> {}));
+    admin.awaitStatus(
+        "node " + nodeId + " to lead shard " + shard,
+        MOVE_TIMEOUT,
+        current -> Objects.equals(current.shards().get(shard).leader(), nodeId));
+  }
+
+  /** Returns why the leader of {@code shard} did not accept {@code request}, or null if it did. */
+  private @Nullable String trySend(int shard, AdminRequest request, Consumer<AdminReply> onReply)
+      throws IOException {
+    Integer leader = status.shards().get(shard).leader();
+    ClusterDescriptor.NodeDescriptor node =
+        leader == null ? null : status.descriptor().findNode(leader);
+    String problem = "it has no leader";
+    if (node != null) {
+      try {
+        onReply.accept(admin.sendRequest(node.address(), request));
+        return null;
+      } catch (InterruptedIOException interrupted) {
+        throw interrupted;
+      } catch (IOException refusal) {
+        problem = String.valueOf(refusal.getMessage());
+      }
+    }
+    status = admin.getStatus();
+    return problem;
+  }
+}

@@ -1,0 +1,226 @@
+package lockstep.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static lockstep.cli.TerminalText.escapeControls;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ShardAdmin;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.channel.ChannelSummary;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.object.ObjectSummary;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "inspect",
+    description =
+        "List objects, print a value, or show a channel, the busiest keys or the stuck keys.",
+    synopsisSubcommandLabel = "SUBJECT",
+    subcommands = {
+      InspectCommand.ListObjects.class,
+      InspectCommand.PrintValue.class,
+      InspectCommand.ShowChannel.class,
+      InspectCommand.ListBusiest.class,
+      InspectCommand.ListStuck.class
+    })
+final class InspectCommand {
+  private static void requireValidLimit(int limit) {
+    if (limit < 1 || limit > ShardQuery.MAX_LIMIT) {
+      throw new IllegalArgumentException(
+          "--limit " + limit + " is not in 1.." + ShardQuery.MAX_LIMIT);
+    }
+  }
+
+  abstract static class Subject extends AdminCommand {
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean isJson;
+  }
+
+  @Command(name = "list", description = "List atoms, refs and channels by name.")
+  static final class ListObjects extends Subject {
+    private record Entry(String name, String kind, long byteCount) {}
+
+    private record Listing(List<Entry> objects, long matchCount) {}
+
+    @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Start of the names.")
+    String prefix = "";
+
+    @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int limit = 100;
+
+    @Override
+    void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+      requireValidLimit(limit);
+      ShardAdmin.Reports reports =
+          new ShardAdmin(admin)
+              .inspectAllShards(new ShardQuery.ListObjects(prefix.getBytes(UTF_8), limit));
+      List<ShardReport.ObjectList> lists =
+          reports.reports().stream().map(ShardReport.ObjectList.class::cast).toList();
+      Listing listing =
+          new Listing(
+              lists.stream()
+                  .flatMap(list -> list.objects().stream())
+                  .sorted(Comparator.comparing(ObjectSummary::name))
+                  .limit(limit)
+                  .map(
+                      object ->
+                          new Entry(
+                              object.name().toString(),
+                              object.kind().name().toLowerCase(Locale.ROOT),
+                              object.byteCount()))
+                  .toList(),
+              lists.stream().mapToLong(ShardReport.ObjectList::matchCount).sum());
+      if (isJson) {
+        output.println(formatJson(listing));
+      } else {
+        output.printf("%-8s %10s  %s%n", "KIND", "BYTES", "NAME");
+        listing
+            .objects()
+            .forEach(
+                entry ->
+                    output.printf(
+                        "%-8s %10d  %s%n",
+                        entry.kind(), entry.byteCount(), escapeControls(entry.name())));
+        if (listing.matchCount() > limit) {
+          output.printf(
+              "and %d more; raise --limit or lengthen the prefix%n", listing.matchCount() - limit);
+        }
+      }
+      output.flush();
+      reports.requireComplete();
+    }
+  }
+
+  @Command(name = "value", description = "Print the value of an atom or a ref.")
+  static final class PrintValue extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "Name of an atom or a ref.")
+    String name = "";
+
+    @Override
+    void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+      StoredObject object = new ShardAdmin(admin).describeName(name).object();
+      if (object == null) {
+        throw new IOException(
+            "there is no atom or ref "
+                + escapeControls(name)
+                + "; `lockstep inspect list` lists the names");
+      }
+      output.println(escapeControls(ValuePrinter.formatValue(object.value())));
+    }
+  }
+
+  @Command(
+      name = "channel",
+      description = "Show a channel's backlog and the sessions that take from it.")
+  static final class ShowChannel extends Subject {
+    @Parameters(paramLabel = "NAME", description = "Name of a channel.")
+    String name = "";
+
+    @Override
+    void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+      ChannelSummary channel = new ShardAdmin(admin).describeName(name).channel();
+      if (channel == null) {
+        throw new IOException(
+            "there is no channel "
+                + escapeControls(name)
+                + "; `lockstep inspect list` lists the names");
+      } else if (isJson) {
+        output.println(formatJson(channel));
+        return;
+      }
+      output.printf(
+          "%s, %s buffer of %d: %d buffered, %d unacknowledged, %d puts waiting, %d bytes%n%n",
+          channel.isClosed() ? "closed" : "open",
+          channel.buffer().kind().name().toLowerCase(Locale.ROOT),
+          channel.buffer().size(),
+          channel.bufferedCount(),
+          channel.heldCount(),
+          channel.parkedWriteCount(),
+          channel.byteCount());
+      String format = "%-10s %-20s %8s %8s%n";
+      output.printf(format, "SESSION", "HOST", "HOLDS", "DEMAND");
+      channel
+          .holders()
+          .forEach(
+              holder ->
+                  output.printf(
+                      format,
+                      holder.sessionId(),
+                      Objects.toString(holder.host(), "-"),
+                      holder.heldCount(),
+                      holder.demand()));
+    }
+  }
+
+  @Command(
+      name = "busiest",
+      description = "List the names with the most requests in the last 10 s, from a sample.")
+  static final class ListBusiest extends Subject {
+    private record Key(String name, double requestsPerSecond) {}
+
+    private record Ranking(List<Key> keys) {}
+
+    @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int limit = 20;
+
+    @Override
+    void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+      requireValidLimit(limit);
+      ShardAdmin.Reports reports =
+          new ShardAdmin(admin).inspectAllShards(new ShardQuery.GetKeyRates());
+      // A transaction's keys are counted on its coordinator, so several shards can report one key.
+      Map<ObjectName, Double> rates = new TreeMap<>();
+      for (ShardReport report : reports.reports()) {
+        ((ShardReport.KeyRates) report)
+            .rates()
+            .forEach(rate -> rates.merge(rate.name(), rate.requestsPerSecond(), Double::sum));
+      }
+      List<Key> keys =
+          rates.entrySet().stream()
+              .map(rate -> new Key(rate.getKey().toString(), rate.getValue()))
+              .sorted(Comparator.comparingDouble(Key::requestsPerSecond).reversed())
+              .limit(limit)
+              .toList();
+      if (isJson) {
+        output.println(formatJson(new Ranking(keys)));
+      } else {
+        output.printf("%10s  %s%n", "REQUESTS/S", "NAME");
+        keys.forEach(
+            key ->
+                output.printf("%10.0f  %s%n", key.requestsPerSecond(), escapeControls(key.name())));
+      }
+      output.flush();
+      reports.requireComplete();
+    }
+  }
+
+  @Command(
+      name = "stuck",
+      description = "List the keys that a transaction of an unreachable shard holds.")
+  static final class ListStuck extends Subject {
+    private record StuckKeys(List<String> keys) {}
+
+    @Override
+    void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+      List<String> keys =
+          admin.getStatus().findStuckKeys().stream().map(ObjectName::toString).toList();
+      if (isJson) {
+        output.println(formatJson(new StuckKeys(keys)));
+      } else {
+        keys.forEach(key -> output.println(escapeControls(key)));
+      }
+    }
+  }
+}

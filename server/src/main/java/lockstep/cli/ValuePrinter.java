@@ -1,0 +1,88 @@
+package lockstep.cli;
+
+import clojure.lang.AFn;
+import clojure.lang.MultiFn;
+import clojure.lang.RT;
+import clojure.lang.Symbol;
+import java.util.Comparator;
+import java.util.Locale;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
+import lockstep.value.CodeResolver;
+import lockstep.value.Handle;
+import lockstep.value.HandleResolver;
+import lockstep.value.StoreMarker;
+import lockstep.value.ValueCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Prints encoded values as Clojure does, without loading or running any application code. */
+final class ValuePrinter implements HandleResolver, CodeResolver {
+  private record PrintedHandle(ObjectKind kind, ObjectName name) implements Handle {
+    @Override
+    public ObjectName getName() {
+      return name;
+    }
+
+    @Override
+    public ObjectKind getKind() {
+      return kind;
+    }
+
+    @Override
+    public String toString() {
+      return "#lockstep/"
+          + kind.name().toLowerCase(Locale.ROOT)
+          + " "
+          + RT.printString(name.toString());
+    }
+  }
+
+  static {
+    ((MultiFn) RT.var("clojure.core", "print-method").deref())
+        .addMethod(
+            PrintedHandle.class,
+            new AFn() {
+              @Override
+              public Object invoke(Object handle, Object writer) {
+                return RT.var("clojure.core", "print-simple").invoke(handle, writer);
+              }
+            });
+  }
+
+  private ValuePrinter() {}
+
+  static String formatValue(byte[] encoded) {
+    ValuePrinter resolver = new ValuePrinter();
+    return RT.printString(new ValueCodec(resolver, resolver).decode(encoded));
+  }
+
+  @Override
+  public Handle resolveHandle(ObjectKind kind, ObjectName name) {
+    return new PrintedHandle(kind, name);
+  }
+
+  @Override
+  public StoreMarker getStore() {
+    throw new UnsupportedOperationException("a stored value cannot hold a client");
+  }
+
+  @Override
+  public @Nullable Class<?> findClass(String name) {
+    return null;
+  }
+
+  @Override
+  public Object findEnumConstant(String typeName, String name) {
+    return Symbol.intern(typeName, name);
+  }
+
+  @Override
+  public byte[] encodeComparator(Comparator<?> comparator) {
+    throw new UnsupportedOperationException("printing encodes nothing");
+  }
+
+  @Override
+  public Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver) {
+    throw new UnsupportedOperationException("printing compares nothing");
+  }
+}

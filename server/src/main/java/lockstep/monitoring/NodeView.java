@@ -1,0 +1,89 @@
+package lockstep.monitoring;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.NodeHealth;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.metrics.LatencyHistogram;
+import lockstep.protocol.ShardRoute;
+import lockstep.shard.ShardStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** The conclusions that metrics, probes and the status page draw from one node's status. */
+record NodeView(
+    NodeStatus status,
+    ClusterDescriptor descriptor,
+    NodeHealth health,
+    LatencyHistogram.Counts walLatencies) {
+  /** Returns null unless the node belongs to a cluster. */
+  static @Nullable NodeView create(NodeStatus status, LatencyHistogram.Counts walLatencies) {
+    ClusterDescriptor descriptor = status.descriptor();
+    NodeHealth health = status.health();
+    return descriptor == null || health == null
+        ? null
+        : new NodeView(status, descriptor, health, walLatencies);
+  }
+
+  /** Returns the leader of the route's shard, or null if that has none or it is down. */
+  @Nullable Integer findLiveLeader(ShardRoute route) {
+    Integer leader = route.leader();
+    return leader != null && health.liveNodeIds().contains(leader) ? leader : null;
+  }
+
+  long countShardsWithoutLeader() {
+    return status.routes().stream().filter(route -> findLiveLeader(route) == null).count();
+  }
+
+  List<ReplicaStatus> findLedShards() {
+    return status.replicas().stream()
+        .filter(replica -> replica.role() == ReplicaRole.LEADER)
+        .toList();
+  }
+
+  /** Counts among the shards that this node leads. */
+  long countUnderReplicatedShards() {
+    return findLedShards().stream()
+        .filter(
+            replica ->
+                replica.members().stream()
+                        .filter(
+                            member ->
+                                member.isVoter() && health.liveNodeIds().contains(member.nodeId()))
+                        .count()
+                    < descriptor.replicaCount())
+        .count();
+  }
+
+  /**
+   * Sums over the shards that this node leads, so that a sum over all nodes counts each shard once.
+   */
+  long sumOverLedShards(ToLongFunction<ShardStatistics> count) {
+    return findLedShards().stream()
+        .map(ReplicaStatus::statistics)
+        .filter(Objects::nonNull)
+        .mapToLong(count)
+        .sum();
+  }
+
+  /** Returns why the node is not ready, or null. Some shards without a majority are no reason. */
+  @Nullable String findReadinessProblem() {
+    if (health.isDegraded()) {
+      return "the server is stopping, or its disk has stalled";
+    } else if (countShardsWithoutLeader() == descriptor.shardCount()) {
+      return "no shard has a reachable leader";
+    }
+    long loadingCount =
+        status.replicas().stream()
+            .filter(
+                replica ->
+                    replica.role() == ReplicaRole.RECOVERING
+                        ? findLiveLeader(status.routes().get(replica.shard())) != null
+                        : replica.statistics() == null && replica.role() != ReplicaRole.LEARNER)
+            .count();
+    return loadingCount == 0 ? null : loadingCount + " replicas are loading their state";
+  }
+}

@@ -1,0 +1,248 @@
+package lockstep.monitoring;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.NodeHealth;
+import lockstep.cluster.Shortage;
+import lockstep.metrics.Activity;
+import lockstep.metrics.LatencyHistogram;
+import lockstep.shard.ShardStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** One scrape of a node. Labels have a fixed set of values, and never name an object. */
+final class PrometheusMetrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final String PREFIX = "lockstep_";
+  private static final PrometheusRegistry JVM_REGISTRY = createJvmRegistry();
+
+  private final List<MetricSnapshot> metrics = new ArrayList<>();
+
+  private PrometheusMetrics() {}
+
+  private static PrometheusRegistry createJvmRegistry() {
+    PrometheusRegistry registry = new PrometheusRegistry();
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    ProcessMetrics.builder().register(registry);
+    return registry;
+  }
+
+  /**
+   * {@code view} is null until the node belongs to a cluster, and {@code certificateExpiry} without
+   * TLS.
+   */
+  static byte[] formatMetrics(@Nullable NodeView view, @Nullable Instant certificateExpiry) {
+    PrometheusMetrics scrape = new PrometheusMetrics();
+    JVM_REGISTRY.scrape().forEach(scrape.metrics::add);
+    scrape.addGauge(
+        "ready",
+        "1 if /readyz succeeds.",
+        view != null && view.findReadinessProblem() == null ? 1 : 0);
+    if (certificateExpiry != null) {
+      scrape.addGauge(
+          "certificate_expiry_timestamp_seconds",
+          "When this server's certificate expires.",
+          certificateExpiry.getEpochSecond());
+    }
+    if (view != null) {
+      scrape.addReplication(view);
+      scrape.addState(view);
+      scrape.addResources(view);
+      scrape.addActivity(view);
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(scrape.metrics));
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return output.toByteArray();
+  }
+
+  private void addReplication(NodeView view) {
+    List<ReplicaStatus> replicas = view.status().replicas();
+    addGauge(
+        "peers_down",
+        "Other nodes that do not answer this one.",
+        view.descriptor().getCurrentNodes().stream()
+            .filter(node -> !view.health().liveNodeIds().contains(node.nodeId()))
+            .count());
+    addGauge(
+        "shards_without_leader",
+        "Shards of the cluster for which this node knows no live leader.",
+        view.countShardsWithoutLeader());
+    addGauge(
+        "shards_under_replicated",
+        "Shards led here that have too few live voters.",
+        view.countUnderReplicatedShards());
+    addGauges(
+        "replicas",
+        "Replicas on this node.",
+        "role",
+        ReplicaRole.values(),
+        role -> replicas.stream().filter(replica -> replica.role() == role).count());
+    addGauge(
+        "uncommitted_entries",
+        "Entries of the shards led here that await a majority.",
+        view.findLedShards().stream()
+            .mapToLong(replica -> replica.lastIndex() - replica.commitIndex())
+            .sum());
+    addGauge(
+        "unapplied_entries",
+        "Committed entries that this node's replicas have not applied.",
+        replicas.stream()
+            .filter(replica -> replica.statistics() != null)
+            .mapToLong(replica -> Math.max(0, replica.commitIndex() - replica.appliedIndex()))
+            .sum());
+  }
+
+  private void addState(NodeView view) {
+    addLedGauge(view, "objects", "Atoms and refs", ShardStatistics::objectCount);
+    addLedGauge(
+        view,
+        "channel_backlog_values",
+        "Values that wait for a taker",
+        ShardStatistics::bufferedValueCount);
+    addLedGauge(
+        view,
+        "unacknowledged_deliveries",
+        "Values that takers hold",
+        ShardStatistics::heldDeliveryCount);
+    addLedGauge(view, "sessions", "Client sessions", ShardStatistics::sessionCount);
+    addLedGauge(
+        view,
+        "retained_results",
+        "Results kept for deduplication",
+        ShardStatistics::retainedResultCount);
+    addLedGauge(
+        view,
+        "pending_transactions",
+        "Transactions in progress",
+        ShardStatistics::pendingTransactionCount);
+    addGauge(
+        "stuck_keys",
+        "Keys of the shards led here that wait for an unreachable shard.",
+        view.health().stuckKeys().size());
+  }
+
+  private void addResources(NodeView view) {
+    NodeHealth health = view.health();
+    Shortage shortage = health.findShortage(view.status().nodeId());
+    addGauges(
+        "shortage",
+        "1 while this node refuses writes that add data.",
+        "resource",
+        Shortage.Resource.values(),
+        resource -> shortage != null && shortage.resource() == resource ? 1 : 0);
+    addGauge("disk_spare_bytes", "Disk space that data may still use.", health.spareDiskBytes());
+    addGauge("wal_bytes", "Size of the retained write-ahead log.", view.status().walBytes());
+    addGauge(
+        "state_heap_bytes", "Estimated heap of this node's replicas.", health.stateHeapBytes());
+    addGauge("state_heap_limit_bytes", "The setting max-state-size.", health.maxStateBytes());
+    addGauge("client_connections", "Open client connections.", health.clientCount());
+  }
+
+  private void addActivity(NodeView view) {
+    Activity.Totals totals = view.health().activity();
+    addCounter(
+        "requests", "Answered writes, transactions and channel operations.", totals.requestCount());
+    addCounter("reads", "Answered reads.", totals.readCount());
+    addCounter("deliveries", "Channel values sent to takers.", totals.deliveryCount());
+    addCounter(
+        "redeliveries",
+        "Deliveries of a value whose earlier delivery failed.",
+        totals.redeliveryCount());
+    addCounter(
+        "refusals",
+        "Requests, reads and sessions refused because of a limit.",
+        totals.refusalCount());
+    addCounter("leader_terms", "Times that this node became a shard's leader.", totals.termCount());
+    addHistogram(
+        "commit_duration_seconds",
+        "Time for which a batch of replies waits for a majority.",
+        totals.commitLatencies());
+    addHistogram(
+        "wal_sync_duration_seconds",
+        "Time to write and sync a batch of the log.",
+        view.walLatencies());
+  }
+
+  private void addLedGauge(
+      NodeView view, String name, String subject, ToLongFunction<ShardStatistics> count) {
+    addGauge(name, subject + " on the shards led here.", view.sumOverLedShards(count));
+  }
+
+  private void addGauge(String name, String help, long value) {
+    metrics.add(
+        GaugeSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(GaugeDataPointSnapshot.builder().value((double) value).build())
+            .build());
+  }
+
+  private <E extends Enum<E>> void addGauges(
+      String name, String help, String label, E[] constants, ToLongFunction<E> value) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    for (E constant : constants) {
+      Labels labels = Labels.of(label, constant.name().toLowerCase(Locale.ROOT));
+      gauge.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(labels)
+              .value((double) value.applyAsLong(constant))
+              .build());
+    }
+    metrics.add(gauge.build());
+  }
+
+  private void addCounter(String name, String help, long value) {
+    metrics.add(
+        CounterSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
+            .build());
+  }
+
+  private void addHistogram(String name, String help, LatencyHistogram.Counts counts) {
+    List<Double> bounds =
+        IntStream.range(0, LatencyHistogram.BUCKET_COUNT)
+            .mapToObj(LatencyHistogram::getUpperBoundSeconds)
+            .toList();
+    metrics.add(
+        HistogramSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts.buckets()))
+                    .sum(counts.sumNanos() / 1e9)
+                    .build())
+            .build());
+  }
+}

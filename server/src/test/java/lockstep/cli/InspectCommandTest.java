@@ -1,0 +1,142 @@
+package lockstep.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clojure.java.api.Clojure;
+import clojure.lang.PersistentVector;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lockstep.admin.client.ClusterStatus;
+import lockstep.client.LockstepClient;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.testing.StuckKeys;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(240)
+class InspectCommandTest {
+  private static CommandOutcome runCommand(TestCluster cluster, Object... arguments) {
+    return CommandOutcome.runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--servers", cluster.getServerList()))
+            .toArray());
+  }
+
+  @Test
+  void listsObjectsAndPrintsValuesAsText() throws IOException {
+    try (TestCluster cluster = TestCluster.start();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      IntStream.range(0, 30)
+          .forEach(index -> client.atom("driver/" + (10 + index)).create((long) index));
+      client
+          .ref("drive\u001b[2J\n")
+          .create(
+              PersistentVector.create(
+                  Clojure.read("{:a #{1}}"), "\u001b", client.atom("driver/10")));
+
+      JsonObject listing =
+          runCommand(cluster, "inspect", "list", "driver/", "--limit", 3, "--json").parseJson();
+      assertThat(listing.get("match_count").getAsInt()).isEqualTo(30);
+      assertThat(listing.getAsJsonArray("objects"))
+          .extracting(object -> object.getAsJsonObject().get("name").getAsString())
+          .containsExactly("driver/10", "driver/11", "driver/12");
+      assertThat(runCommand(cluster, "inspect", "list", "--limit", 2).output())
+          .contains("drive\\u001b[2J\\u000a\n", "and 29 more")
+          .doesNotContain("\u001b");
+      assertThat(runCommand(cluster, "inspect", "value", "drive\u001b[2J\n").output())
+          .isEqualTo("[{:a #{1}} \"\\u001b\" #lockstep/atom \"driver/10\"]\n");
+      runCommand(cluster, "inspect", "value", "absent")
+          .assertFailure(1, "there is no atom or ref absent");
+      runCommand(cluster, "inspect", "list", "--limit", 0).assertFailure(2, "--limit 0");
+    }
+  }
+
+  @Test
+  void showsAChannelAndTheBusiestKeys() throws IOException {
+    try (TestCluster cluster = TestCluster.start();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<Long> channel =
+          client
+              .getChannels()
+              .openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+      List.of(1L, 2L, 3L).forEach(channel::put);
+      channel.poll();
+      assertThat(runCommand(cluster, "inspect", "channel", "tasks").output())
+          .contains("open, fixed buffer of 10: 2 buffered, 1 unacknowledged")
+          .containsPattern("127.0.0.1 +1 +0");
+      runCommand(cluster, "inspect", "channel", "absent")
+          .assertFailure(1, "there is no channel absent");
+
+      List<String> names =
+          IntStream.range(0, 4000)
+              .mapToObj(index -> index % 2 == 0 ? "{a}hot" : "{a}cold/" + index)
+              .toList();
+      client.atom("{a}hot").create(0L);
+      names.stream()
+          .map(name -> client.atom(name).getValueAsync().exceptionally(absent -> null))
+          .toList()
+          .forEach(CompletableFuture::join);
+      assertThat(runCommand(cluster, "inspect", "busiest", "--limit", 1).output().lines())
+          .hasSize(2)
+          .last()
+          .asString()
+          .endsWith("  {a}hot");
+    }
+  }
+
+  @Test
+  void movesALeaderAndShowsADrainingNode() throws IOException {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(4))) {
+      ClusterStatus.Shard shard = cluster.awaitHealthy().shards().get(0);
+      int target =
+          shard.replicas().stream()
+              .filter(nodeId -> !nodeId.equals(shard.leader()))
+              .findFirst()
+              .orElseThrow();
+      int outsider =
+          IntStream.range(0, 4)
+              .filter(nodeId -> !shard.replicas().contains(nodeId))
+              .findFirst()
+              .orElseThrow();
+      assertThat(runCommand(cluster, "move-leader", 0, target).output())
+          .isEqualTo("node " + target + " leads shard 0\n");
+      assertThat(cluster.getStatus().shards().get(0).leader()).isEqualTo(target);
+      runCommand(cluster, "move-leader", 0, outsider).assertFailure(2, "has no replica of shard 0");
+      runCommand(cluster, "move-leader", 8, 0).assertFailure(2, "shard 8 is not in 0..7");
+
+      assertThat(runCommand(cluster, "node", "drain", 3).exitCode()).isZero();
+      assertThat(runCommand(cluster, "status").output())
+          .containsPattern("node-3 +up, draining +0 +0");
+    }
+  }
+
+  @Test
+  void listsStuckKeysUntilTheirCoordinatorReturns() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(2).setReplicaCount(1))) {
+      int survivor = StuckKeys.makeKeyStuck(cluster, "account/1");
+      assertThat(runCommand(cluster, "status").output()).contains("STUCK KEYS", "\naccount/1\n");
+      assertThat(runCommand(cluster, "status", "--json").parseJson().get("stuck_keys"))
+          .hasToString("[\"account/1\"]");
+      assertThat(runCommand(cluster, "inspect", "stuck").output()).isEqualTo("account/1\n");
+      CommandOutcome partial = runCommand(cluster, "inspect", "list");
+      assertThat(partial.output()).contains("account/1");
+      assertThat(partial.errors()).contains("the result is incomplete");
+      assertThat(partial.exitCode()).isOne();
+
+      cluster.restart(1 - survivor);
+      cluster
+          .getAdmin()
+          .awaitStatus(
+              "no stuck key",
+              Duration.ofSeconds(60),
+              status -> status.isHealthy() && status.findStuckKeys().isEmpty());
+    }
+  }
+}
