@@ -124,6 +124,9 @@ final class DerivedCodecs {
     private final String typeName;
     private final @Nullable Class<?>[] typesByTag = new Class<?>[TAG_COUNT];
 
+    /** Filled on first use. A race only repeats the lookup, and variants are immutable. */
+    private final @Nullable Variant[] variantsByTag = new Variant[TAG_COUNT];
+
     SealedCodec(Class<?> type) {
       typeName = type.getSimpleName();
       registerSubtypes(type);
@@ -159,11 +162,18 @@ final class DerivedCodecs {
     @Override
     public Object read(WireReader reader) {
       int tag = reader.readByte();
+      Variant variant = variantsByTag[tag];
+      return (variant != null ? variant : resolveVariant(tag)).codec().read(reader);
+    }
+
+    private Variant resolveVariant(int tag) {
       Class<?> type = typesByTag[tag];
       if (type == null) {
         throw new MalformedDataException("unknown " + typeName + " tag " + tag);
       }
-      return VARIANTS.get(type).codec().read(reader);
+      Variant variant = VARIANTS.get(type);
+      variantsByTag[tag] = variant;
+      return variant;
     }
   }
 }

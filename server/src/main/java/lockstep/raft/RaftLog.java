@@ -25,8 +25,11 @@ public final class RaftLog {
   private long cacheBytes;
   private long lastTerm;
   private long lastTermStartIndex;
+  private Membership lastMembership;
+  private long lastMembershipIndex;
 
   public RaftLog(LogPrefix base) {
+    lastMembership = base.membership();
     reset(base);
   }
 
@@ -71,12 +74,14 @@ public final class RaftLog {
   }
 
   public Membership getMembership(long index) {
-    return getFloorEntry(memberships, index).getValue();
+    return index >= lastMembershipIndex
+        ? lastMembership
+        : getFloorEntry(memberships, index).getValue();
   }
 
   /** Returns the index from which the latest membership holds. */
   long getLastMembershipIndex() {
-    return memberships.lastKey();
+    return lastMembershipIndex;
   }
 
   public LogPrefix getPrefix(long index) {
@@ -108,10 +113,11 @@ public final class RaftLog {
     cacheBytes += entry.getSizeBytes();
     if (entry.term() != lastTerm) {
       terms.put(getLastIndex(), entry.term());
-      refreshLastTerm();
+      refreshLatestValues();
     }
     if (entry.membership() != null) {
       memberships.put(getLastIndex(), entry.membership());
+      refreshLatestValues();
     }
   }
 
@@ -123,7 +129,7 @@ public final class RaftLog {
     terms.tailMap(firstRemovedIndex, true).clear();
     memberships.tailMap(firstRemovedIndex, true).clear();
     syncedIndex = Math.min(syncedIndex, firstRemovedIndex - 1);
-    refreshLastTerm();
+    refreshLatestValues();
   }
 
   /** Removes all entries. */
@@ -149,7 +155,7 @@ public final class RaftLog {
     terms.put(baseIndex, base.term());
     memberships.headMap(baseIndex, true).clear();
     memberships.put(baseIndex, base.membership());
-    refreshLastTerm();
+    refreshLatestValues();
   }
 
   /** Forgets the uncached entries up to {@code maxIndex} that lie below {@code startPosition}. */
@@ -184,10 +190,12 @@ public final class RaftLog {
     removed.clear();
   }
 
-  private void refreshLastTerm() {
+  private void refreshLatestValues() {
     Map.Entry<Long, Long> last = getFloorEntry(terms, Long.MAX_VALUE);
     lastTermStartIndex = last.getKey();
     lastTerm = last.getValue();
+    lastMembershipIndex = memberships.lastKey();
+    lastMembership = getFloorEntry(memberships, lastMembershipIndex).getValue();
   }
 
   private void checkIndex(long index, long minIndex) {

@@ -30,6 +30,9 @@ final class WalSegments implements Closeable {
   /** Bounds the JDK's temporary buffer, and the time for which zero-filling delays a commit. */
   static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  /** Linux caches a larger write as one large folio, all of which each later sync must visit. */
+  private static final int ZERO_WRITE_BYTES = 16 << 10;
+
   private static final Codec<Manifest> MANIFEST_CODEC = Codec.of(Manifest.class);
 
   /** A file of {@code size} bytes, all of which have been written. */
@@ -202,11 +205,14 @@ final class WalSegments implements Closeable {
     requireUsable();
     long number = nextFileNumber++;
     String name = names.getSegmentPrefix() + number;
-    byte[] zeros = new byte[Math.min(size, MAX_TRANSFER_BYTES)];
+    byte[] zeros = new byte[Math.min(size, ZERO_WRITE_BYTES)];
     try (Disk.File file = disk.createFile(name)) {
       for (int offset = 0; offset < size; offset += zeros.length) {
         file.write(offset, ByteBuffer.wrap(zeros, 0, Math.min(zeros.length, size - offset)));
-        file.sync();
+        int endOffset = offset + zeros.length;
+        if (endOffset >= size || endOffset % MAX_TRANSFER_BYTES == 0) {
+          file.sync();
+        }
       }
     }
     disk.syncDirectory();
