@@ -30,6 +30,24 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration><excludedGroups>fuzz</excludedGroups></configuration>
+          </execution>
+          <execution>
+            <!-- Fuzzes the frame parser, the codecs and the bundle verifier under a memory cap. -->
+            <id>fuzz</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <groups>fuzz</groups>
+              <argLine>-Xmx128m -XX:MaxDirectMemorySize=32m -XX:+ExitOnOutOfMemoryError</argLine>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <archive>

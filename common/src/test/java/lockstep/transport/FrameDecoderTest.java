@@ -1,5 +1,6 @@
 package lockstep.transport;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -12,6 +13,7 @@ import java.util.Random;
 import lockstep.wire.MalformedDataException;
 import org.junit.jupiter.api.Test;
 
+@Tag("fuzz")
 class FrameDecoderTest {
   private static final int MAX_FRAME_BYTES = 1000;
 

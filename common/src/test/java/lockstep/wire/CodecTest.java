@@ -9,6 +9,7 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
+@org.junit.jupiter.api.Tag("fuzz")
 class CodecTest {
   enum Color {
     RED,

@@ -1,5 +1,6 @@
 package lockstep.function.verifier;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,6 +34,7 @@ import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.tree.ClassNode;
 
+@Tag("fuzz")
 class BundleVerifierTest {
   private static final String NAME = "app/Update";
   private static final String OBJECT = "java/lang/Object";
