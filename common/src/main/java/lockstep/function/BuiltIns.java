@@ -21,10 +21,17 @@ final class BuiltIns {
   /** A built-in dynamic Var that changes the results of allowed functions. */
   record Setting(Var var, @Nullable Object defaultValue) {}
 
+  /** Bound during a call to the Var that holds its table; see {@link ExtensionTables}. */
+  static final Var EXTENSION_TABLE = Var.create(null).setDynamic();
+
+  static final long EXTENSION_TABLE_SETTING_INDEX = 0;
+
   /** A call carries the settings that differ from their default. The indexes are in the format. */
   static final List<Setting> SETTINGS =
       List.of(
+          new Setting(EXTENSION_TABLE, null),
           new Setting(getCoreVar("*math-context*"), null),
+          new Setting(getCoreVar("*print-dup*"), false),
           new Setting(getCoreVar("*print-length*"), null),
           new Setting(getCoreVar("*print-level*"), null),
           new Setting(getCoreVar("*print-meta*"), false),

@@ -93,6 +93,7 @@ final class BundleBuilder implements Reachability.Listener {
         roots.values().toArray(),
         assumptions.toArray(new BooleanSupplier[0]),
         dynamicVars.toArray(new Var[0]),
+        builtInVars.keySet().stream().anyMatch(ExtensionTables::isPrintingFunction),
         handles,
         unlistedHandles,
         store);

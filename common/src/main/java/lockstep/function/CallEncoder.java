@@ -9,7 +9,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.protocol.BundleId;
@@ -38,12 +37,15 @@ public final class CallEncoder {
 
   private final CodeVerifier verifier;
   private final CodeResolver codeResolver;
-  private final Set<Keyword> verifiedVars = ConcurrentHashMap.newKeySet();
+
+  /** The built-in Vars that have passed the verifier, and whether each one prints. */
+  private final Map<Keyword, Boolean> verifiedVars = new ConcurrentHashMap<>();
 
   /** The key lists the classes, Vars and other definitions that a payload names, in order. */
   private final Map<List<Object>, CapturedBundle> bundles = new ConcurrentHashMap<>();
 
   private long cachedBundleBytes;
+  private volatile @Nullable ExtensionTables extensionTables;
 
   public CallEncoder(CodeVerifier verifier) {
     this.verifier = verifier;
@@ -67,7 +69,7 @@ public final class CallEncoder {
       Object closure = BuiltIns.getCoreVar("fnil").invoke(BuiltIns.getCoreVar("inc").deref(), 0L);
       encode(closure, BuiltIns.getCoreVar("spread"));
       if (Namespace.find(Symbol.intern("lockstep.core")) != null) {
-        ClassFiles.loadInstrumentation();
+        ClassFiles.warmUpAgent();
       }
     } catch (UnencodableValueException expected) {
       // The first call that needs the agent reports why it is missing.
@@ -88,10 +90,28 @@ public final class CallEncoder {
    * @throws ValueLimitException if the call or its bundle is too large
    */
   public CapturedCall encode(@Nullable Object... values) {
+    return encodeCall(values, true);
+  }
+
+  /** Encodes a function that runs within another call, and so with that call's extensions. */
+  CapturedCall encodeNestedFunction(Object function) {
+    return encodeCall(new Object[] {function}, false);
+  }
+
+  private ExtensionTables getExtensionTables() {
+    ExtensionTables tables = extensionTables;
+    if (tables == null || !tables.isCurrent()) {
+      tables = new ExtensionTables(this::encodeNestedFunction);
+      extensionTables = tables;
+    }
+    return tables;
+  }
+
+  private CapturedCall encodeCall(@Nullable Object[] values, boolean includesExtensions) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
       PayloadWriter writer = new PayloadWriter(output);
       writer.writeCallValues(values);
-      CapturedBundle bundle = writer.writeBindings();
+      CapturedBundle bundle = writer.writeBindings(includesExtensions);
       if (bundle != null) {
         writer.handles.addAll(bundle.handles());
         writer.unlistedHandles.addAll(bundle.unlistedHandles());
@@ -133,7 +153,9 @@ public final class CallEncoder {
     final List<Object> capturedValues = new ArrayList<>();
     private final List<Object> roots = new ArrayList<>();
     private @Nullable IdentityHashMap<Object, Integer> rootIndexes;
+    private final List<Var> boundVars = new ArrayList<>();
     private boolean hasBuiltInFunction;
+    private boolean namesPrintingFunction;
 
     PayloadWriter(ValueOutput output) {
       super(output, codeResolver);
@@ -162,10 +184,13 @@ public final class CallEncoder {
     @Override
     void onBuiltInVar(Var var, Keyword name) {
       hasBuiltInFunction = true;
-      if (!verifiedVars.contains(name)) {
+      Boolean isPrinting = verifiedVars.get(name);
+      if (isPrinting == null) {
         verifier.verifyVar(name.sym.toString());
-        verifiedVars.add(name);
+        isPrinting = ExtensionTables.isPrintingFunction(name.sym.toString());
+        verifiedVars.put(name, isPrinting);
       }
+      namesPrintingFunction |= isPrinting;
     }
 
     @Override
@@ -174,12 +199,35 @@ public final class CallEncoder {
     }
 
     /** Ends the payload with the bindings that its code can see, and returns its bundle. */
-    @Nullable CapturedBundle writeBindings() {
+    @Nullable CapturedBundle writeBindings(boolean includesExtensions) {
+      CapturedBundle bundle = null;
       if (hasBuiltInFunction || !roots.isEmpty()) {
         writeSettings();
+        bundle = writeApplicationBindings();
+        if (includesExtensions && writeExtensionTable(bundle)) {
+          bundle = writeApplicationBindings();
+        }
       }
+      writeValue(null);
+      return bundle;
+    }
+
+    /** Returns whether the call needs a table, which then extends {@code bundle}. */
+    private boolean writeExtensionTable(@Nullable CapturedBundle bundle) {
+      Var table =
+          getExtensionTables()
+              .selectTable(
+                  bundle != null,
+                  namesPrintingFunction || (bundle != null && bundle.namesPrintingFunction()));
+      if (table != null) {
+        writeValue(BuiltIns.EXTENSION_TABLE_SETTING_INDEX);
+        writeValue(table);
+      }
+      return table != null;
+    }
+
+    private @Nullable CapturedBundle writeApplicationBindings() {
       CapturedBundle bundle = null;
-      List<Var> boundVars = new ArrayList<>();
       // A bound value can hold further code, which can read further Vars.
       for (int coveredRootCount = 0; coveredRootCount < roots.size(); ) {
         coveredRootCount = roots.size();
@@ -191,7 +239,6 @@ public final class CallEncoder {
           }
         }
       }
-      writeValue(null);
       return bundle;
     }
 

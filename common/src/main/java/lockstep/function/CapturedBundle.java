@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roots the value that each of {@code vars} had
  * @param assumptions what else must still hold for the bundle to be current
+ * @param namesPrintingFunction whether its code or data names a built-in function that prints
  */
 record CapturedBundle(
     BundleId id,
@@ -22,6 +23,7 @@ record CapturedBundle(
     Object[] roots,
     BooleanSupplier[] assumptions,
     Var[] dynamicVars,
+    boolean namesPrintingFunction,
     List<Handle> handles,
     List<Handle> unlistedHandles,
     @Nullable StoreMarker store) {

@@ -85,8 +85,17 @@ final class ClassFiles {
     return classFile;
   }
 
+  /** Loads the agent and reads one class through it, which initializes the JVM's side. */
+  static void warmUpAgent() {
+    try {
+      retransformClass(Agent.class);
+    } catch (IOException | UnmodifiableClassException e) {
+      throw new UnencodableValueException("cannot read a class file through the agent", e);
+    }
+  }
+
   /** Returns the instrumentation of the agent, which it loads unless the command line did. */
-  static synchronized Instrumentation loadInstrumentation() {
+  private static Instrumentation loadInstrumentation() {
     if (instrumentation == null) {
       try {
         Instrumentation found = findInstrumentation();

@@ -38,7 +38,7 @@ final class ClientCodeResolver implements CodeResolver {
 
   @Override
   public byte[] encodeComparator(Comparator<?> comparator) {
-    CapturedCall call = encoder.encode(comparator);
+    CapturedCall call = encoder.encodeNestedFunction(comparator);
     return StoredComparator.CODEC.encode(
         new StoredComparator(call.bundle(), call.call().payload()));
   }

@@ -21,5 +21,9 @@ final class CodeTags {
   static final int HIERARCHY_FUNCTION = DEFINITION + 12;
   static final int ENUM_CONSTANT = DEFINITION + 13;
 
+  // These occur wherever a function can.
+  static final int COMBINATOR = DEFINITION + 14;
+  static final int MEMOIZED_FUNCTION = DEFINITION + 15;
+
   private CodeTags() {}
 }

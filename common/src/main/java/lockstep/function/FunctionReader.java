@@ -27,6 +27,8 @@ final class FunctionReader extends ValueReader {
   private final boolean isBundleData;
   private final List<Object> instances = new ArrayList<>();
 
+  private MutableData capturedData = MutableData.NONE;
+
   FunctionReader(byte[] bytes, LinkedCode code, boolean isBundleData) {
     super(bytes, code.handleResolver, code);
     this.code = code;
@@ -40,7 +42,7 @@ final class FunctionReader extends ValueReader {
       bindings = RT.assoc(bindings, resolveBoundVar(key), readValue());
     }
     requireEnd();
-    return new DecodedCall(values, bindings);
+    return new DecodedCall(values, bindings, capturedData);
   }
 
   private static Var resolveBoundVar(Object key) {
@@ -70,6 +72,9 @@ final class FunctionReader extends ValueReader {
       case CodeTags.BUILT_IN_CLASS -> code.policy.resolveClass(readString());
       case CodeTags.STORE -> handleResolver.getStore();
       case CodeTags.DELAY -> createDelay(readValue());
+      case CodeTags.COMBINATOR ->
+          Combinators.createClosure(new Combinators.Application(readString(), readElements()));
+      case CodeTags.MEMOIZED_FUNCTION -> new MemoizedFunction(readValue(IFn.class));
       default -> isBundleData ? readBundleData(tag) : super.readExtension(tag);
     };
   }
@@ -96,7 +101,9 @@ final class FunctionReader extends ValueReader {
   @Override
   protected void onMutableValue(Object value) {
     if (isBundleData) {
-      code.snapshots.add(new MutableSnapshot(value));
+      code.mutableData = code.mutableData.add(value);
+    } else {
+      capturedData = capturedData.add(value);
     }
   }
 

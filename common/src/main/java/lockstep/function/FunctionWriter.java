@@ -51,7 +51,9 @@ abstract class FunctionWriter extends ValueWriter {
       IPersistentMap metadata = ((IObj) value).meta();
       writeMetadata(metadata);
       writeExtension(Reflection.getRequiredValue(WRAPPED_FUNCTION, value));
-    } else if (value instanceof AFunction || value instanceof Var) {
+    } else if (value instanceof AFunction) {
+      writeFunction(value);
+    } else if (value instanceof Var) {
       writeCode(value);
     } else if (value instanceof StoreMarker store) {
       onStore(store);
@@ -61,6 +63,16 @@ abstract class FunctionWriter extends ValueWriter {
       writeValue(delay.deref());
     } else {
       writeCode(value);
+    }
+  }
+
+  private void writeFunction(Object function) {
+    Object wrapped = MemoizedFunction.findWrappedFunction(function);
+    if (wrapped == null) {
+      writeCode(function);
+    } else {
+      output.writeByte(CodeTags.MEMOIZED_FUNCTION);
+      writeValue(wrapped);
     }
   }
 

@@ -70,11 +70,6 @@ public final class LinkedBundle {
    * static field holds. The call must then be refused and the bundle linked again.
    */
   public boolean isDataModified() {
-    for (int index = 0; index < code.snapshots.size(); index++) {
-      if (code.snapshots.get(index).isModified()) {
-        return true;
-      }
-    }
-    return false;
+    return code.mutableData.isModified();
   }
 }

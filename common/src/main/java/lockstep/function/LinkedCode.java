@@ -8,7 +8,6 @@ import clojure.lang.Var;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -37,7 +36,7 @@ final class LinkedCode implements CodeResolver {
 
   final LinkPolicy policy;
   final HandleResolver handleResolver;
-  final List<MutableSnapshot> snapshots = new ArrayList<>();
+  MutableData mutableData = MutableData.NONE;
 
   private final byte @Nullable [] encodedBundle;
   private final List<Bundle.Definition> definitions;
@@ -268,6 +267,13 @@ final class LinkedCode implements CodeResolver {
               entry.getKey());
           return;
         }
+      }
+      Combinators.Application application = Combinators.findApplication(value);
+      if (application != null) {
+        output.writeByte(CodeTags.COMBINATOR);
+        output.writeString(application.name());
+        writeCallValues(application.arguments());
+        return;
       }
       throw new UnencodableValueException(
           "cannot store "

@@ -52,9 +52,18 @@ public sealed interface Operation {
   @Tag(11)
   record DeleteChannel(ObjectName channel) implements ChannelOperation {}
 
-  /** Refuses later puts. Parked puts stay, as in core.async. Result: {@link Result.Done}. */
+  /**
+   * Refuses later puts. Parked puts stay, as in core.async. Result: {@link Result.Done}.
+   *
+   * @param flushesPuts whether the session's parked puts, and those before them, enter the buffer
+   *     even if it is full. They then outlive the session, as a transducer's final outputs must.
+   */
   @Tag(12)
-  record CloseChannel(ObjectName channel) implements ChannelOperation {}
+  record CloseChannel(ObjectName channel, boolean flushesPuts) implements ChannelOperation {
+    public CloseChannel(ObjectName channel) {
+      this(channel, false);
+    }
+  }
 
   /**
    * Adds {@code value}, parking until it is in the buffer or matched to demand. Result: {@link

@@ -2,10 +2,23 @@ package lockstep.value;
 
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
+import lockstep.wire.MalformedDataException;
 
-/** A reference to an atom, a ref or a channel. It is encoded as its kind and name. */
+/**
+ * A reference to an atom, a ref or a channel. It is encoded as its kind, name and auto-ack flag.
+ */
 public interface Handle {
   ObjectName getName();
 
   ObjectKind getKind();
+
+  /** Returns whether this is a channel handle that acknowledges each value as it is taken. */
+  default boolean isAutoAck() {
+    return false;
+  }
+
+  /** Returns a handle to the same channel for which {@link #isAutoAck} holds. */
+  default Handle withAutoAck() {
+    throw new MalformedDataException("only a channel has auto-ack, but the kind is " + getKind());
+  }
 }

@@ -37,6 +37,9 @@ final class Tags {
   static final int JAVA_COLLECTION = 32;
   static final int OPTIONAL = 33;
 
+  /** Set in the kind byte of a {@link #HANDLE}. */
+  static final int AUTO_ACK_FLAG = 0x40;
+
   /** The tags from here to {@link #SHORT_KEYWORD} occur only in calls and bundles. */
   static final int FIRST_EXTENSION = 48;
 

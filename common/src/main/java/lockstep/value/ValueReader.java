@@ -260,7 +260,8 @@ public class ValueReader {
   }
 
   private Handle readHandle() {
-    int kind = input.readByte();
+    int header = input.readByte();
+    int kind = header & ~Tags.AUTO_ACK_FLAG;
     if (kind >= OBJECT_KINDS.length) {
       throw new MalformedDataException("unknown handle kind " + kind);
     }
@@ -270,7 +271,8 @@ public class ValueReader {
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("invalid handle: " + e.getMessage(), e);
     }
-    return handleResolver.resolveHandle(OBJECT_KINDS[kind], name);
+    Handle handle = handleResolver.resolveHandle(OBJECT_KINDS[kind], name);
+    return header == kind ? handle : handle.withAutoAck();
   }
 
   private Object readHashMap() {

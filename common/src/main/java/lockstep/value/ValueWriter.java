@@ -205,7 +205,8 @@ public class ValueWriter {
 
   private void writeHandle(Handle handle) {
     onHandle(handle);
-    output.writeHeader(Tags.HANDLE, handle.getKind().ordinal());
+    output.writeHeader(
+        Tags.HANDLE, handle.getKind().ordinal() | (handle.isAutoAck() ? Tags.AUTO_ACK_FLAG : 0));
     output.writeBytes(handle.getName().getBytes());
   }
 

@@ -104,7 +104,7 @@
 
 (def local-counter (atom 0))
 (defn count-call [x] (swap! local-counter inc) x)
-(def memoized (memoize inc))
+(def count-once (let [counter (atom 0)] #(+ % (swap! counter inc))))
 (defn log-value [x] (spit "log" x))
 (deftype Cell [^:unsynchronized-mutable content])
 
@@ -112,8 +112,8 @@
   (is (thrown-with-msg? UnencodableValueException
                         #"/count-call -> #'.*/local-counter -> cannot encode clojure.lang.Atom"
                         (encode-call #(count-call %))))
-  (is (thrown-with-msg? UnencodableValueException #"/memoized -> captured local mem -> cannot encode"
-                        (encode-call #(memoized %))))
+  (is (thrown-with-msg? UnencodableValueException #"/count-once -> captured local counter -> cannot encode"
+                        (encode-call #(count-once %))))
   (is (thrown-with-msg? UnencodableValueException #"^captured local my-config -> key :out -> cannot encode"
                         (let [my-config {:out (java.io.StringWriter.)}] (encode-call #(:out my-config)))))
   (is (thrown-with-msg? UnencodableValueException #"field content is mutable" (encode-call (->Cell 1))))

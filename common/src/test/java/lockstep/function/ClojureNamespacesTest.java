@@ -1,7 +1,7 @@
 package lockstep.function;
 
-import org.junit.jupiter.api.Tag;
 import lockstep.test.ClojureTests;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -184,7 +184,18 @@
     (a/>!! requests {:reply-to replies})
     (a/>!! (:reply-to (take-value remote-requests)) :reply)
     (is (= :reply (take-value replies)))
-    (is (= :lockstep/function-rejected (catch-type (a/>!! requests (lsa/auto-ack replies)))))))
+    (a/>!! requests (lsa/auto-ack replies))
+    (is (.isAutoAck ^lockstep.value.Handle (take-value remote-requests)))
+    (is (= :lockstep/function-rejected
+           (catch-type (a/>!! requests (lsa/chan *client* (create-name) 1 (map inc))))))))
+
+(deftest final-outputs-of-a-transducer-outlive-the-client
+  (let [channel-name (create-name)]
+    (with-open [producer (lockstep.async.fixtures/connect-client)]
+      (let [channel (lsa/chan producer channel-name 1 (partition-all 2))]
+        (run! #(a/>!! channel %) [1 2 3])
+        (a/close! channel)))
+    (is (= [[1 2] [3]] (take-value (a/into [] (lsa/auto-ack (lsa/chan *client* channel-name))))))))
 
 (deftest a-transaction-acknowledges-and-puts-all-or-nothing
   (let [input (lsa/chan *client* (create-name) 4)

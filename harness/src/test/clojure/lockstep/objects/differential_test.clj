@@ -2,8 +2,8 @@
   "Runs seeded programs on Clojure's own atoms and refs and on a cluster, and compares the result or
   exception of every statement, the final state and the events of watches.
 
-  The programs avoid two documented differences: they use atoms only outside transactions, and
-  compare with `compare-and-set!` only values whose identity and equality agree."
+  The run on Clojure models two documented differences: `compare-and-set!` compares by `=`, and a
+  transaction includes its writes to atoms."
   (:require [clojure.test :refer [deftest is use-fixtures]]
             [clojure.walk :as walk]
             [lockstep.core :as ls]
@@ -43,7 +43,7 @@
             `[(fnil dec 0)]
             `[(comp inc (partial max ~n))]
             `[(fn [v#] (if (odd? v#) (throw (ex-info "odd" {:value v#})) (+ v# ~'captured)))]
-            `[(fn [v#] (long (count (take-while #(< % (mod v# 20)) (range)))))]
+            `[(fn [v#] (count (take-while #(< % (mod v# 20)) (range))))]
             `[(fn [v#] (assert (< v# ~n)) v#)])))
 
 (defn- generate-validator []
@@ -56,6 +56,13 @@
           `(nth ~'refs (mod (+ ~'captured ~(generate-int 50)) ~ref-count))
           `(~'refs (mod @~(choose '[x y z]) ~ref-count))))
 
+(defn- generate-atom-operation []
+  (let [target (choose '[a b])]
+    (one-of `(swap! ~target ~@(generate-update))
+            `(swap-vals! ~target ~@(generate-update))
+            `(~(choose `[reset! reset-vals!]) ~target ~(- (generate-int 20) 2))
+            `(~'compare-and-set ~target ~(one-of (generate-int 6) `(long @~target)) ~(- (generate-int 20) 2)))))
+
 (defn- generate-transaction-step [depth]
   (let [generate-nested #(if (pos? depth) (generate-transaction-step (dec depth)) :leaf)]
     (one-of `(alter ~(generate-ref) ~@(generate-update))
@@ -63,6 +70,10 @@
             `(commute ~(generate-ref) ~@(generate-update))
             `(ref-set ~(generate-ref) (- @~(generate-ref) ~(generate-int 3)))
             `(ensure ~(generate-ref))
+            (generate-atom-operation)
+            `(try ~(generate-atom-operation) (catch Exception e# (ex-message e#)))
+            `(swap! ~(choose '[a b]) add-modulo @~(generate-ref))
+            `(alter ~(generate-ref) add-modulo @~(choose '[a b]))
             `(reduce (fn [sum# r#] (+ sum# @r#)) 0 (take ~(generate-int ref-count) ~'refs))
             `(doseq [r# (take ~(generate-int ref-count) ~'refs)] (alter r# add-modulo 1))
             `(let [~'x ~(generate-ref)] ~(generate-nested))
@@ -73,12 +84,11 @@
             `(when (zero? (mod @~(generate-ref) 5)) (io! :effect)))))
 
 (defn- generate-statement []
-  (let [target (choose '[a b])
-        reference (choose '[a b x y z])]
-    (one-of `(swap! ~target ~@(generate-update))
-            `(swap-vals! ~target ~@(generate-update))
-            `(~(choose `[reset! reset-vals!]) ~target ~(- (generate-int 20) 2))
-            `(compare-and-set! ~target ~(generate-int 6) ~(- (generate-int 20) 2))
+  (let [reference (choose '[a b x y z])]
+    (one-of (generate-atom-operation)
+            (generate-atom-operation)
+            (generate-atom-operation)
+            (generate-atom-operation)
             `(deref ~reference)
             `(set-validator! ~reference ~(generate-validator))
             `(alter-meta! ~reference update :count (fnil + 0) ~(generate-int 5))
@@ -91,10 +101,35 @@
   (binding [*random* (Random. seed)]
     (vec (repeatedly statement-count generate-statement))))
 
-(defn- compile-statements [program dosync-symbol]
+(defn- compile-statements [program replacements]
   (eval (vec (for [statement program]
                `(fn [{:keys ~'[a b x y z refs captured]}]
-                  ~(walk/postwalk-replace {'transact dosync-symbol} statement))))))
+                  ~(walk/postwalk-replace replacements statement))))))
+
+(defn compare-and-set-by-equality! [target expected new-value]
+  (let [actual @target]
+    (compare-and-set! target (if (= expected actual) actual expected) new-value)))
+
+(defn- make-atoms-transactional
+  "Returns `statement` changed so that a failure undoes its writes to atoms, and a success gives each
+  written atom's watch one event."
+  [statement]
+  (fn [objects]
+    (let [atoms (select-keys objects [:a :b])
+          old-values (update-vals atoms deref)
+          watches (update-vals atoms #(.getWatches ^clojure.lang.IRef %))
+          written-keys (volatile! #{})]
+      (doseq [[k object] atoms]
+        (add-watch object k (fn [& _] (vswap! written-keys conj k))))
+      (try (let [result (statement objects)]
+             (doseq [k @written-keys]
+               ((get-in watches [k k]) k (atoms k) (old-values k) @(atoms k)))
+             result)
+           (catch Throwable e
+             (doseq [k @written-keys] (reset! (atoms k) (old-values k)))
+             (throw e))
+           (finally
+             (doseq [[k object] atoms] (add-watch object k (get-in watches [k k]))))))))
 
 (defn- describe-exception [e]
   (when e
@@ -119,8 +154,12 @@
 
 (defn- compare-program [seed before-statement]
   (let [program (generate-program seed)
-        expected (run-program (compile-statements program `dosync) atom ref identity)
-        actual (run-program (compile-statements program `ls/dosync)
+        expected (run-program (map make-atoms-transactional
+                                   (compile-statements program {'transact `dosync
+                                                                'compare-and-set `compare-and-set-by-equality!}))
+                              atom ref identity)
+        actual (run-program (compile-statements program {'transact `ls/dosync
+                                                         'compare-and-set `compare-and-set!})
                             create-atom create-ref before-statement)]
     (doseq [[statement expected-outcome actual-outcome]
             (take 1 (remove (fn [[_ expected-outcome actual-outcome]]

@@ -1,9 +1,7 @@
 package lockstep.objects;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static lockstep.test.ClojureTests.runNamespace;
 
-import clojure.java.api.Clojure;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Runs the Clojure tests of atoms, refs and transactions, each namespace on its own cluster. */
@@ -24,16 +22,17 @@ class ClojureApiTest {
   }
 
   @Test
-  void differential() {
-    runNamespace("lockstep.objects.differential-test");
+  void values() {
+    runNamespace("lockstep.objects.value-test");
   }
 
-  private static void runNamespace(String namespace) {
-    Clojure.var("clojure.core", "require").invoke(Clojure.read(namespace));
-    Map<?, ?> summary =
-        (Map<?, ?>) Clojure.var("clojure.test", "run-tests").invoke(Clojure.read(namespace));
-    assertThat((Long) summary.get(Clojure.read(":pass"))).as("passed assertions").isPositive();
-    assertThat(summary.get(Clojure.read(":fail"))).as("failures; see the output").isEqualTo(0L);
-    assertThat(summary.get(Clojure.read(":error"))).as("errors; see the output").isEqualTo(0L);
+  @Test
+  void shippedCode() {
+    runNamespace("lockstep.objects.shipped-code-test");
+  }
+
+  @Test
+  void differential() {
+    runNamespace("lockstep.objects.differential-test");
   }
 }

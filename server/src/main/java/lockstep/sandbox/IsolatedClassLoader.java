@@ -42,14 +42,15 @@ final class IsolatedClassLoader extends ClassLoader {
           "lockstep.sandbox.transaction.",
           "lockstep.value.");
 
-  /** Clojure's compiler and readers, which no allowed function calls with input of its choice. */
+  /**
+   * Clojure's compiler and code reader, which no allowed function calls with input of its choice.
+   */
   private static final List<String> UNREACHABLE_PREFIXES =
       List.of(
           "clojure.asm.",
           "clojure.core.server",
           "clojure.java.",
           "clojure.lang.Compiler",
-          "clojure.lang.EdnReader",
           "clojure.lang.LispReader");
 
   /** The codec tells Lockstep's classes from shipped ones in the same package by code source. */

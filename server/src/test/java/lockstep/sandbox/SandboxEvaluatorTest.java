@@ -73,6 +73,17 @@ class SandboxEvaluatorTest {
   }
 
   @Test
+  void aLoadThatExceedsALimitIsAttemptedAgain() {
+    SandboxFixture limited = new SandboxFixture(new SandboxLimits(1000, 60_000, 1 << 28, 4));
+    CapturedCall captured =
+        encodeSwap(compile("(def members (set (map vector (range 5000)))) #(members %)"));
+    assertThat(getFailure(limited.evaluate(captured, 1L)).kind())
+        .isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(limited.evaluator.evaluate(captured.call(), createInput(1L)))
+        .isEqualTo(new Evaluation.NeedsBundle(captured.call().bundleId()));
+  }
+
+  @Test
   void eachLimitIsNamedInItsRefusal() {
     long unlimited = Long.MAX_VALUE;
     Object allocateForever = compile("(fn [] (loop [] (count (str (rand))) (recur)))");

@@ -122,7 +122,7 @@ final class ChannelWriter {
           reportWhetherOpen(listener);
         }
         if (putTransducer.isComplete()) {
-          submitClose();
+          submitClose(false);
         }
       } finally {
         if (reservation != null) {
@@ -271,22 +271,20 @@ final class ChannelWriter {
   PendingResult<Result> close() {
     channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
-      return submitClose();
+      return submitClose(false);
     }
     synchronized (transducer) {
       Executor executor = runtime.getCallbackExecutor();
-      putAll(
-          transducer.complete().stream().map(this::encode).toList(),
-          null,
-          outcome -> executor.execute(() -> ChannelPort.getPutResult(outcome)));
-      return submitClose();
+      List<byte[]> outputs = transducer.complete().stream().map(this::encode).toList();
+      putAll(outputs, null, outcome -> executor.execute(() -> ChannelPort.getPutResult(outcome)));
+      return submitClose(!outputs.isEmpty());
     }
   }
 
-  private PendingResult<Result> submitClose() {
+  private PendingResult<Result> submitClose(boolean flushesPuts) {
     wasClosed = true;
     return execute(
-        new Operation.CloseChannel(name),
+        new Operation.CloseChannel(name, flushesPuts),
         () -> "closing " + Handles.describe(ObjectKind.CHANNEL, name));
   }
 }

@@ -53,8 +53,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   /** Returns a handle that acknowledges each value as it is taken. A crash can lose the value. */
+  @Override
   public RemoteChannel<T> withAutoAck() {
     return new RemoteChannel<>(channels, name, writer.transducer, true);
+  }
+
+  @Override
+  public boolean isAutoAck() {
+    return isAutoAck;
   }
 
   /**
@@ -72,15 +78,15 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return name;
   }
 
-  /** Called to encode the handle, which would silently drop a transducer or auto-ack. */
+  /** Called to encode the handle, which would silently drop a transducer. */
   @Override
   public ObjectKind getKind() {
-    if (isAutoAck || writer.transducer != null) {
+    if (writer.transducer != null) {
       throw new LockstepException(
           ErrorType.FUNCTION_REJECTED,
           "a handle to "
               + this
-              + " that has a transducer or auto-ack works only in this process; in transactions"
+              + " that has a transducer works only in this process; in transactions"
               + " and stored values use a plain handle, as from (lsa/chan client name)");
     }
     return ObjectKind.CHANNEL;

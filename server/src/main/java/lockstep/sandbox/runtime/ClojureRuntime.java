@@ -1,7 +1,6 @@
 package lockstep.sandbox.runtime;
 
 import clojure.lang.IFn;
-import clojure.lang.MultiFn;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
@@ -16,6 +15,7 @@ import lockstep.sandbox.guard.Guard;
 /** The isolated copy of Clojure, which the one instance of this class sets up. */
 final class ClojureRuntime {
   private final Map<String, Var> allowedVars = new HashMap<>();
+  private final ExtensionDispatch extensionDispatch;
 
   /** Avoids {@code RT.init}, which would load {@code user.clj} and start socket servers. */
   ClojureRuntime() {
@@ -29,6 +29,7 @@ final class ClojureRuntime {
         allowedVars.put(name, variable);
       }
     }
+    extensionDispatch = new ExtensionDispatch();
     // The context class loader of an event loop would resolve names outside the sandbox.
     RT.var("clojure.core", "*use-context-classloader*").bindRoot(false);
     RT.OUT.bindRoot(new RefusingWriter());
@@ -47,17 +48,7 @@ final class ClojureRuntime {
 
   /** Empties the dispatch caches that are keyed by class, which keep unloaded bundles alive. */
   void clearDispatchCaches() {
-    IFn resetMethods = RT.var("clojure.core", "-reset-methods");
-    for (Var variable : allowedVars.values()) {
-      Object root = variable.getRawRoot();
-      if (root instanceof MultiFn multimethod) {
-        // Removing a method that does not exist only resets the cache.
-        multimethod.removeMethod(new Object());
-      } else if (root instanceof Map<?, ?> protocol
-          && protocol.containsKey(RT.keyword(null, "method-builders"))) {
-        resetMethods.invoke(protocol);
-      }
-    }
+    extensionDispatch.clearCaches();
   }
 
   /** The root of {@code *out*} and {@code *err*}, so that printing works only into a string. */

@@ -14,6 +14,7 @@ import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
 import lockstep.function.LinkedBundle;
+import lockstep.function.MutableData;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
@@ -123,7 +124,7 @@ public final class IsolatedEvaluator implements Evaluator {
         return new Evaluation.NeedsBundle(id);
       }
       if (entry.bundle == null) {
-        return new Evaluation.Failed(requireNonNull(entry.refusal));
+        return new Evaluation.Failed(takeRefusal(entry));
       }
       run = new Run(call, meter, entry, entry.bundle);
     }
@@ -146,12 +147,32 @@ public final class IsolatedEvaluator implements Evaluator {
                   + " calls share it. Modify a copy, such as the result of aclone."));
     }
     // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
-    if (thrown == null
-        || evaluation instanceof Evaluation.NeedsKeys
+    if (evaluation instanceof Evaluation.NeedsKeys
         || evaluation instanceof Evaluation.NeedsBundle) {
-      return requireNonNull(evaluation);
+      return evaluation;
+    } else if (thrown != null) {
+      return new Evaluation.Failed(Failures.describeUnexpected("Reporting the outcome", thrown));
+    } else if (run.capturedData.isModified()) {
+      return new Evaluation.Failed(
+          new Result.Failed(
+              FailureKind.FUNCTION_REJECTED,
+              "Modifying a captured array or Java collection, or one passed as an argument, is"
+                  + " refused because the server has only a copy. Create the object inside the"
+                  + " function, or modify a copy, and return it."));
     }
-    return new Evaluation.Failed(Failures.describeUnexpected("Reporting the outcome", thrown));
+    return requireNonNull(evaluation);
+  }
+
+  /**
+   * Returns why {@code entry} did not load. A lack of memory or time may not recur, so the next
+   * call loads the bundle again.
+   */
+  private Result.Failed takeRefusal(BundleCache.Entry entry) {
+    Result.Failed refusal = requireNonNull(entry.refusal);
+    if (refusal.kind() == FailureKind.LIMIT_EXCEEDED) {
+      cache.remove(entry);
+    }
+    return refusal;
   }
 
   /** Returns the run's violation if it has one, and otherwise {@code thrown}. */
@@ -171,6 +192,7 @@ public final class IsolatedEvaluator implements Evaluator {
     private final BundleCache.@Nullable Entry ownEntry;
     private final LinkedBundle ownBundle;
     private @Nullable List<BundleCache.Entry> validatorEntries;
+    private MutableData capturedData = MutableData.NONE;
 
     Run(Call call, Meter meter, BundleCache.@Nullable Entry ownEntry, LinkedBundle ownBundle) {
       this.call = call;
@@ -182,7 +204,9 @@ public final class IsolatedEvaluator implements Evaluator {
     @Override
     public DecodedCall decodeCall(Call decoded) {
       meter.addInputBytes(decoded.payload().length);
-      return findBundle(decoded.bundleId()).decodeCall(decoded.payload());
+      DecodedCall result = findBundle(decoded.bundleId()).decodeCall(decoded.payload());
+      capturedData = capturedData.concat(result.capturedData());
+      return result;
     }
 
     private LinkedBundle findBundle(@Nullable BundleId id) {
@@ -197,7 +221,7 @@ public final class IsolatedEvaluator implements Evaluator {
         throw new BundleNotLoadedException(id);
       }
       if (entry.bundle == null) {
-        throw Guard.refuse("A stored validator: " + requireNonNull(entry.refusal).message());
+        throw Guard.refuse("A stored validator: " + takeRefusal(entry).message());
       }
       if (validatorEntries == null) {
         validatorEntries = new ArrayList<>();

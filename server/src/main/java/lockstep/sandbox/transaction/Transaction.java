@@ -25,6 +25,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.value.UnencodableValueException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,7 +172,7 @@ final class Transaction {
       }
       case COMPARE_AND_SET -> {
         state.validate(arguments[1]);
-        boolean isEqual = Util.equiv(state.getValue(), arguments[0]);
+        boolean isEqual = isExpectedValue(state.getValue(), arguments[0]);
         if (isEqual) {
           state.setValue(arguments[1]);
         }
@@ -208,6 +209,19 @@ final class Transaction {
       case DOSYNC -> throw new IllegalArgumentException("DOSYNC has no target, but got " + target);
     }
     return null;
+  }
+
+  /**
+   * Compares by {@code =}. A copy of an array, a pattern or NaN is not {@code =} to its original,
+   * so the encodings decide for those; a loop around compare-and-set! would otherwise never end.
+   */
+  private boolean isExpectedValue(@Nullable Object actual, @Nullable Object expected) {
+    try {
+      return Util.equiv(actual, expected)
+          || Arrays.equals(runtime.encodeValue(actual), runtime.encodeValue(expected));
+    } catch (UnencodableValueException e) {
+      return false;
+    }
   }
 
   /** Returns a plausible result for a missing object, one that ends loops that retry. */

@@ -46,7 +46,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     return switch (kind) {
       case ATOM -> new AtomHandle<>(this, name);
       case REF -> new RefHandle<>(this, name);
-      case CHANNEL -> new Channel(this, name);
+      case CHANNEL -> new Channel(this, name, false);
     };
   }
 
@@ -119,7 +119,13 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   }
 
   /** A channel as a shipped function sees it. */
-  private record Channel(TransactionStore store, ObjectName name) implements ChannelHandle {
+  private record Channel(TransactionStore store, ObjectName name, boolean isAutoAck)
+      implements ChannelHandle {
+    @Override
+    public Handle withAutoAck() {
+      return new Channel(store, name, true);
+    }
+
     @Override
     public ObjectKind getKind() {
       return ObjectKind.CHANNEL;

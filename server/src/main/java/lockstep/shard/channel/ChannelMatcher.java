@@ -1,5 +1,6 @@
 package lockstep.shard.channel;
 
+import java.util.List;
 import java.util.Set;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
@@ -62,6 +63,19 @@ final class ChannelMatcher {
       }
       admitParkedWrite(channel, request);
     }
+  }
+
+  /** Admits the parked puts up to the last one of {@code sessionId}, whether or not they fit. */
+  void flushParkedPuts(Channel channel, long sessionId) {
+    List<ParkedRequest> puts =
+        channel.parkedWrites.stream()
+            .filter(request -> request.operation instanceof Operation.Put)
+            .toList();
+    int count = puts.size();
+    while (count > 0 && puts.get(count - 1).session.getId() != sessionId) {
+      count--;
+    }
+    puts.subList(0, count).forEach(request -> admitParkedWrite(channel, request));
   }
 
   private void admitParkedWrite(Channel channel, ParkedRequest request) {

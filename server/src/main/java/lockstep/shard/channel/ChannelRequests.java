@@ -79,8 +79,11 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.CancelReservation cancel) {
       endReservation(channel, session, cancel.reservationSequence());
       return DONE;
-    } else if (operation instanceof Operation.CloseChannel) {
+    } else if (operation instanceof Operation.CloseChannel close) {
       channel.isClosed = true;
+      if (close.flushesPuts()) {
+        table.matcher.flushParkedPuts(channel, session.getId());
+      }
       ParkedRequest.parkRequest(table, channel, session, sequence, operation);
       return null;
     } else if (operation instanceof Operation.CreateChannel) {
