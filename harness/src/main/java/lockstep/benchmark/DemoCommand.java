@@ -29,9 +29,9 @@ public final class DemoCommand implements Callable<Integer> {
             "--worker-processes=2",
             "--concurrency=64",
             "--warmup-s=15",
-            "--duration-s=30",
-            "--kill-server-at=12",
-            "--kill-worker-at=22");
+            "--duration-s=20",
+            "--kill-server-at=11",
+            "--kill-worker-at=15");
     CommandLine demo = spec.commandLine();
     demo.getErr().println("running: bin/lockstep bench dispatch " + String.join(" ", arguments));
     return new CommandLine(new DispatchCommand())
