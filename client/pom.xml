@@ -4,7 +4,7 @@
   <parent>
     <groupId>lockstep</groupId>
     <artifactId>lockstep-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.1.0</version>
   </parent>
   <artifactId>lockstep-client</artifactId>
   <description>The Java client and the Clojure API.</description>
@@ -19,6 +19,12 @@
       <groupId>org.clojure</groupId>
       <artifactId>core.async</artifactId>
       <version>1.9.865</version>
+    </dependency>
+    <dependency>
+      <!-- Direct, so that Maven and Leiningen prefer it to the older release in core.async. -->
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm</artifactId>
+      <version>${asm.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -4,13 +4,17 @@
   <parent>
     <groupId>lockstep</groupId>
     <artifactId>lockstep-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.1.0</version>
   </parent>
   <artifactId>lockstep-peers</artifactId>
   <description>Benchmarks of other systems, run alternately with Lockstep.</description>
 
   <properties>
     <ratis.version>3.2.0</ratis.version>
+    <!-- Not published. -->
+    <maven.source.skip>true</maven.source.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+    <maven.deploy.skip>true</maven.deploy.skip>
   </properties>
 
   <dependencies>
