@@ -19,7 +19,9 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** TCP connections whose handlers run on {@link NettyEventLoop}s. Holds no resource of its own. */
@@ -28,9 +30,18 @@ public final class NettyNetwork implements Network {
   /** Covers name resolution, and the TCP and TLS handshakes. */
   public static final Duration DEFAULT_CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Keep-alive time of this package's shared threads, which no closed client may leave behind. */
+  static final int IDLE_THREAD_TIMEOUT_SECONDS = 2;
+
   /** Runs the blocking name lookups: one daemon thread for each lookup in progress. */
   private static final Executor RESOLVER =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("lockstep-resolver", true));
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          IDLE_THREAD_TIMEOUT_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("lockstep-resolver", true));
 
   private final Duration connectTimeout;
   private final @Nullable TlsCredentials credentials;

@@ -73,7 +73,7 @@ public final class TlsCredentials {
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
-            10,
+            NettyNetwork.IDLE_THREAD_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("lockstep-tls", true));

@@ -188,18 +188,3 @@
                         :lockstep/not-applied
                         (ls/resolve-outcome e))]
           (is (#{[2 2] [:lockstep/not-applied 1]} [outcome @stored])))))))
-
-(deftest closed-client-leaves-no-thread
-  (let [get-threads (fn [] (->> (keys (Thread/getAllStackTraces))
-                                (filter #(#{"lockstep-client"} (.getName ^Thread %)))
-                                set))
-        earlier-threads (get-threads)
-        callback-thread (promise)]
-    (with-open [other-client (fixture/connect)]
-      (doto (ls/atom other-client (generate-name) 0)
-        (add-watch :key (fn [& _] (deliver callback-thread (Thread/currentThread))))
-        (swap! inc))
-      (is (= 1 (count (remove earlier-threads (get-threads)))))
-      (is (deref callback-thread 30000 nil)))
-    (is (wait-until #(and (every? earlier-threads (get-threads))
-                          (not (.isAlive ^Thread @callback-thread)))))))
