@@ -35,7 +35,8 @@ class GitDependencyTest {
         Node library = libraries.item(index);
         String version = xpath.evaluate("version", library);
         if (version.startsWith("${")) {
-          version = xpath.evaluate("/project/properties/" + version.replaceAll("[${}]", ""), parent);
+          version =
+              xpath.evaluate("/project/properties/" + version.replaceAll("[${}]", ""), parent);
         }
         expected.put(
             Clojure.read(xpath.evaluate("concat(groupId, '/', artifactId)", library)),

@@ -41,7 +41,7 @@ class RoutingTest {
     unreachable.advanceMillis(10_000);
 
     assertThat(connected).isCompletedExceptionally();
-    assertThatThrownBy(connected::join).hasMessageContaining("node0:7400 (connection refused)");
+    assertThatThrownBy(connected::join).hasMessageContaining("server-0:7400 (connection refused)");
     assertThat(handler.events).containsExactly(UNAVAILABLE);
     assertThat(unreachable.servers.get(0).connectCount).isBetween(10, 50);
   }

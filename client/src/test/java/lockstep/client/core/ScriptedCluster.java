@@ -56,7 +56,7 @@ final class ScriptedCluster implements EventLoop, Network {
   }
 
   private static Address getAddress(int nodeId) {
-    return new Address("node" + nodeId, 7400);
+    return new Address("server-" + nodeId, 7400);
   }
 
   @Override
@@ -95,7 +95,7 @@ final class ScriptedCluster implements EventLoop, Network {
 
   @Override
   public void connect(Address address, int lane, EventLoop loop, ConnectionHandler handler) {
-    Server server = servers.get(Integer.parseInt(address.host().substring("node".length())));
+    Server server = servers.get(Integer.parseInt(address.host().substring("server-".length())));
     server.connectCount++;
     execute(() -> server.accept(handler));
   }

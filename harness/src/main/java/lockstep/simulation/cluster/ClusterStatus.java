@@ -97,7 +97,8 @@ public record ClusterStatus(ClusterProfile profile, List<NodeStatus> nodes) {
   public String toString() {
     return nodes.stream()
         .flatMap(
-            node -> node.replicas().stream().map(replica -> "node" + node.nodeId() + " " + replica))
+            node ->
+                node.replicas().stream().map(replica -> "server-" + node.nodeId() + " " + replica))
         .collect(Collectors.joining("\n  ", nodes.size() + " nodes answered:\n  ", ""));
   }
 }

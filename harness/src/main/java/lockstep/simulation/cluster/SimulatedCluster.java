@@ -58,7 +58,7 @@ public final class SimulatedCluster {
     admin = new AdminClient(scheduler, network);
     addresses =
         IntStream.range(0, profile.nodeCount())
-            .mapToObj(nodeId -> new Address("node" + nodeId, PORT))
+            .mapToObj(nodeId -> new Address("server-" + nodeId, PORT))
             .toList();
     ReplicaComparator comparator = new ReplicaComparator();
     for (int nodeId = 0; nodeId < profile.nodeCount(); nodeId++) {

@@ -57,7 +57,7 @@ public final class RatisNode {
   private RatisNode(NodeArguments arguments) throws IOException {
     for (int node = 0; node < Servers.NODE_COUNT; node++) {
       String address = Servers.HOST + ":" + arguments.ports().get(node);
-      members.add(RaftPeer.newBuilder().setId("node" + node).setAddress(address).build());
+      members.add(RaftPeer.newBuilder().setId("server-" + node).setAddress(address).build());
     }
     self = members.get(arguments.node()).getId();
     server =
