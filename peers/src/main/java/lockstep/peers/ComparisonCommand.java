@@ -88,7 +88,11 @@ public final class ComparisonCommand implements Callable<Integer> {
       List<String> command = new ArrayList<>(List.of("taskset", "-c", options.clientCores));
       command.addAll(
           Servers.createJavaCommand(
-              CLIENT_JVM_OPTIONS, PeerRunner.class, peer.name(), new Gson().toJson(settings)));
+              CLIENT_JVM_OPTIONS,
+              Servers.getClassPath(),
+              PeerRunner.class,
+              peer.name(),
+              new Gson().toJson(settings)));
       runSystem(process, round, peer.toString(), settings, command);
     }
   }

@@ -35,7 +35,7 @@ public final class HazelcastPeer implements Peer {
   @Override
   public void start() throws Exception {
     List<Integer> ports = Servers.findFreePorts(Servers.NODE_COUNT);
-    servers.startJavaNodes(HazelcastNode.class, ports);
+    servers.startJavaNodes(Servers.getClassPath(), HazelcastNode.class, ports);
     while (clients.size() < CLIENT_COUNT) {
       clients.add(
           servers.retryDuringStart(() -> HazelcastClient.newHazelcastClient(createConfig(ports))));

@@ -88,18 +88,22 @@ final class Frontend {
     return ports.get(Servers.NODE_COUNT + node);
   }
 
-  /** Serves clients until the process ends. */
-  static void serve(NodeArguments arguments, ReplicatedLog log) throws IOException {
+  /** Balances the leaders, then serves clients until the process ends. */
+  static void serve(NodeArguments arguments, LeaderBalancer.Groups groups, ReplicatedLog log)
+      throws IOException, InterruptedException {
+    LeaderBalancer balancer = new LeaderBalancer();
+    balancer.balance(groups);
     int port = getPort(arguments.ports(), arguments.node());
     try (ServerSocket listener = new ServerSocket(port, 16, InetAddress.getLoopbackAddress())) {
       while (true) {
         Socket socket = listener.accept();
-        DaemonThreads.start("frontend", () -> serveConnection(socket, log));
+        DaemonThreads.start("frontend", () -> serveConnection(socket, balancer, log));
       }
     }
   }
 
-  private static void serveConnection(Socket socket, ReplicatedLog log) throws IOException {
+  private static void serveConnection(Socket socket, LeaderBalancer balancer, ReplicatedLog log)
+      throws IOException {
     BufferedSender sender = new BufferedSender(socket);
     Batcher[] batchers = new Batcher[Counters.GROUP_COUNT];
     Arrays.setAll(batchers, group -> new Batcher(group, log, sender));
@@ -107,6 +111,7 @@ final class Frontend {
     ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
     int byteCount;
     while ((byteCount = input.read(buffer.array(), buffer.position(), buffer.remaining())) > 0) {
+      balancer.stop();
       buffer.position(buffer.position() + byteCount).flip();
       while (buffer.remaining() >= Protocol.COMMAND_BYTES) {
         int key = buffer.getInt(buffer.position() + Protocol.KEY_OFFSET);

@@ -47,7 +47,7 @@ public final class FrontendClient implements Peer {
   @Override
   public void start() throws Exception {
     List<Integer> ports = Servers.findFreePorts(2 * Servers.NODE_COUNT);
-    servers.startJavaNodes(nodeClass, ports);
+    servers.startJavaNodes(selectClassPath(), nodeClass, ports);
     for (int node = 0; node < Servers.NODE_COUNT; node++) {
       connect(node, Frontend.getPort(ports, node));
     }
@@ -55,6 +55,13 @@ public final class FrontendClient implements Peer {
       leaders.set(group, group % Servers.NODE_COUNT);
     }
     readCounts(0, Counters.GROUP_COUNT);
+  }
+
+  /** With SOFAJRaft's old Netty on the class path, Ratis's shaded gRPC corrupts its frames. */
+  private List<String> selectClassPath() {
+    return Servers.getClassPath().stream()
+        .filter(jar -> nodeClass == JraftNode.class || !jar.contains("netty-all-"))
+        .toList();
   }
 
   private void connect(int node, int port) throws Exception {

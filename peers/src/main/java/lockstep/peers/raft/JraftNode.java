@@ -67,11 +67,9 @@ public final class JraftNode {
       NodeOptions options = createOptions(arguments.directory().resolve(name), members);
       groups.add(new RaftGroupService(name, self, options, rpcServer, true).start(false));
     }
-    for (int group = 0; group < groups.size(); group++) {
-      awaitLeader(groups.get(group), members.get(group % Servers.NODE_COUNT));
-    }
     Frontend.serve(
         arguments,
+        (group, node) -> requestLeader(groups.get(group), members.get(node)),
         (group, entry, callback) ->
             groups.get(group).apply(new Task(ByteBuffer.wrap(entry), new Completion(callback))));
   }
@@ -101,12 +99,11 @@ public final class JraftNode {
     return options;
   }
 
-  private static void awaitLeader(Node group, PeerId target) throws InterruptedException {
-    while (!target.equals(group.getLeaderId())) {
-      if (group.isLeader()) {
-        group.transferLeadershipTo(target);
-      }
-      Thread.sleep(20);
+  private static boolean requestLeader(Node group, PeerId target) {
+    boolean isLedByTarget = target.equals(group.getLeaderId());
+    if (!isLedByTarget && group.isLeader()) {
+      group.transferLeadershipTo(target);
     }
+    return isLedByTarget;
   }
 }

@@ -73,7 +73,7 @@ public final class RatisNode {
     NodeArguments arguments = NodeArguments.parse(commandLine);
     RatisNode node = new RatisNode(arguments);
     node.startGroups();
-    Frontend.serve(arguments, node::append);
+    Frontend.serve(arguments, node::requestLeader, node::append);
   }
 
   private static Message wrapMessage(byte[] bytes) {
@@ -94,7 +94,7 @@ public final class RatisNode {
     return properties;
   }
 
-  private void startGroups() throws IOException, InterruptedException {
+  private void startGroups() throws IOException {
     server.start();
     for (int group = 0; group < Counters.GROUP_COUNT; group++) {
       RaftGroupId id = RaftGroupId.valueOf(new UUID(1, group + 1L));
@@ -103,29 +103,25 @@ public final class RatisNode {
           GroupManagementRequest.newAdd(
               clientId, self, lastCallId.incrementAndGet(), RaftGroup.valueOf(id, members), true));
     }
-    for (int group = 0; group < groups.size(); group++) {
-      awaitLeader(groups.get(group), members.get(group % Servers.NODE_COUNT).getId());
-    }
   }
 
-  private void awaitLeader(RaftGroupId group, RaftPeerId target)
-      throws IOException, InterruptedException {
-    DivisionInfo info = server.getDivision(group).getInfo();
-    while (!target.equals(info.getLeaderId())) {
-      if (info.isLeaderReady()) {
-        TransferLeadershipRequest request =
-            new TransferLeadershipRequest(
-                clientId,
-                self,
-                group,
-                lastCallId.incrementAndGet(),
-                target,
-                TRANSFER_TIMEOUT_MILLIS);
-        // The loop repeats a transfer that fails.
-        server.transferLeadershipAsync(request).handle((reply, failure) -> true).join();
-      }
-      Thread.sleep(20);
+  private boolean requestLeader(int group, int node) throws IOException {
+    RaftPeerId target = members.get(node).getId();
+    DivisionInfo info = server.getDivision(groups.get(group)).getInfo();
+    boolean isLedByTarget = target.equals(info.getLeaderId());
+    if (!isLedByTarget && info.isLeaderReady()) {
+      TransferLeadershipRequest request =
+          new TransferLeadershipRequest(
+              clientId,
+              self,
+              groups.get(group),
+              lastCallId.incrementAndGet(),
+              target,
+              TRANSFER_TIMEOUT_MILLIS);
+      // The balancer repeats a transfer that fails.
+      server.transferLeadershipAsync(request).handle((reply, failure) -> true).join();
     }
+    return isLedByTarget;
   }
 
   private void append(int group, byte[] entry, Frontend.Callback callback) {

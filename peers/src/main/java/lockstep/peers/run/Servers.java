@@ -1,5 +1,6 @@
 package lockstep.peers.run;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -62,18 +63,22 @@ public final class Servers {
     }
   }
 
-  /** Returns the command that runs {@code mainClass} on this process's JDK and class path. */
+  /** Returns the command that runs {@code mainClass} on this process's JDK. */
   public static List<String> createJavaCommand(
-      List<String> jvmOptions, Class<?> mainClass, String... arguments) {
+      List<String> jvmOptions, List<String> classPath, Class<?> mainClass, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.add("-XX:+PerfDisableSharedMem");
     command.add("-Djava.net.preferIPv4Stack=true");
     command.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath), mainClass.getName()));
     command.addAll(List.of(arguments));
     return command;
+  }
+
+  public static List<String> getClassPath() {
+    return List.of(System.getProperty("java.class.path").split(File.pathSeparator));
   }
 
   public Path getDirectory() {
@@ -81,7 +86,8 @@ public final class Servers {
   }
 
   /** Starts three JVMs of {@code mainClass}, each with the arguments of {@link NodeArguments}. */
-  public void startJavaNodes(Class<?> mainClass, List<Integer> ports) throws IOException {
+  public void startJavaNodes(List<String> classPath, Class<?> mainClass, List<Integer> ports)
+      throws IOException {
     String portList = ports.stream().map(String::valueOf).collect(Collectors.joining(","));
     for (int node = 0; node < NODE_COUNT; node++) {
       Path nodeDirectory = Files.createDirectory(directory.resolve("node-" + node));
@@ -90,7 +96,8 @@ public final class Servers {
       options.add("-Duser.home=" + nodeDirectory);
       startNode(
           node,
-          createJavaCommand(options, mainClass, "" + node, nodeDirectory.toString(), portList));
+          createJavaCommand(
+              options, classPath, mainClass, "" + node, nodeDirectory.toString(), portList));
     }
   }
 
