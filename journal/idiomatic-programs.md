@@ -69,3 +69,18 @@ functions; a test showed `inst?` still answering false, since `satisfies?` reads
 - **A transducer's final outputs** were pending puts, which end with their session. The close now
   moves them into the buffer even if it is full, as core.async does.
 - **A bundle that exceeded a limit while loading** stayed refused. The refusal is now reported once.
+
+## The test for "no election"
+
+It compares each shard's term before and after the bad functions, and failed twice for another
+reason. A new cluster can elect any server first, and hands each shard to its preferred leader about
+5 s later. Waiting for one shard per server was not enough, since the first leaders can be a
+permutation. The test now waits for the preferred leaders before it reads the terms.
+
+## Startup
+
+CPU time by thread during `start-cluster` in a cold JVM (1.4 s of wall-clock time, 4 processors, on an
+overloaded machine): JIT compilers 3.3 s, reading and instrumenting Clojure's classes 1.1 s, loading
+them 0.8 s, the caller 0.8 s, event loops 1.0 s. These overlap, and a profile showed no method that
+stands out, so nothing was changed there. The client's warm-up now also reads one class through the
+agent; its gain was within the noise.

@@ -41,9 +41,9 @@
 (defn- list-terms [cluster] (mapv #(.term ^ClusterStatus$Shard %) (list-shards cluster)))
 
 (defn- balanced?
-  "Returns whether each server leads one shard. Until then, planned handovers raise the terms."
+  "Returns whether each shard has its preferred leader. Until then, planned handovers raise terms."
   [cluster]
-  (apply distinct? (map #(.leader ^ClusterStatus$Shard %) (list-shards cluster))))
+  (= [0 1 2] (map #(.leader ^ClusterStatus$Shard %) (list-shards cluster))))
 
 (deftest bad-functions-change-nothing-and-cause-no-election
   (testing/with-cluster [cluster {:shards 3}]
