@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.node.NodeOptions;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
@@ -209,7 +210,11 @@ class NodeRecoveryTest {
 
   @Test
   void idleShardsShareTimersAndFrames() {
-    assertThat(countIdleEvents(256)).isLessThan(countIdleEvents(64) * 11 / 10);
+    // With a frame or a timer of its own, each heartbeat would cause several events.
+    int shardCount = 256;
+    long heartbeatCount =
+        shardCount * 2L * (10 * SECOND / NodeOptions.DEFAULT_FAILURE_TIMEOUT.toNanos());
+    assertThat(countIdleEvents(shardCount) - countIdleEvents(1)).isLessThan(heartbeatCount / 2);
   }
 
   private static long countIdleEvents(int shardCount) {
