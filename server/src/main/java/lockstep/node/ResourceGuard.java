@@ -53,13 +53,19 @@ final class ResourceGuard {
     return stateHeapBytes;
   }
 
+  /** Returns whether caches should shrink, before they cause a shortage. Thread-safe. */
+  boolean isHeapScarce() {
+    return stateHeapBytes > options.limits().maxStateBytes() / 4 * 3;
+  }
+
   /** Thread-safe. */
   Map<Integer, Shortage> getShortagesByShard() {
     return shortagesByShard;
   }
 
   void handleTick() {
-    long heapBytes = 0;
+    // Records that await a sync are in buffers that grow by doubling.
+    long heapBytes = 2 * (services.wal().getEndPosition() - services.wal().getSyncedPosition());
     long largestShardBytes = 0;
     for (ShardHost host : loops.getHosts()) {
       heapBytes += host.getUsage().heapBytes();

@@ -11,8 +11,8 @@ public record ResourceLimits(
     long maxStateBytes,
     int maxClientConnections,
     int maxConnectionsPerHost) {
-  /** Heap that a server needs without any state. */
-  private static final long BASE_HEAP_BYTES = 64L << 20;
+  /** Heap that a server needs for its code and its buffers. */
+  private static final long BASE_HEAP_BYTES = 128L << 20;
 
   /** The garbage collector can need twice the size of a large value to store it. */
   private static final int STATE_HEAP_PERCENT = 40;

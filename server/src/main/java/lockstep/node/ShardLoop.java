@@ -246,6 +246,11 @@ final class ShardLoop implements ReplicaContext {
   }
 
   @Override
+  public boolean isHeapScarce() {
+    return node.getControl().getResources().isHeapScarce();
+  }
+
+  @Override
   public boolean isTimeSliceUsed() {
     return eventLoop.nanoTime() - nowNanos > TIME_SLICE_NANOS;
   }

@@ -84,6 +84,10 @@ final class Replica {
     return state.getMachine();
   }
 
+  long getLogCacheBytes() {
+    return log.getCacheBytes();
+  }
+
   boolean isReadyToLead() {
     return !isHalted
         && state.getMachine() != null
@@ -343,7 +347,9 @@ final class Replica {
         Math.min(Math.min(raft.getCommitIndex(), state.getAppliedIndex()), log.getSyncedIndex());
     evictedIndex = Math.min(evictedIndex, evictableIndex);
     Leader leader = raft.getLeader();
-    if (leader != null && log.getCacheBytes() <= context.getServices().logCacheBytes()) {
+    if (leader != null
+        && log.getCacheBytes() <= context.getServices().logCacheBytes()
+        && !context.isHeapScarce()) {
       evictedIndex = Math.min(evictedIndex, leader.getReplicatedIndex());
     }
     log.evict(evictedIndex);

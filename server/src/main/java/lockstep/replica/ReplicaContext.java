@@ -80,6 +80,9 @@ public interface ReplicaContext {
   /** Returns whether so much time has passed since {@link #nanoTime} that other work should run. */
   boolean isTimeSliceUsed();
 
+  /** Returns whether the node is so near its memory limit that caches should shrink. */
+  boolean isHeapScarce();
+
   Activity getActivity();
 
   /** Returns whether a leader may move for balance now; a true result uses the allowance up. */

@@ -50,6 +50,7 @@ public final class ShardHost {
    *
    * @param pinnedPosition the lowest write-ahead log position that it needs
    * @param followerPosition the lowest position that its live followers need
+   * @param heapBytes estimated memory of its state and its cached entries
    * @param logBytes size of its entries since its last snapshot
    * @param inputCount messages that it has handled as leader since the node started
    * @param isSettled whether it has no replica, or one that serves as a voter
@@ -451,7 +452,7 @@ public final class ShardHost {
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
             stateBytes,
-            heapBytes,
+            heapBytes + (replica == null ? 0 : replica.getLogCacheBytes()),
             logBytes,
             inputCount,
             (identity != null && identityPosition >= syncedPosition)

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Rebuilds the log index of every shard from the write-ahead log, at start-up. */
 public final class WalReplay implements NodeStorage.ReplayVisitor {
   private static final int EVICTION_INTERVAL_ENTRIES = 64;
+  private static final int EVICTION_THRESHOLD_BYTES = 256 << 10;
   private static final Membership UNKNOWN_MEMBERSHIP = new Membership(List.of(), 0);
 
   private final Map<Integer, ShardReplay> shards = new HashMap<>();
@@ -104,7 +105,8 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
       }
       log.append(entry.entry(), position);
       commitIndex = Math.max(commitIndex, entry.commitIndex());
-      if (entry.index() % EVICTION_INTERVAL_ENTRIES == 0) {
+      if (entry.index() % EVICTION_INTERVAL_ENTRIES == 0
+          || log.getCacheBytes() > EVICTION_THRESHOLD_BYTES) {
         log.evict(commitIndex);
       }
     }

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import lockstep.admin.client.Polling;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.Delivery;
@@ -87,6 +89,44 @@ class ResourceExhaustionTest {
       for (int count = 0; count < 400; count++) {
         retryWhileRefused(() -> atom.reset(LARGE_VALUE));
         assertThat(measureDirectory(cluster.getDataDirectory(0))).isLessThan(96L << 20);
+      }
+    }
+  }
+
+  @Test
+  void survivesConcurrentLargeWritesAndARestartWithASmallHeap() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setInProcess(false)
+                        .setShardCount(64)
+                        .setProperty("min-wal-size", "512MiB")
+                        .addJvmOptions("-Xmx384m", "-XX:+UseG1GC"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      List<AtomHandle<String>> atoms =
+          IntStream.range(0, 640).mapToObj(index -> client.<String>atom("large/" + index)).toList();
+      List<CompletableFuture<Boolean>> creations = new ArrayList<>();
+      for (AtomHandle<String> atom : atoms) {
+        if (creations.size() >= 64) {
+          creations.get(creations.size() - 64).join();
+        }
+        creations.add(
+            atom.createAsync(LARGE_VALUE, null)
+                .exceptionally(
+                    refusal -> {
+                      assertThat(refusal).hasMessageContaining("nearly out of heap");
+                      return false;
+                    }));
+      }
+      assertThat(creations.stream().map(CompletableFuture::join)).contains(true, false);
+      cluster.requireNoFailure(0);
+      cluster.restart(0);
+      cluster.awaitHealthy();
+      for (int index = 0; index < atoms.size(); index++) {
+        if (creations.get(index).join()) {
+          assertThat(atoms.get(index).getValue()).isEqualTo(LARGE_VALUE);
+        }
       }
     }
   }
