@@ -87,5 +87,12 @@
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>
     </dependency>
+    <dependency>
+      <!-- For the test support sources that every module compiles. -->
+      <groupId>org.clojure</groupId>
+      <artifactId>clojure</artifactId>
+      <version>${clojure.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
