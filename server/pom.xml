@@ -98,6 +98,7 @@
             <artifactId>maven-failsafe-plugin</artifactId>
             <version>3.6.1</version>
             <configuration>
+              <skipITs>${skipTests}</skipITs>
               <systemPropertyVariables>
                 <archive>${project.build.directory}/lockstep-${project.version}.tar.gz</archive>
               </systemPropertyVariables>

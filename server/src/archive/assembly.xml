@@ -7,20 +7,24 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib/client</outputDirectory>
-      <useTransitiveFiltering>true</useTransitiveFiltering>
       <includes>
         <include>lockstep:lockstep-common</include>
         <include>lockstep:lockstep-client</include>
-        <include>org.jspecify:jspecify</include>
+        <include>io.netty:*</include>
+        <include>org.clojure:*</include>
+        <include>org.jspecify:*</include>
+        <include>org.ow2.asm:*</include>
       </includes>
     </dependencySet>
     <dependencySet>
       <outputDirectory>lib/server</outputDirectory>
-      <useTransitiveFiltering>true</useTransitiveFiltering>
       <excludes>
         <exclude>lockstep:lockstep-common</exclude>
         <exclude>lockstep:lockstep-client</exclude>
-        <exclude>org.jspecify:jspecify</exclude>
+        <exclude>io.netty:*</exclude>
+        <exclude>org.clojure:*</exclude>
+        <exclude>org.jspecify:*</exclude>
+        <exclude>org.ow2.asm:*</exclude>
       </excludes>
     </dependencySet>
   </dependencySets>
