@@ -60,7 +60,7 @@ public sealed interface ServerMessage {
    * The result of a request. Replies need not arrive in sequence order.
    *
    * @param index a committed log index that covers the result
-   * @param busyKeys the keys of a transaction that other transactions contend for
+   * @param busyKeys the busy keys of the transaction, and at times the busiest keys of the shard
    */
   @Tag(7)
   record Reply(
@@ -107,6 +107,10 @@ public sealed interface ServerMessage {
   /** Answers a {@link ClientMessage.Attach} that would open one session too many. */
   @Tag(21)
   record AttachRefused(int shard, String reason) implements ServerMessage {}
+
+  /** Pushed to every client when the load of a key has risen sharply. It is only a routing hint. */
+  @Tag(13)
+  record BusyKeys(List<KeyLoad> loads) implements ServerMessage {}
 
   /** How contended a key is. The shard of the key with the highest load should coordinate. */
   record KeyLoad(ObjectName name, int load) {}

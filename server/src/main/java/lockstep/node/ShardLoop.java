@@ -145,8 +145,7 @@ final class ShardLoop implements ReplicaContext {
   void handleRoute(Route route) {
     if (node.getOwner(route.shard()) == this) {
       node.getHost(route.shard()).handleRoute();
-      ServerMessage message = new ServerMessage.RouteChanged(route.toShardRoute());
-      node.getClients().getClients().forEach(client -> client.send(this, message));
+      broadcastToClients(new ServerMessage.RouteChanged(route.toShardRoute()));
     }
     if (route.leader() != null) {
       hosts.forEach(host -> host.handleLinkReset(route.shard()));
@@ -158,6 +157,11 @@ final class ShardLoop implements ReplicaContext {
     if (logWriter.hasUnsyncedRecords() && isSyncedTaskQueued.compareAndSet(false, true)) {
       execute(syncedTask);
     }
+  }
+
+  @Override
+  public void broadcastToClients(ServerMessage message) {
+    node.getClients().getClients().forEach(client -> client.send(this, message));
   }
 
   @Override

@@ -298,6 +298,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public void broadcastToClients(ServerMessage.BusyKeys message) {
+    context.broadcastToClients(message);
+  }
+
+  @Override
   public void sendToShard(int targetShard, LinkMessage message) {
     outputs.add(
         new Output(null, new ReplicaMessage.Link(targetShard, shard, message), 0),

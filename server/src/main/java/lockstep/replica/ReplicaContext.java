@@ -69,6 +69,8 @@ public interface ReplicaContext {
 
   void sendToClient(ClientEndpoint client, ServerMessage message);
 
+  void broadcastToClients(ServerMessage message);
+
   /** Announces {@code route} to all nodes and clients. */
   void publishRoute(Route route);
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.KeyLoad;
 
 /**
@@ -25,8 +26,8 @@ final class KeyLoadTracker {
   private static final int MIN_TRACKED_LOAD = 4;
   private static final int MIN_REPORTED_LOAD = 12;
 
-  /** A listed key whose load is at least this, and has doubled, makes the list due at once. */
-  private static final int MIN_URGENT_LOAD = 64;
+  /** The list is broadcast when a load has risen by half and by this much. */
+  private static final int MIN_BROADCAST_INCREASE = 32;
 
   private static final int MAX_TRACKED_KEYS = 4096;
   private static final int MAX_LISTED_KEYS = 32;
@@ -71,10 +72,16 @@ final class KeyLoadTracker {
       int load = loads.getInt(key);
       if (load >= MIN_REPORTED_LOAD && busyKeys.size() < MAX_LISTED_KEYS) {
         busyKeys = busyKeys.isEmpty() ? new ArrayList<>(2) : busyKeys;
-        busyKeys.add(new KeyLoad(key, load));
+        busyKeys.add(new KeyLoad(key, projectLoad(load)));
       }
     }
     return busyKeys;
+  }
+
+  /** Returns what {@code load} will be just before the next decay, so that shards are comparable. */
+  private int projectLoad(int load) {
+    long elapsedNanos = Math.min(context.nanoTime() - lastDecayNanos, DECAY_INTERVAL_NANOS);
+    return (int) (load * 4 * DECAY_INTERVAL_NANOS / (3 * DECAY_INTERVAL_NANOS + elapsedNanos));
   }
 
   /** Returns {@code busyKeys}, preceded by the shard's busiest keys if they are due. */
@@ -95,8 +102,11 @@ final class KeyLoadTracker {
     }
     lastDecayNanos = nowNanos;
     busiestKeys = decayLoads();
-    if (nowNanos - lastVersionNanos >= LIST_INTERVAL_NANOS
-        || busiestKeys.stream().anyMatch(this::isUrgent)) {
+    boolean hasRisen = busiestKeys.stream().anyMatch(this::hasRisenSharply);
+    if (hasRisen) {
+      context.broadcastToClients(new ServerMessage.BusyKeys(busiestKeys));
+    }
+    if (hasRisen || nowNanos - lastVersionNanos >= LIST_INTERVAL_NANOS) {
       listVersion++;
       lastVersionNanos = nowNanos;
       versionLoads.clear();
@@ -104,8 +114,8 @@ final class KeyLoadTracker {
     }
   }
 
-  private boolean isUrgent(KeyLoad key) {
-    return key.load() >= Math.max(MIN_URGENT_LOAD, 2L * versionLoads.getInt(key.name()));
+  private boolean hasRisenSharply(KeyLoad key) {
+    return key.load() >= 3L * versionLoads.getInt(key.name()) / 2 + MIN_BROADCAST_INCREASE;
   }
 
   /** Returns the busiest keys before the decay. */

@@ -54,6 +54,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
     while (true) {
       ServerMessage message = messages.take();
       if (!(message instanceof ServerMessage.ClusterView
+          || message instanceof ServerMessage.BusyKeys
           || message instanceof ServerMessage.RouteChanged)) {
         return message;
       }

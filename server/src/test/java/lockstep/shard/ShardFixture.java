@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
 import lockstep.wire.Codec;
 
@@ -32,6 +33,7 @@ final class ShardFixture {
   final List<TestShard> shards = new ArrayList<>();
   final ArrayDeque<Envelope> messagesInFlight = new ArrayDeque<>();
   final List<Envelope> sentMessages = new ArrayList<>();
+  final List<ServerMessage.BusyKeys> broadcasts = new ArrayList<>();
   private final List<Envelope> heldMessages = new ArrayList<>();
   private final List<TestClient> clients = new ArrayList<>();
   private Predicate<Envelope> holdCondition = envelope -> false;

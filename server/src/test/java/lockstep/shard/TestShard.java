@@ -145,6 +145,11 @@ final class TestShard implements LeaderContext {
   }
 
   @Override
+  public void broadcastToClients(ServerMessage.BusyKeys message) {
+    fixture.broadcasts.add(message);
+  }
+
+  @Override
   public void sendToShard(int shard, LinkMessage message) {
     assertThat(shard).isNotEqualTo(index);
     heldOutputs.add(() -> fixture.sendMessage(index, shard, message));

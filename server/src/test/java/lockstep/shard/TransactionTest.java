@@ -80,7 +80,7 @@ class TransactionTest {
       fixture.settle();
     }
     assertThat(client.findMessages(ServerMessage.Reply.class).get(5).busyKeys())
-        .containsExactly(new KeyLoad(second, 12));
+        .containsExactly(new KeyLoad(second, 16));
   }
 
   @Test
@@ -95,6 +95,21 @@ class TransactionTest {
     assertThat(client.findMessages(ServerMessage.Reply.class))
         .extracting(ServerMessage.Reply::busyKeys)
         .containsExactly(List.of(new KeyLoad(first, 80)), List.of());
+  }
+
+  @Test
+  void busyKeyIsBroadcastOnlyWhileItsLoadRises() {
+    for (int tick = 0; tick < 200; tick++) {
+      for (int index = 0; index < 5; index++) {
+        clients.get(1).append("a", fixture.createName("cold" + tick + "-" + index, 1), first);
+      }
+      fixture.advanceTime(Duration.ofMillis(50));
+    }
+    assertThat(fixture.broadcasts)
+        .hasSizeBetween(1, 3)
+        .flatExtracting(ServerMessage.BusyKeys::loads)
+        .extracting(KeyLoad::name)
+        .containsOnly(first);
   }
 
   @Test

@@ -7,10 +7,13 @@ import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 
-/** What recent replies said about contended keys. A load halves with age until it is forgotten. */
+/** What servers said about busy keys. A load halves with age until it is forgotten. */
 final class KeyLoads {
   private static final int MAX_KEY_COUNT = 4096;
   private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A load falls to 0 no faster than this, because a new leader starts counting from 0. */
+  private static final long MIN_FALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record Sample(int load, long time) {}
 
@@ -19,8 +22,10 @@ final class KeyLoads {
 
   void record(List<ServerMessage.KeyLoad> keyLoads, long now) {
     for (ServerMessage.KeyLoad keyLoad : keyLoads) {
-      samples.remove(keyLoad.name());
-      samples.put(keyLoad.name(), new Sample(keyLoad.load(), now));
+      Sample previous = samples.remove(keyLoad.name());
+      long remainingNanos = previous == null ? 0 : Math.max(0, MIN_FALL_NANOS - (now - previous.time()));
+      int minLoad = previous == null ? 0 : (int) (previous.load() * remainingNanos / MIN_FALL_NANOS);
+      samples.put(keyLoad.name(), new Sample(Math.max(keyLoad.load(), minLoad), now));
       if (samples.size() > MAX_KEY_COUNT) {
         samples.remove(samples.keySet().iterator().next());
       }

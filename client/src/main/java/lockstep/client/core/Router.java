@@ -127,6 +127,8 @@ final class Router implements ConnectionPool.Listener {
     } else if (message instanceof ServerMessage.SessionExpired expired) {
       getCheckedShard(expired.shard()).handleSessionMessage(source, message);
       progressListener.run();
+    } else if (message instanceof ServerMessage.BusyKeys busyKeys) {
+      keyLoads.record(busyKeys.loads(), commands.scheduler.getTime());
     } else if (message instanceof ServerMessage.RouteChanged changed) {
       getCheckedShard(changed.route().shard()).handleRoute(source, changed.route(), false);
     } else if (message instanceof ServerMessage.NotLeader refusal) {

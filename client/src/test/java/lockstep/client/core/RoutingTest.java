@@ -142,6 +142,15 @@ class RoutingTest {
     server.drain();
     sharded.client.submit(transact, null, NO_TIMEOUT, handler);
     assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(0);
+
+    // A pushed load counts too, and a new leader's low count does not replace it at once.
+    server.send(new ServerMessage.BusyKeys(List.of(new ServerMessage.KeyLoad(names.get(1), 900))));
+    server.send(
+        new ServerMessage.BusyKeys(
+            List.of(new ServerMessage.KeyLoad(names.get(0), 50), new ServerMessage.KeyLoad(names.get(1), 12))));
+    server.drain();
+    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+    assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(1);
   }
 
   private static ObjectName findNameOnShard(int shard) {
