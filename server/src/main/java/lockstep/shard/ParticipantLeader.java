@@ -96,7 +96,7 @@ final class ParticipantLeader {
         command instanceof LinkCommand.Propose propose && hasStuckKey(log, propose.footprint());
     log.appendCommand(new Command.Receive(source, isRefused ? null : command));
     Claim claim = state.claims.findClaim(source, command.attemptId());
-    if (claim != null) {
+    if (claim != null && !(command instanceof LinkCommand.Recovery)) {
       if (command instanceof LinkCommand.Propose) {
         loads.countParticipation(claim.getFootprint().keys());
       }
