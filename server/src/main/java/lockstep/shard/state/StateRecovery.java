@@ -24,6 +24,7 @@ public final class StateRecovery {
   /** Continues {@code state}, which may lack committed entries, in the unused {@code epoch}. */
   public static void startEpoch(ShardState state, int epoch) {
     closeSessions(state);
+    withdrawWaitingClaims(state);
     long base = Epochs.getBase(epoch);
     state.sessions.advanceIds(base);
     state.channels.advanceIds(base);
@@ -33,6 +34,20 @@ public final class StateRecovery {
     for (int shard = 0; shard < state.shardCount; shard++) {
       if (shard != state.shard) {
         state.links.getLink(shard).restart(epoch);
+      }
+    }
+  }
+
+  /**
+   * A lost entry may have released such a claim. If it were released again after a new write to its
+   * keys, its replayed effects would overwrite that write.
+   */
+  private static void withdrawWaitingClaims(ShardState state) {
+    for (int coordinator : state.claims.findRemoteCoordinators()) {
+      for (Claim claim : List.copyOf(state.claims.getClaims(coordinator))) {
+        if (!claim.isReleased()) {
+          state.participant.withdrawClaim(coordinator, claim.getAttemptId());
+        }
       }
     }
   }
