@@ -15,10 +15,6 @@ final class KeyLoads {
   /** A load falls to 0 no faster than this, because a new leader starts counting from 0. */
   private static final long MIN_FALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int MIN_FIRST_LOAD = Integer.getInteger("all", Integer.MAX_VALUE);
-  private static final int MIN_SECOND_LOAD = Integer.getInteger("pair", Integer.MAX_VALUE);
-  private static final ObjectName COMMON_KEY = ObjectName.of("zzz");
-
   private record Sample(int load, long time) {}
 
   /** Least recently reported first. */
@@ -40,18 +36,16 @@ final class KeyLoads {
   ObjectName findBusiestKey(List<ObjectName> keys, long now) {
     ObjectName busiestKey = keys.get(0);
     long highestLoad = 0;
-    long secondLoad = 0;
     for (ObjectName key : keys) {
       Sample sample = samples.get(key);
       if (sample != null) {
         long load = sample.load() >> Math.min((now - sample.time()) / HALF_LIFE_NANOS, 31);
-        secondLoad = Math.max(secondLoad, Math.min(load, highestLoad));
         if (load > highestLoad) {
           highestLoad = load;
           busiestKey = key;
         }
       }
     }
-    return highestLoad >= MIN_FIRST_LOAD || secondLoad >= MIN_SECOND_LOAD ? COMMON_KEY : busiestKey;
+    return busiestKey;
   }
 }
