@@ -120,10 +120,16 @@ final class PlantedBugs {
             "if (held.number > firstNumber) {",
             "if (false) {"),
         new PlantedBug(
-            "a channel delivers the newest value first",
+            "a channel delivers its second value first",
             "shard.channel.ChannelMatcher",
             "channel.values.removeFirst()",
-            "channel.values.removeLast()"),
+            """
+            switch (0) {
+              default -> {
+                channel.values.addLast(channel.values.removeFirst());
+                yield channel.values.removeFirst();
+              }
+            }"""),
         new PlantedBug(
             "a new leader grants takers no timeout",
             "shard.SessionGateway",

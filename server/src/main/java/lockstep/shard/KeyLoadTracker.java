@@ -78,10 +78,12 @@ final class KeyLoadTracker {
     return busyKeys;
   }
 
-  /** Returns what {@code load} will be just before the next decay, so that shards are comparable. */
+  /**
+   * Returns what {@code load} will be just before the next decay, so that shards are comparable.
+   */
   private int projectLoad(int load) {
     long elapsedNanos = Math.min(context.nanoTime() - lastDecayNanos, DECAY_INTERVAL_NANOS);
-    return (int) (load * 4 * DECAY_INTERVAL_NANOS / (3 * DECAY_INTERVAL_NANOS + elapsedNanos));
+    return (int) (load * 4L * DECAY_INTERVAL_NANOS / (3 * DECAY_INTERVAL_NANOS + elapsedNanos));
   }
 
   /** Returns {@code busyKeys}, preceded by the shard's busiest keys if they are due. */

@@ -23,8 +23,10 @@ final class KeyLoads {
   void record(List<ServerMessage.KeyLoad> keyLoads, long now) {
     for (ServerMessage.KeyLoad keyLoad : keyLoads) {
       Sample previous = samples.remove(keyLoad.name());
-      long remainingNanos = previous == null ? 0 : Math.max(0, MIN_FALL_NANOS - (now - previous.time()));
-      int minLoad = previous == null ? 0 : (int) (previous.load() * remainingNanos / MIN_FALL_NANOS);
+      long remainingNanos =
+          previous == null ? 0 : Math.max(0, MIN_FALL_NANOS - (now - previous.time()));
+      int minLoad =
+          previous == null ? 0 : (int) (previous.load() * remainingNanos / MIN_FALL_NANOS);
       samples.put(keyLoad.name(), new Sample(Math.max(keyLoad.load(), minLoad), now));
       if (samples.size() > MAX_KEY_COUNT) {
         samples.remove(samples.keySet().iterator().next());

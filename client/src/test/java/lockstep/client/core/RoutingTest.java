@@ -147,7 +147,9 @@ class RoutingTest {
     server.send(new ServerMessage.BusyKeys(List.of(new ServerMessage.KeyLoad(names.get(1), 900))));
     server.send(
         new ServerMessage.BusyKeys(
-            List.of(new ServerMessage.KeyLoad(names.get(0), 50), new ServerMessage.KeyLoad(names.get(1), 12))));
+            List.of(
+                new ServerMessage.KeyLoad(names.get(0), 50),
+                new ServerMessage.KeyLoad(names.get(1), 12))));
     server.drain();
     sharded.client.submit(transact, null, NO_TIMEOUT, handler);
     assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(1);
