@@ -48,6 +48,15 @@
     (dotimes [_ 3]
       (take-task! tasks))))
 
+(defn write-random-values!
+  "Creates `value-count` atoms of 1 MiB each, which do not compress."
+  [client value-count]
+  (let [random (java.util.Random. 1)]
+    (dotimes [index value-count]
+      (let [content (byte-array (bit-shift-left 1 20))]
+        (.nextBytes random content)
+        (ls/atom client (str "random/" index) content)))))
+
 (defn check-objects
   "Throws unless the atoms and refs are as `write-data!` left them, and accept transactions."
   [client]

@@ -11,9 +11,13 @@ import lockstep.admin.RecoveryRequest;
 import lockstep.replica.ReplicaContext;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries out the {@link RecoveryRequest}s of one connection. Runs on the control loop. */
 final class RecoverySession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoverySession.class);
+
   private final Node node;
   private final RestoreTarget restore;
   private @Nullable BackupSource backup;
@@ -24,7 +28,7 @@ final class RecoverySession {
     restore = new RestoreTarget(node);
   }
 
-  /** Runs {@code task} on the background executor. */
+  /** Runs {@code task}, which must not change a replica, so that its failure is only a refusal. */
   static <T> CompletableFuture<T> runInBackground(Node node, ReplicaContext.IoTask<T> task) {
     return CompletableFuture.supplyAsync(
         () -> {
@@ -32,6 +36,9 @@ final class RecoverySession {
             return task.run();
           } catch (IOException failure) {
             throw new CompletionException(failure);
+          } catch (RuntimeException failure) {
+            LOGGER.error("A recovery step failed", failure);
+            throw new CompletionException(new IOException(failure));
           }
         },
         node.getEnvironment().backgroundExecutor());

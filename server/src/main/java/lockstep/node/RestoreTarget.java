@@ -41,6 +41,8 @@ final class RestoreTarget {
     ClusterDescriptor planned = descriptor;
     if (planned == null || node.getCluster() != null) {
       return RecoverySession.refuse("no restore is in progress on this connection");
+    } else if (upload.shard() < 0 || upload.shard() >= planned.shardCount()) {
+      return RecoverySession.refuse("the cluster has no shard " + upload.shard());
     }
     return RecoverySession.runInBackground(node, () -> writeChunk(planned, upload));
   }

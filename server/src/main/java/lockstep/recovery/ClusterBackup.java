@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
@@ -35,6 +36,9 @@ public final class ClusterBackup {
 
   /** Bounds the pause if this process fails. It doubles with each attempt, for slow networks. */
   private static final int FIRST_PAUSE_MILLIS = 100;
+
+  /** Multiplied by the number of failed attempts. */
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(10);
@@ -70,6 +74,7 @@ public final class ClusterBackup {
                 failure);
           }
           LOGGER.warn("Starting the backup again: {}", failure.getMessage());
+          LockSupport.parkNanos(RETRY_DELAY.multipliedBy(attempt).toNanos());
         }
       } catch (UncheckedIOException failure) {
         throw new IOException(failure.getMessage(), failure);

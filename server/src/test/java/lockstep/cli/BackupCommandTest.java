@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterLayout;
+import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.local.LocalCluster;
 import lockstep.recovery.BackupFile;
@@ -145,6 +147,36 @@ class BackupCommandTest {
       file.readState(shard).captureSnapshot().openStream().transferTo(output);
     }
     return output.toByteArray();
+  }
+
+  @Test
+  void backupStartsAgainAfterLosingAServer() throws Exception {
+    Path file = directory.resolve("large.backup");
+    try (TestCluster cluster = TestCluster.start();
+        SampleClient client = new SampleClient(cluster)) {
+      client.call("write-data!");
+      client.call("write-random-values!", 32);
+      List<ClusterStatus.Shard> shards = cluster.awaitHealthy().shards();
+      CompletableFuture<CommandOutcome> backup =
+          CompletableFuture.supplyAsync(
+              () -> runCommand("backup", "--servers", cluster.getServerList(), "--output", file));
+      while (countBytes(directory) == 0 && !backup.isDone()) {
+        Thread.sleep(1);
+      }
+      cluster.kill(requireNonNull(shards.get(shards.size() - 1).leader()));
+      backup.get().requireOutput();
+    }
+    assertThat(countBytes(directory)).as("all files").isEqualTo(Files.size(file));
+    BackupFile backup = BackupFile.verify(file);
+    try (TestCluster restored = TestCluster.start(options -> options.setBackup(backup))) {
+      SampleClient.checkData(restored);
+    }
+  }
+
+  private static long countBytes(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
   }
 
   @Test
