@@ -13,6 +13,7 @@ import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.transport.Address;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of a simulation, and the history that they record. */
 public final class Workload {
@@ -25,6 +26,7 @@ public final class Workload {
   private final WorkloadProfile profile;
   private final HistoryRecorder history;
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private @Nullable BackupClient backups;
   private long commonFaultEndTime;
 
   /** Creates a workload whose operations must end within {@code progressTimeout} of healing. */
@@ -71,6 +73,10 @@ public final class Workload {
     for (int count = 1; count < profile.clientCount; count++) {
       addClient();
     }
+    if (scheduler.drawBoolean(0.3)) {
+      backups = new BackupClient(scheduler, network, serverAddresses, profile.keys, history);
+      backups.startBackup();
+    }
   }
 
   public SimulatedClient addClient() {
@@ -100,6 +106,9 @@ public final class Workload {
 
   /** Stops new actions, starts a client that empties the channels, and waits for the rest. */
   public void finishOperations() {
+    if (backups != null) {
+      backups.stop();
+    }
     SimulatedClient drainer = createClient();
     clients.forEach(client -> client.context.isFinishing = true);
     for (WorkloadProfile.Channel channel : profile.channels) {

@@ -15,7 +15,7 @@ import lockstep.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that carries one request at a time. Runs on one event loop. */
-final class AdminExchange implements ConnectionHandler {
+public final class AdminExchange implements ConnectionHandler {
   private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
   private static final Codec<HandshakeReply> HANDSHAKE_REPLY_CODEC = Codec.of(HandshakeReply.class);
   private static final Codec<AdminRequest> REQUEST_CODEC = Codec.of(AdminRequest.class);
@@ -28,7 +28,7 @@ final class AdminExchange implements ConnectionHandler {
   private boolean isAccepted;
 
   /** Sends {@code request} once the connection is open. The previous reply must have arrived. */
-  void sendRequest(AdminRequest request, CompletableFuture<AdminReply> result) {
+  public void sendRequest(AdminRequest request, CompletableFuture<AdminReply> result) {
     reply = result;
     unsentRequest = REQUEST_CODEC.encode(request);
     if (closeReason != null) {
