@@ -50,7 +50,9 @@ loading out of it. On an overloaded machine (load average about 100 on 32 cores)
 
 ## Checks
 
-- The simulator takes backups under all its faults, and records each as a transaction that read every key. SIMRESULT
+- The simulator takes backups under all its faults, and records each as a transaction that read every key.
+  Two planted bugs, no pause and no wait for the commit, fail at seeds 6 and 45. At first the missing pause survived 548
+  seeds, because the captures were too close in time for a transaction to pass between them; each node's step is now delayed at random.
 - `BackupUnderLoadTest` restores a backup of the dispatch job, and derives every parcel, driver and depot from the tasks
   that are not pending. At full size: 41,155 tasks put, 1,018 pending, 18 of those held by the worker, no difference.
 

@@ -54,7 +54,13 @@ all checksums. It follows the chain of quarantined metadata past empty incarnati
 
 `ForcedEpochTest` forces random shards, several times per run, during cross-shard transactions, failovers and replays of
 old messages. With complete survivors no transaction is partial; with stale ones the test requires that some are, only
-around forced shards, and that everything ends. FORCERESULT `ForceCommandTest` covers a stale survivor with a
+around forced shards, and that everything ends. 5,000 seeds of each kind pass. It found two bugs, both with stale survivors:
+
+- A skipped `Replay` was treated like a proposal, and its claim was granted twice (seed 296).
+- The survivor held a claim that a lost entry had granted. It served a new write to the key, granted the claim again, and
+  the `Replay` overwrote that write (seed 43, once transactions discovered keys). A forced shard now withdraws its waiting claims.
+
+`ForceCommandTest` covers a stale survivor with a
 connected client, returning replicas, a quarantine and no survivor.
 
 The whole-node simulator does not force, so a power loss in the middle of a force is covered by reasoning only. The dry

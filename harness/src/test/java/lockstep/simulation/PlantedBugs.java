@@ -141,6 +141,16 @@ final class PlantedBugs {
             "if (image.isReleased()) {",
             "if (false) {"),
         new PlantedBug(
+            "a backup does not pause the leaders",
+            "replica.Leadership",
+            "|| backupPause != null",
+            ""),
+        new PlantedBug(
+            "a backup does not wait for the commit",
+            "replica.Leadership",
+            "outputs.add(new Output(null, confirmation, 0), OUTPUT_OVERHEAD_BYTES);",
+            "confirmation.run();"),
+        new PlantedBug(
             "transactions wait in their queues for a dead shard",
             "replica.Leadership",
             "|| context.isShardReachable(otherShard)",

@@ -59,6 +59,11 @@ record ClusterDirectory(Path path) {
     }
   }
 
+  /** Exists from before the first configuration file of a restore until its cluster is created. */
+  Path getRestoreMarker() {
+    return path.resolve("restore-incomplete");
+  }
+
   Path getLogFile(int nodeId) {
     return path.resolve("node-" + nodeId + ".log");
   }
@@ -87,6 +92,10 @@ record ClusterDirectory(Path path) {
     }
     for (Address address : addresses) {
       Server.requireFreePort(address);
+    }
+    if (options.backup != null && existingFiles.isEmpty()) {
+      Files.createDirectories(path);
+      Files.write(getRestoreMarker(), new byte[0]);
     }
     if (needsWrite) {
       writeFiles(files);

@@ -2,6 +2,7 @@ package lockstep.local;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -79,11 +80,7 @@ public class LocalCluster implements Closeable {
       for (int nodeId = 0; nodeId < addresses.size(); nodeId++) {
         awaitListening(nodeId);
       }
-      if (options.backup == null) {
-        admin.createCluster(options.layout);
-      } else {
-        ClusterRestore.restoreCluster(admin, options.backup, options.layout);
-      }
+      createCluster();
       admin.awaitStatus(
           "a leader on every shard",
           WAIT_TIMEOUT,
@@ -100,6 +97,19 @@ public class LocalCluster implements Closeable {
       }
       throw failure;
     }
+  }
+
+  private void createCluster() throws IOException {
+    if (options.backup != null) {
+      ClusterRestore.restoreCluster(admin, options.backup, options.layout);
+    } else if (Files.exists(directory.getRestoreMarker()) && !admin.hasCluster()) {
+      throw new IOException(
+          directory.path()
+              + " holds an incomplete restore: repeat the command with --restore, or delete the directory");
+    } else {
+      admin.createCluster(options.layout);
+    }
+    Files.deleteIfExists(directory.getRestoreMarker());
   }
 
   private synchronized void launchServer(int nodeId) throws IOException {

@@ -153,6 +153,7 @@ public final class Leadership implements LeaderContext {
   void captureAndResume(BackupPause pause) {
     StateMachine machine = state.getMachine();
     if (pause.equals(backupPause) && machine != null) {
+      closeEntry();
       StateMachine.Snapshot snapshot = machine.captureSnapshot();
       Completion confirmation =
           new Completion(() -> pause.complete(snapshot), () -> pause.fail(describeLeaderChange()));

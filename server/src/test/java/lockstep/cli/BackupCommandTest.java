@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.client.AdminConnection;
@@ -23,6 +24,7 @@ import lockstep.admin.client.ClusterLayout;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.local.LocalCluster;
+import lockstep.local.LocalClusterOptions;
 import lockstep.recovery.BackupFile;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,21 @@ class BackupCommandTest {
       cluster.awaitHealthy();
       cluster.kill(0);
       SampleClient.checkData(cluster);
+    }
+  }
+
+  @Test
+  void localRestoreThatFailedBeforeItsUploadIsNotAnEmptyCluster() throws IOException {
+    BackupFile backup = BackupFile.verify(writeSampleBackup());
+    Supplier<LocalClusterOptions> options =
+        () -> new LocalClusterOptions(directory.resolve("dev")).setInProcess(true).setNodeCount(1);
+    assertThatThrownBy(() -> LocalCluster.start(options.get().setBackup(backup).setShardCount(9)))
+        .hasMessageContaining("the backup has 8 shards");
+    assertThatThrownBy(() -> LocalCluster.start(options.get()))
+        .hasMessageContaining("incomplete restore");
+    LocalCluster.start(options.get().setBackup(backup)).close();
+    try (LocalCluster reopened = LocalCluster.start(options.get())) {
+      SampleClient.checkData(reopened);
     }
   }
 

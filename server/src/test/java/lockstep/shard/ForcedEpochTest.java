@@ -10,14 +10,19 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Forces shards at random points of a run of cross-shard transactions, while messages of earlier
- * epochs keep arriving. A transaction appends its id to each of its keys.
+ * epochs keep arriving. A transaction appends its id to each of its keys, some of which it
+ * discovers, and may put it on a channel.
  */
 class ForcedEpochTest {
   private static final int SEED_COUNT = Integer.getInteger("lockstep.shard.seeds", 300);
@@ -29,6 +34,7 @@ class ForcedEpochTest {
     final Random random;
     final ShardFixture fixture;
     final boolean losesEntries;
+    final ObjectName channel;
     final List<ObjectName> keys = new ArrayList<>();
     final List<TestClient> clients = new ArrayList<>();
     final List<StateMachine> survivors = new ArrayList<>();
@@ -40,6 +46,12 @@ class ForcedEpochTest {
       this.losesEntries = losesEntries;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       fixture = new ShardFixture(2 + random.nextInt(3));
+      channel = fixture.createName("tasks", 0);
+      TestClient creator = fixture.connect(0);
+      creator.call(
+          new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1000)));
+      creator.sendMessage(new ClientMessage.CloseSession(0));
+      fixture.settle();
       for (int shard = 0; shard < fixture.shardCount; shard++) {
         survivors.add(fixture.shards.get(shard).copyCommittedState());
         clients.add(fixture.connect(shard));
@@ -80,8 +92,18 @@ class ForcedEpochTest {
               .toList();
       int id = transactions.size();
       TestClient client = clients.get(shard);
-      long sequence = client.append(id + ",", chosen.toArray(ObjectName[]::new));
-      transactions.add(new Transaction(id, chosen, client, sequence, epoch));
+      boolean isPutting = random.nextInt(4) == 0;
+      long sequence =
+          client.transact(
+              chosen.subList(0, 1 + random.nextInt(chosen.size())),
+              run -> {
+                chosen.forEach(key -> run.append(key, id + ","));
+                assertThat(!isPutting || run.put(channel, id + ",")).isTrue();
+                return "";
+              });
+      List<ObjectName> targets =
+          isPutting ? Stream.concat(chosen.stream(), Stream.of(channel)).toList() : chosen;
+      transactions.add(new Transaction(id, targets, client, sequence, epoch));
     }
 
     void deliverMessage() {
@@ -110,10 +132,11 @@ class ForcedEpochTest {
       clients.forEach(client -> assertThat(client.unanswered).isEmpty());
       fixture.checkQuiescence();
       Map<ObjectName, List<Integer>> idsByKey = new HashMap<>();
-      for (ObjectName key : keys) {
-        idsByKey.put(key, History.parseIds(fixture.readValue(key)));
-        assertThat(idsByKey.get(key)).doesNotHaveDuplicates();
-      }
+      keys.forEach(key -> idsByKey.put(key, History.parseIds(fixture.readValue(key))));
+      TestClient worker = fixture.connect(0);
+      worker.demand(channel, 1000);
+      idsByKey.put(channel, History.parseIds(String.join("", worker.getDeliveredValues())));
+      idsByKey.values().forEach(ids -> assertThat(ids).doesNotHaveDuplicates());
       int partialCount = 0;
       for (Transaction transaction : transactions) {
         List<ObjectName> missingKeys =

@@ -143,14 +143,18 @@ final class BackupClient {
       List<AdminExchange> targets = leaders.values().stream().distinct().toList();
       AtomicInteger pendingCount = new AtomicInteger(targets.size());
       for (AdminExchange target : targets) {
-        sendRequest(
-            target,
-            new AdminRequest.Recover(step.apply(target)),
-            reply -> {
-              if (pendingCount.decrementAndGet() == 0) {
-                onDone.run();
-              }
-            });
+        // The delay lets transactions pass between the nodes' steps.
+        loop.schedule(
+            scheduler.drawLogUniform(Scheduler.MICROSECOND, PAUSE_MILLIS * Scheduler.MILLISECOND),
+            () ->
+                sendRequest(
+                    target,
+                    new AdminRequest.Recover(step.apply(target)),
+                    reply -> {
+                      if (pendingCount.decrementAndGet() == 0) {
+                        onDone.run();
+                      }
+                    }));
       }
     }
 

@@ -130,6 +130,11 @@ public final class ClusterAdmin implements Closeable {
     return descriptor;
   }
 
+  /** Returns whether any seed server that answers belongs to a cluster. */
+  public boolean hasCluster() throws IOException {
+    return surveyServers(seedAddresses).mergeDescriptors().isPresent();
+  }
+
   /** Returns a descriptor for a new cluster of all the seed servers, none of which may have one. */
   public ClusterDescriptor planNewCluster(ClusterLayout layout) throws IOException {
     Survey survey = surveyServers(seedAddresses);
