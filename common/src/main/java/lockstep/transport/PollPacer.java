@@ -10,16 +10,15 @@ import java.util.concurrent.locks.LockSupport;
  * journal/wake-ups.md has the measurements.
  */
 final class PollPacer {
-  private static final long POLL_INTERVAL_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("pace", 300));
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
   /** Polls that may follow each other without a pause, after a time with fewer. */
-  private static final int BURST_POLL_COUNT = Integer.getInteger("burst", 4);
+  private static final int BURST_POLL_COUNT = 4;
 
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** 20,000 messages per second, several times what one caller at a time can cause. */
-  private static final int BUSY_MESSAGES_PER_WINDOW = Integer.getInteger("busy", 400);
+  private static final int BUSY_MESSAGES_PER_WINDOW = 400;
 
   private long windowStartNanos = System.nanoTime();
   private long nextPollNanos = windowStartNanos;

@@ -11,7 +11,7 @@ import lockstep.transport.NettyEventLoop;
  */
 public final class SharedEventLoops {
   private static final int MAX_LOOP_COUNT =
-      Integer.getInteger("cloops", Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
+      Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
   private static final Map<NettyEventLoop, Integer> CLIENT_COUNTS = new LinkedHashMap<>();
 
   private SharedEventLoops() {}
