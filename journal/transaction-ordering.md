@@ -1,5 +1,7 @@
 # Ordering transactions across shards
 
+Locks replaced the timestamp order, the fast path and `Sequence`; see [hot keys](hot-keys.md). The other choices here still hold.
+
 ## Problem
 
 A `dosync` must be strictly serializable across shards, wait its turn instead of retrying, and leave other keys alone when

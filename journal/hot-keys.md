@@ -1,0 +1,122 @@
+# Hot keys
+
+## Problem
+
+The dispatch job saturated near 2,000/s with idle servers when a commit took 9 ms. It must hold 30,000/s with commits of about
+5 ms, and drain a backlog.
+
+## Method
+
+`bin/lockstep simulate contention` runs the production node, state machine and client core in virtual time: 5 servers, 64 shards,
+400 clients, open loop. Computation takes no time, so the figures are the protocol's limits and say nothing about CPU. They cover
+the `dosync` alone, not the put, take and deref around it. A cold key on a fixed shard stands for the delivery. Each figure is
+from one run with seed 1, of 2 to 8 virtual seconds; ranges cover the last seconds. "5 ms" is nominal: at light load a swap,
+which is one commit and one round trip of about 3.4 ms, took 7.1 ms, and under load both grow.
+
+## Why timestamp ordering collapsed
+
+A participant's key is locked for two commits and two hops, an estimated 14 ms at 5 ms commits. That allows 70 transactions a second.
+
+1. **Misrouting.** A client learned of a hot key only from its own replies on that key, which came late exactly when the key was
+   congested. Even the hub pattern completed only about 200 of 30,000 a second.
+2. **One transaction per round trip.** A longer queue did not raise throughput. The pair pattern completed about 130 a second.
+3. **Head-of-line waiting.** Queue order was fixed, so a transaction that waited for one remote key stopped its coordinator's hot
+   key, and with it the keys of every transaction behind it.
+4. **The slow path.** On a busy coordinator every transaction took five commits, which kept the queues occupied.
+
+The hub and pair patterns show the first two. The last two follow from the design and were removed together.
+
+## Decision
+
+Serializability needs only that an attempt holds all its keys when it executes; the timestamp order only prevented deadlock. So
+order became a scheduling choice of the leader, and wound-wait prevents deadlock. `docs/state-machine.md` has the rules.
+
+- A coordinator's keys are never locked, and there is no `Sequence` round.
+- A lock belongs to a coordinator, not to an attempt, so a batch costs one round trip.
+- Shards count attempts per key and tell clients, in replies and by a push.
+
+Nothing is optimistic. A recall reorders attempts only before execution; the attempt keeps its timestamp,
+and the call does not run again. `Begin` with the timestamp, `Propose`, `Grant`, `Yield`, `Execute` and `Apply` are all logged.
+`Recall` is not: it changes no state, and is repeated until the coordinator logs `Yield` or `Execute`.
+
+## Results
+
+p50 / p99 in ms at 30,000/s:
+
+| Pattern | 1 ms commits | 5 ms | 10 ms | Timestamp ordering |
+|---|---|---|---|---|
+| dispatch | 4.4 / 6.6 | 24 / 39–44 | 50 / 110–128 | 1 ms: 4.4 / 8.3–10. 5 ms: the backlog grows by 8,000/s. 10 ms: it grows even at 5,000/s |
+| hub | 4.0 / 4.9 | 21 / 26 | 42 / 51 | 5 ms: collapses |
+| pair | 4.1 / 4.9 | 20 / 24 | 41 / 50 | 5 ms: collapses at 1,000/s |
+| zipf | 4.3 / 8.8 | 35–48 / 226–287 | overloaded | 5 ms: the backlog grows at 5,000/s |
+
+Highest rate that was run without a growing backlog. No higher rate was tried, except where one is given:
+
+| Pattern | 1 ms | 5 ms | 10 ms |
+|---|---|---|---|
+| dispatch | 30,000 | 60,000 (25 / 50–68 ms) | 30,000. At 60,000 p99 is 570–670 ms and the backlog grows by about 500/s |
+| hub, pair | 30,000 | 30,000 | 30,000 |
+| zipf | 30,000 | 30,000; not 60,000 | 15,000 (63–87 / 350–530 ms); not 20,000 |
+
+With 5 ms commits at 30,000 dispatches/s, a power loss of one server gave a p99 of 300 ms in that second and a maximum of 640 ms.
+The next second was calm.
+
+### What each change gains
+
+| Variant | dispatch, 5 ms | dispatch, 10 ms | zipf, 5 ms | pair, 5 ms |
+|---|---|---|---|---|
+| Everything | p99 39–44 ms | p99 110–128 ms | p99 226–287 ms | p99 24 ms |
+| Locks are not shared | The same | p99 1.2–1.7 s and rising | The backlog grows by 15,000/s | About 60/s |
+| Loads only in replies¹ | p99 above 500 ms for 4 s, then 38 ms | The backlog grew for all 7 s | p99 420 ms | 43 / 66 ms at 10,000/s |
+
+¹ The push came together with two smaller changes, which were not measured apart: reported loads are corrected for the phase of
+the decay, and a client lets a load fall only gradually. The first is probably what lets the pair pattern settle on one coordinator.
+
+With the push, a cold start at 10,000 dispatches/s has one slow second (p99 178 ms). The hub pattern's first second has a p99 of
+640 ms, because transactions that were misrouted to 63 coordinators take turns.
+
+## Tried and removed: one common coordinator
+
+Commit 2c90a30 sends hot transactions to one fixed shard, so that they all share its locks.
+
+| Sent there | dispatch, 5 ms | dispatch, 10 ms | zipf, 5 ms | zipf, 10 ms |
+|---|---|---|---|---|
+| None | p99 39–44 | p99 110–128 | 35–48 / 226–287 | Overloaded |
+| Busiest key's load at least 200 | | p99 89–99 | 24 / 42–50 | |
+| Second key's load at least 40 (60 for zipf at 5 ms) | p99 42–46 | p99 114–116 | 31 / 71–78 | Drains after a slow start |
+
+It is the best design for Zipf transfers on a slow network, and gains little for the main job. It puts a large share of the
+evaluation on one event loop, which virtual time does not charge for, and makes transactions depend on a shard that holds none of
+their keys. A version that starts only when a key is congested may be worth building.
+
+## Remaining limit
+
+A key that many *different* coordinators need serves one of them per round trip, and a batch waits whenever its coordinator's own
+key is locked. In overload the Zipf pattern at 5 ms still completed about 30,000/s, and at 10 ms about 15,000/s, so throughput
+levels off; it does not keep rising with the queue.
+
+## Wrong guesses and bugs
+
+- Batching was expected to be the main gain for dispatch. At 5 ms it gains nothing; it matters at 10 ms and for transfers.
+- Piggybacking each shard's list on replies was expected to suffice. At 75 transactions/s a client hears from a shard about once a
+  second, and meanwhile compares loads of different ages.
+- On paper, recalling each holder by its own age breaks batches up, so a lock has the age of its oldest holder. This was not measured.
+- After a forced recovery, a waiting claim could be granted after a new write, and its replayed `Apply` then overwrote that write.
+  `ForcedEpochTest` found it at seed 958, beyond its default 300. Waiting claims are now withdrawn.
+
+## Checks
+
+6,000 simulator seeds pass. The simulator catches bugs planted in each new path: a read that waits for only one holder of a shared
+lock (seed 28), ignored or stale writes of attempts that share a lock (seed 2), ignored recalls (seed 3), values from before a
+`Yield` (seed 9), and locks missing from a snapshot (seed 2). So its workload needed no extension.
+
+## Not built
+
+An uncontended transaction still takes three commits. Sending `Propose` before `Begin` commits would save one, about a fifth of the
+latency. It needs proposals outside the numbered link, attempt ids that include the term, and removal of a dead leader's orphans.
+
+## Channel backlogs in snapshots
+
+Capturing a channel copied its buffer on the event loop. `ChunkedQueue` shares chunks of 1,024 values and copies on write. For a
+million values, the copy took 6.7–7.4 ms in a small test program and the chunked capture 0.5–0.7 ms (3 ms on its first run). The
+80 ms seen earlier in a server was not measured again.
