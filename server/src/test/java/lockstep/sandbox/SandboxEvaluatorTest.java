@@ -75,8 +75,9 @@ class SandboxEvaluatorTest {
   @Test
   void aLoadThatExceedsALimitIsAttemptedAgain() {
     SandboxFixture limited = new SandboxFixture(new SandboxLimits(1000, 60_000, 1 << 28, 4));
+    // Steps count only after two samples of the watchdog, so the load must take far longer.
     CapturedCall captured =
-        encodeSwap(compile("(def members (set (map vector (range 5000)))) #(members %)"));
+        encodeSwap(compile("(def members (set (map vector (range 400000)))) #(members %)"));
     assertThat(getFailure(limited.evaluate(captured, 1L)).kind())
         .isEqualTo(FailureKind.LIMIT_EXCEEDED);
     assertThat(limited.evaluator.evaluate(captured.call(), createInput(1L)))
