@@ -39,7 +39,9 @@
     (lsa/consume tasks
                  (fn [task]
                    (dispatch/dispatch! tasks task)
-                   (println "dispatched task" (:id task) "total" (dispatch/count-task! counter task)))
+                   (let [total (dispatch/count-task! counter task)]
+                     (locking *out*
+                       (println "dispatched task" (:id task) "total" total))))
                  {:concurrency 16})))
 
 (defn -main [& [servers role task-count]]
