@@ -58,6 +58,10 @@ final class BuiltIns {
   private static final Set<String> CLOJURE_PACKAGES =
       Set.of("clojure.lang", "clojure.core", "clojure.core.protocols");
 
+  /** Excludes the client's classes, which have the same code source as these in an uberjar. */
+  private static final Pattern SERVER_CLASS_NAME =
+      Pattern.compile("lockstep\\.(function|handle|protocol|sandbox|value|wire)\\.");
+
   private static final Pattern FUNCTION_CLASS_NAME =
       Pattern.compile("([^$]+)\\$([^$]+?)(__\\d+)?(\\$.*)?");
 
@@ -107,7 +111,7 @@ final class BuiltIns {
     ClassLoader loader = type.getClassLoader();
     if (loader == null || loader == ClassLoader.getPlatformClassLoader()) {
       return true;
-    } else if (type.getName().startsWith("lockstep.")) {
+    } else if (SERVER_CLASS_NAME.matcher(type.getName()).lookingAt()) {
       // On a server neither class has a code source, and only the loaders differ.
       return loader == BuiltIns.class.getClassLoader()
           && Objects.equals(
