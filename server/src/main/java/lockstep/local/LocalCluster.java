@@ -228,7 +228,9 @@ public class LocalCluster implements Closeable {
       launchServer(nodeId);
     }
     awaitListening(nodeId);
-    return new NodeAdmin(admin).addNode(addresses.get(nodeId));
+    new NodeAdmin(admin).addNode(addresses.get(nodeId));
+    admin.addSeedAddress(addresses.get(nodeId));
+    return nodeId;
   }
 
   /** Suspends a server (SIGSTOP for a process). Its connections stay open and silent. */

@@ -18,6 +18,10 @@ final class MixedWorkload {
   private static final int WORKER_CONCURRENCY = 64;
   private static final int WATCHED_KEY_COUNT = 10;
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
+
+  /** A worker does not repeat an acknowledgement, so after a timeout it would keep its task. */
+  private static final Duration WORKER_TIMEOUT = Duration.ofDays(1);
+
   private static final List<OperationKind> KINDS = List.of(OperationKind.values());
 
   private final Keys atoms;
@@ -39,13 +43,15 @@ final class MixedWorkload {
             clientRate,
             List.of(OperationKind.READ, OperationKind.TRANSACTION),
             List.of(refs, refs)));
-    process.startClient(new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, atoms));
+    process.startClient(
+        new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, atoms), WORKER_TIMEOUT);
   }
 
   /** Starts a load and a worker in {@code process}, and returns it. */
   ClientProcess startClients(ClientProcess process) throws IOException {
     process.startClient(new Activity.Load(2 * clientRate, KINDS, List.of(atoms, refs, refs)));
-    process.startClient(new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, refs));
+    process.startClient(
+        new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, refs), WORKER_TIMEOUT);
     return process;
   }
 

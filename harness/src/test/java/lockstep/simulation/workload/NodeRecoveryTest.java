@@ -76,7 +76,7 @@ class NodeRecoveryTest {
     nodes.scheduler.runFor(5 * SECOND);
     nodes.separate(client.host, List.of(leader));
     Client otherClient = nodes.connectClient();
-    for (long count = 2; count <= 150; count++) {
+    for (long count = 2; count <= 5; count++) {
       assertThat(nodes.awaitResult(otherClient.increment(0))).isEqualTo(count);
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import lockstep.admin.AdminReply;
@@ -65,8 +66,13 @@ public final class ClusterAdmin implements Closeable {
   }
 
   public ClusterAdmin(List<Address> seedAddresses, NettyNetwork network) {
-    this.seedAddresses = List.copyOf(seedAddresses);
+    this.seedAddresses = new CopyOnWriteArrayList<>(seedAddresses);
     this.network = network;
+  }
+
+  /** Adds a seed, so that this client outlives the servers that it started with. */
+  public void addSeedAddress(Address address) {
+    seedAddresses.add(address);
   }
 
   /** Asks every node of the cluster for its state. Throws if no seed knows the cluster. */
