@@ -56,7 +56,12 @@ entries for slow followers at 75% of the limit. The first two changes were made 
 three times of three. Reading the restart path showed another fault: WAL replay kept up to 64 entries per shard whatever
 their size.
 
-Still open: the limit acts about 150 ms late, and requests in flight are bounded per connection, not per server. Many
+Second wrong guess: that three passes settled it. The fourth run stopped a leader inside an append, just before it logged
+the shortage. The limit acts about 150 ms late, and a burst can write more than the remaining heap in that time. Inputs
+now wait once the WAL has grown, within one tick, by a sixteenth of the heap that remains. With gigabytes left that is
+never reached.
+
+Still open: requests in flight are bounded per connection, not per server. Many
 clients that send large values at once can still exhaust a small heap.
 
 ## Clients

@@ -25,6 +25,11 @@ final class ResourceGuard {
    */
   record DiskSpace(long freeBytes, long spareBytes, boolean isShort) {}
 
+  /** Per tick, the log may grow by this fraction of the remaining heap, or by the minimum. */
+  private static final int GROWTH_DIVISOR = 16;
+
+  private static final long MIN_GROWTH_BYTES = 1L << 20;
+
   private final NodeOptions options;
   private final LongSupplier freeDiskBytes;
   private final ShardLoops loops;
@@ -33,6 +38,7 @@ final class ResourceGuard {
   private boolean isHeapShort;
   private volatile DiskSpace diskSpace = new DiskSpace(0, 0, false);
   private volatile long stateHeapBytes;
+  private volatile long positionLimit = Long.MAX_VALUE;
   private volatile Map<Integer, Shortage> shortagesByShard = Map.of();
 
   ResourceGuard(
@@ -51,6 +57,14 @@ final class ResourceGuard {
   /** Thread-safe. */
   long getStateHeapBytes() {
     return stateHeapBytes;
+  }
+
+  /**
+   * Returns the log position past which inputs wait for the next tick. A shortage takes several
+   * ticks to notice, and a burst must not fill the heap meanwhile. Thread-safe.
+   */
+  long getPositionLimit() {
+    return positionLimit;
   }
 
   /** Returns whether caches should shrink, before they cause a shortage. Thread-safe. */
@@ -83,6 +97,9 @@ final class ResourceGuard {
         heapBytes > limits.maxStateBytes() - (isHeapShort ? limits.maxStateBytes() / 16 : 0);
     diskSpace = new DiskSpace(freeBytes, spareBytes, isDiskShort);
     stateHeapBytes = heapBytes;
+    positionLimit =
+        services.wal().getEndPosition()
+            + Math.max(MIN_GROWTH_BYTES, (limits.maxStateBytes() - heapBytes) / GROWTH_DIVISOR);
     publishOwnShortage();
     shortagesByShard = findShortagesByShard();
   }

@@ -58,6 +58,7 @@ final class ShardLoop implements ReplicaContext {
   private long nowNanos;
   private long nextRebalanceNanos;
   private long unsyncedBytes;
+  private boolean isGrowthPaused;
   private boolean isEndOfCycleQueued;
 
   ShardLoop(int index, NodeEnvironment environment, ClusterNode node, NodeServices services) {
@@ -117,6 +118,7 @@ final class ShardLoop implements ReplicaContext {
   }
 
   void handleTick() {
+    isGrowthPaused = false;
     unsyncedBytes = services.wal().getEndPosition() - services.wal().getSyncedPosition();
     lane.refreshConnections();
     hosts.forEach(ShardHost::handleTick);
@@ -205,7 +207,9 @@ final class ShardLoop implements ReplicaContext {
   @Override
   public long save(ShardHost host, WalRecord record) {
     queueEndOfCycle();
-    return logWriter.append(host, record);
+    long position = logWriter.append(host, record);
+    isGrowthPaused = position > node.getControl().getResources().getPositionLimit();
+    return position;
   }
 
   @Override
@@ -252,6 +256,11 @@ final class ShardLoop implements ReplicaContext {
   @Override
   public boolean isHeapScarce() {
     return node.getControl().getResources().isHeapScarce();
+  }
+
+  @Override
+  public boolean isGrowthPaused() {
+    return isGrowthPaused;
   }
 
   @Override

@@ -370,6 +370,7 @@ public final class Leadership implements LeaderContext {
     return leader.isTransferring()
         || backupPause != null
         || outputs.getHeldBytes() > MAX_HELD_BYTES
+        || context.isGrowthPaused()
         || context.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
   }
 

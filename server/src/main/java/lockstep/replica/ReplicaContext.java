@@ -85,6 +85,9 @@ public interface ReplicaContext {
   /** Returns whether the node is so near its memory limit that caches should shrink. */
   boolean isHeapScarce();
 
+  /** Returns whether the log has grown so fast, for the remaining heap, that inputs must wait. */
+  boolean isGrowthPaused();
+
   Activity getActivity();
 
   /** Returns whether a leader may move for balance now; a true result uses the allowance up. */
