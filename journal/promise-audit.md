@@ -1,0 +1,103 @@
+# Promise audit
+
+The audit was made by a model that wrote none of the system. It listed the promises, built `bin/lockstep verify`, and
+checked what clients sent and got back while processes failed. The one fix to the system below is the auditor's own.
+
+**Every timing here comes from one 32-core machine with a load average of 20 to 130 from other jobs.** Servers had 2
+cores each by `ActiveProcessorCount`, and four scenarios sent all traffic through a relay. The timings are upper bounds, not benchmarks.
+
+## Promises
+
+| Promise | Stated in | Checked on processes by |
+|---|---|---|
+| An acknowledged write survives a minority of crashes, and a crash of all servers | README, guarantees | `hot-counter`, `kill-all`, `disk-damage` |
+| It applies once, and a resend gets the original result | architecture | `hot-counter`, `lost-replies` |
+| `unavailable` means not applied; `resolve-outcome` is final | clojure | Every scenario with a short timeout |
+| Atoms and refs are linearizable; transactions are atomic and strictly serializable | README, clojure | Every scenario |
+| `ack!` and `put!` commit with their transaction | channels | `worker-failure`, `random-faults` |
+| FIFO, one holder, redelivery only after a failure; no visibility timeout; a late ack is refused | channels | `worker-failure`, `random-faults`, `kill-all` |
+| A watch sees each commit once and in order, across failovers | clojure | `random-faults`, `kill-all` |
+| No answer without a majority; other shards run; one live seed is enough | README, clojure | `lost-majority` |
+| Sessions, results, heap and disk are bounded | state-machine, configuration | `churn` |
+| Old, empty and damaged disks are detected and rebuilt | disk-format | `disk-damage`, `random-faults` |
+| Nodes are added, removed, replaced and restarted under load | architecture, command-line | `membership` |
+| A function cannot crash, stall or diverge a replica | sandbox | Not on processes. "Stall" holds only for mistakes: the sandbox page lists inputs that defeat the limits |
+| Power loss; TLS; backup; closing channels and `alts!` under faults | various | Not audited here |
+
+## Runs at full size
+
+The transaction protocol changed during the audit (c2d56a7). "Old" runs precede that.
+
+| Scenario | Protocol | Result |
+|---|---|---|
+| `hot-counter` | old | Held. 19,998 swaps/s; results exactly 1 to 1,760,833. Longest swap: 2,021 ms (kill and restart), 603 ms (freeze), 299 ms (cut), 382 ms (cut from peers) |
+| `lost-replies` | new | Held. 2,000,000 atoms, 908,623 swaps, 6 failovers with 13,450 retained results on the killed leaders, 2,620 timeouts resolved. Restart to healthy in at most 10.4 s |
+| `churn` | old | Failed, see below. After the fix, 20 minutes (not 30) with a session timeout of 120 s and 576 killed clients: peaks in the middle and last thirds were 9,118 and 9,174 sessions, 7,739 and 7,757 results, 150 and 151 MiB of live heap, 880 and 882 MiB of disk. All sessions then expired |
+| `worker-failure` | old | Held. 5,000 tasks done 1.6 s after the kill and 5.5 s after the freeze; 5,000 late acks refused; the paused and the slow worker kept all |
+| `lost-majority` | old | Held. 22 shards answered 0 of 8,960 operations. Elsewhere p50/p99 were 5.2/57.8 ms before, 8.0/78.7 during, and 8.5/82.1 for a new client |
+| `disk-damage` | new | Held. 0 of 98,620 operations answered in the five outages; healthy 3.6 to 20.2 s after the holder returned |
+| `random-faults` | new | Held. Seed 1742242408, 25 rounds, 662,034 operations, 147,396 deliveries, 12,107 watch events. That seed drew no client kill and no outbound cut |
+| `kill-all` | new | Held. 6 crashes, 229,053 operations, no redelivery; healthy after at most 20 s |
+| `hot-counter` | new | Held. 20,000 swaps/s; exactly 1 to 1,663,259; longest swap 270 to 287 ms in each fault |
+| `worker-failure` | new | Held. 1.3 s after the kill, 5.4 s after the freeze |
+| `lost-majority` | new | Held. 0 of 8,918 answered. p50/p99 2.1/18.8 ms before, 1.2/7.1 during, 1.4/8.3 for a new client |
+| `membership` | new | **Missed the limit of 1 s**, at 2,000 tasks/s (not 30,000) on the full data. The audit and the history were clean. 65 of 280,059 tasks were late, by up to 3,244 ms, all during the SIGTERM restarts. Growing, shrinking and rebuilding had none above 316 ms. The cause is not known |
+
+## Violation: sessions of dead clients never expired
+
+The first `churn` run gained about 1,800 sessions a minute with no plateau: 20,019 sessions and 16,521 results after 11
+minutes, with a timeout of 3. Measuring the live heap stops a server for a full collection, which caused elections once
+a minute, and each new leader granted every session a full timeout. Any cluster whose leaders move that often would
+have reached the limit of 65,536 sessions per shard and refused new clients. The rule was deliberate and had a test;
+the simulator waits for expiry only after its faults end.
+
+| Option | Verdict |
+|---|---|
+| Log every heartbeat | Clients × shards entries per interval on an idle cluster |
+| Followers track liveness | A client keeps no connection to a follower that it does not need |
+| Log silence only, and sum it over terms | Chosen. Live sessions log nothing; a dead one costs about 64 small commands |
+
+The sum expires a session at twice the timeout, so one failover still grants a full period. Steps are about 6 s, so a
+shard on which every term is shorter than that still expires nothing.
+
+Takers have the same rule with a timeout of 5 s, and it remains. One small run took 10.6 s to redeliver a frozen
+worker's tasks, which fits a leader change of the channel's shard; its logs were not kept.
+
+## Failures that were the audit's own
+
+| Symptom | Cause |
+|---|---|
+| `kill-all`: the channel never emptied | 27 acknowledgements reached their 30 s timeout, and the worker neither resolved nor repeated them, so it rightly still held those tasks. Workers now have no timeout. The recorded history passed the checkers |
+| `membership`: no rebuild in 180 s | The logs show it complete after 30 s. The local cluster's administration client knew only the three founders, which were all gone |
+| A test that 256 idle shards cause at most 10% more events than 4 | A wrong guess: 66% more, because heartbeats spread over more ticks. It now compares the events with the number of heartbeats |
+
+That `kill-all` run also showed slow recovery on a starved machine: with cold JVMs and 2,000 operations/s on 1,000
+keys, transactions took seconds, and up to 3 of 64 shards lacked a leader for 20 s. This was not diagnosed.
+
+## The checks can fail
+
+With the witness comparison disabled, `disk-damage` fails: 851 of 857 operations were answered after the rollback.
+`NodeRecoveryTest` fails for that change, for a read without ReadIndex, and for publishing an uncommitted snapshot. Its
+first version missed the last one, because the deposed leader fetched a newer snapshot over the bad one.
+
+## Scripted tests of known counterexamples and traps
+
+`NodeRecoveryTest` and `ReplayTest` were added for the cases that only random seeds covered.
+
+| Case | Tests |
+|---|---|
+| Links that expire or fill; stale values; stuck keys; key discovery; starved reads; real-time order across shards | `TransactionTest` |
+| Deliveries and watch events lost at failover; values stranded by `alts!` | `ChannelTest`, `WatchTest`, `TakersTest`, `port_test.clj` |
+| A put after the commit point; a delivery that outlives its taker | `ChannelTransactionTest` |
+| Session deadlocks, abandon, repeated opens, expiry against deduplication and during elections | Both `SessionTest`s |
+| A handler that throws; validators, creation and deletion in transactions | `consume_test.clj`, `transaction_test.clj`, `BundleTest` |
+| Reused indexes after a force | `ForcedEpochTest`, `ForceCommandTest` |
+| Pre-vote, one-way partitions, the no-op, ReadIndex, membership changes, unsynced acknowledgements, stale snapshots | `RaftReplicaTest` |
+| Torn writes, failed syncs, directory syncs, damage | `WalCrashTest`, `NodeStorageTest`, `SnapshotStoreTest`, `DamageTest` |
+| Functions that diverge; equal values that behave differently | `SandboxEvaluatorTest`, `codec_test.clj` |
+| Replay that runs a function; interrupts that close files | `ReplayTest` |
+| A replica that lost its disk; a late witness; power loss on all; speculative reads, results and snapshots; a stalled disk; a pinned WAL; logged or per-shard heartbeats | `NodeRecoveryTest` |
+
+No test shows that reloading a truncated replica leaves the other shards of its loop unaffected, or that a leader stops
+when a client has seen an index that it lacks. The lost-disk test shows that the replica cannot complete a majority of
+five; it does not script two votes in one term.
