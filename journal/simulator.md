@@ -103,3 +103,12 @@ No seed failed in these runs. A change to the code or the simulator gives every 
 
 Both shared a 32-core machine with a load average of 30 to 140. The goal of 100,000 seeds on one commit has not been
 run; at this rate it takes about 35 minutes.
+
+## Found by the first sweep of 142,500 seeds with key locks
+
+- **A deposed coordinator crashed** (1 seed). It had begun an attempt that never committed. Its successor
+  reused the attempt id for another transaction, and the participant, whose route was stale, answered the
+  old leader with keys that it had not asked for. No wrong result could commit, but the process stopped.
+  A report now counts only once the entry that asked for it has committed.
+- **The simulator declared quiescence too early** (1 seed). A client that was closing behind a partition
+  delivered its requests after the final drain. The wait now includes closing clients; no check changed.

@@ -282,6 +282,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public long getCommitIndex() {
+    return raft.getCommitIndex();
+  }
+
+  @Override
   public long getLastIndex() {
     return raft.getLog().getLastIndex();
   }

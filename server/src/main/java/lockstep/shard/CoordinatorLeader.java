@@ -221,6 +221,7 @@ final class CoordinatorLeader {
         attemptCountsByShard[shard]++;
       }
       part.commandCount = state.links.getLink(shard).getSentCount();
+      part.entryIndex = log.getStateIndex();
       part.values = null;
       part.isBlocked = false;
       part.isRecalled = false;
@@ -230,7 +231,10 @@ final class CoordinatorLeader {
   void handleReport(int source, LinkMessage.Report report) {
     RunningTransaction transaction = attempts.get(report.attemptId());
     RunningTransaction.Part part = transaction == null ? null : transaction.parts.get(source);
-    if (transaction == null || part == null || report.receivedCount() < part.commandCount) {
+    if (transaction == null
+        || part == null
+        || report.receivedCount() < part.commandCount
+        || log.context.getCommitIndex() < part.entryIndex) {
       return;
     }
     if (report instanceof LinkMessage.Recall) {

@@ -21,6 +21,9 @@ public interface LeaderContext {
   /** Returns the index of the last entry that was closed. */
   long getLastIndex();
 
+  /** Returns the index of the last entry that is known to have committed. */
+  long getCommitIndex();
+
   void sendToClient(ClientEndpoint client, ServerMessage message);
 
   /** Sends a hint that needs no commit to every client of this node, at once. */

@@ -29,6 +29,12 @@ final class RunningTransaction implements RunningRequest {
     /** A report counts only if the participant had applied this many commands of the link. */
     long commandCount;
 
+    /**
+     * The entry with the last of those commands. It has not been sent before that entry commits, so
+     * an earlier report answers a successor of this leader that reused the attempt id.
+     */
+    long entryIndex;
+
     LinkMessage.@Nullable ReleasedValues values;
 
     /** The number of commands of the link that {@link #values} reflect. */

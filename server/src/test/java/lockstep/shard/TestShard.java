@@ -135,6 +135,11 @@ final class TestShard implements LeaderContext {
   }
 
   @Override
+  public long getCommitIndex() {
+    return lastIndex;
+  }
+
+  @Override
   public long getLastIndex() {
     return lastIndex;
   }
