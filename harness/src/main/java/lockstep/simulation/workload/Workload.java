@@ -170,7 +170,9 @@ public final class Workload {
 
   private boolean areOperationsFinished() {
     for (SimulatedClient client : clients) {
-      if (client.isActive() && !client.context.pendingOperations.isEmpty()) {
+      // A closing client still sends its requests, so they can take effect until its process ends.
+      boolean isBusy = client.context.isClosing || !client.context.pendingOperations.isEmpty();
+      if (client.getProcess().isAlive() && isBusy) {
         return false;
       }
     }
