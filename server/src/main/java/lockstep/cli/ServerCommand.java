@@ -54,7 +54,7 @@ final class ServerCommand implements Callable<Integer> {
     SandboxEvaluator.startInitialization().join();
     Server server = Server.start(configuration, ServerCommand::haltProcess);
     // The hook only saves time: the server is built to be killed at any moment.
-    Runtime.getRuntime().addShutdownHook(new Thread(server::handOverShards, "lockstep-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "lockstep-shutdown"));
     try (server) {
       if (exitsOnStdinClose) {
         System.in.transferTo(OutputStream.nullOutputStream());
@@ -63,6 +63,15 @@ final class ServerCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /** Closes the connections too: an exiting JVM leaves them open and silent for about 300 ms. */
+  private static void stopServer(Server server) {
+    try (server) {
+      server.handOverShards();
+    } catch (IOException failure) {
+      LoggerFactory.getLogger(Server.class).warn("The server did not close cleanly", failure);
+    }
   }
 
   @SuppressWarnings("Finally") // Logging can fail too, when the heap is exhausted.

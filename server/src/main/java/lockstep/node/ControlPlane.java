@@ -47,7 +47,7 @@ final class ControlPlane implements PeerEvents {
   private final AtomicLongArray lastReachableTicks;
 
   private volatile long tickCount;
-  private volatile boolean isStopping;
+
   private long lastSyncedPosition;
   private int stalledTickCount;
   private boolean hasQuarantine;
@@ -157,11 +157,6 @@ final class ControlPlane implements PeerEvents {
     }
   }
 
-  /** Makes the node hand over its shards and take no more. Thread-safe. */
-  void startShutdown() {
-    isStopping = true;
-  }
-
   /** Takes in routes from a peer. One may name this node as leader from before a restart. */
   private void handleRoutes(List<Route> routes) {
     List<Route> resignations = new ArrayList<>();
@@ -222,7 +217,7 @@ final class ControlPlane implements PeerEvents {
     if (isStalled && !directory.isDegraded()) {
       LOGGER.warn("the log sync has stalled; handing shards over");
     }
-    directory.setDegraded(isStalled || isStopping);
+    directory.setDegraded(isStalled);
   }
 
   private void deleteQuarantineIfHealed() {

@@ -73,7 +73,7 @@ public final class Node {
   public void startShutdown() {
     ClusterNode current = getCluster();
     if (current != null) {
-      current.getControl().startShutdown();
+      current.getServices().directory().markStopping();
     }
   }
 

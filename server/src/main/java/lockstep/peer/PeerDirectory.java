@@ -20,6 +20,7 @@ public final class PeerDirectory {
   private volatile ClusterDescriptor descriptor;
   private volatile Map<Integer, Peer> peers = Map.of();
   private volatile boolean isDegraded;
+  private volatile boolean isStopping;
   private volatile @Nullable Shortage shortage;
 
   public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
@@ -74,7 +75,16 @@ public final class PeerDirectory {
    * Returns whether this node should lead no shard, because its disk has stalled or it is stopping.
    */
   public boolean isDegraded() {
-    return isDegraded;
+    return isDegraded || isStopping;
+  }
+
+  public boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Makes this node hand its shards over, and accept no leadership again. Thread-safe. */
+  public void markStopping() {
+    isStopping = true;
   }
 
   public void setDegraded(boolean degraded) {

@@ -127,24 +127,33 @@ final class GroupMaintenance {
   }
 
   private void transferIfDue() {
-    boolean isDegraded = directory.isDegraded();
-    long settlingNanos = isDegraded ? 0 : getSettlingNanos();
+    Member successor = findSuccessor(getSettlingNanos());
+    if (directory.isDegraded()) {
+      // A node that has just started has compiled nothing yet, so it is the last choice.
+      successor = successor != null ? successor : findSuccessor(0);
+      if (successor != null) {
+        startTransfer(successor, "this node is degraded");
+      }
+    } else if (successor != null && context.tryStartRebalance()) {
+      startTransfer(successor, "it is the preferred leader");
+    }
+  }
+
+  /** Returns the first fit voter that precedes this replica, or any if this node is degraded. */
+  private @Nullable Member findSuccessor(long settlingNanos) {
     for (Member member : raft.getMembership().members()) {
-      if (member.replicaId() == raft.getReplicaId() && !isDegraded) {
-        return;
+      if (member.replicaId() == raft.getReplicaId() && !directory.isDegraded()) {
+        return null;
       }
       Peer peer = directory.findPeer(member.nodeId());
       if (peer != null
           && member.isVoter()
           && peer.isHealthyFor(settlingNanos, context.nanoTime())
           && leader.isReadyToLead(member)) {
-        if (isDegraded || context.tryStartRebalance()) {
-          startTransfer(
-              member, isDegraded ? "this node is degraded" : "it is the preferred leader");
-        }
-        return;
+        return member;
       }
     }
+    return null;
   }
 
   private void startTransfer(Member target, String reason) {

@@ -90,6 +90,7 @@ final class Replica {
 
   boolean isReadyToLead() {
     return !isHalted
+        && !context.getServices().directory().isStopping()
         && state.getMachine() != null
         && raft.getCommitIndex() - state.getAppliedIndex() <= MAX_APPLY_BACKLOG;
   }

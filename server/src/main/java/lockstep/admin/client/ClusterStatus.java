@@ -98,6 +98,7 @@ public record ClusterStatus(
     return member.isVoter()
         && member.isCaughtUp()
         && ownView != null
+        && ownView.statistics() != null
         && (ownView.role() == ReplicaRole.LEADER || ownView.role() == ReplicaRole.FOLLOWER);
   }
 
