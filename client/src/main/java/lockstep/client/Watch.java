@@ -1,5 +1,6 @@
 package lockstep.client;
 
+import lockstep.client.runtime.UncaughtErrors;
 import clojure.lang.IFn;
 import java.util.ArrayDeque;
 import java.util.concurrent.ForkJoinPool;
@@ -181,7 +182,7 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
         event.callback.invoke(
             key, target, runtime.decodeValue(event.oldValue), runtime.decodeValue(event.newValue));
       } catch (Throwable e) {
-        SharedEventLoops.reportFailure(e);
+        UncaughtErrors.reportError(e);
       }
     }
     return true;

@@ -14,6 +14,18 @@ public sealed interface Operation {
     return false;
   }
 
+  /** Returns the size of the call or the channel value that this operation carries. */
+  default int getPayloadBytes() {
+    if (this instanceof Transact transact) {
+      return transact.call().payload().length;
+    } else if (this instanceof Put put) {
+      return put.value().length;
+    } else if (this instanceof Offer offer) {
+      return offer.value().length;
+    }
+    return this instanceof PutReserved put ? put.value().length : 0;
+  }
+
   /**
    * Runs {@code call} atomically. Every write to an atom or a ref is a transaction: a swap, a
    * creation, a deletion and a dosync alike. The receiving shard coordinates. Result: {@link

@@ -7,7 +7,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Appends primitives to a growing byte array. Not thread-safe. */
+/**
+ * Appends primitives to a growing byte array. {@link RecordCodec} finds methods by name. Not
+ * thread-safe.
+ */
 public final class WireWriter {
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

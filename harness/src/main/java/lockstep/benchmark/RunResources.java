@@ -1,5 +1,6 @@
 package lockstep.benchmark;
 
+import lockstep.testing.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -26,16 +27,8 @@ public final class RunResources implements AutoCloseable {
 
   public Path createDirectory(Path parent, boolean isKept) throws IOException {
     Path directory = Files.createTempDirectory(Files.createDirectories(parent), "lockstep-bench-");
-    add(isKept ? () -> log.println("kept " + directory) : () -> deleteRecursively(directory));
+    add(isKept ? () -> log.println("kept " + directory) : () -> TestCluster.deleteRecursively(directory));
     return directory;
-  }
-
-  public static void deleteRecursively(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package lockstep.fault;
 
+import lockstep.testing.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -141,7 +142,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (keepsFiles || report.hasFailed()) {
       report.logProgress("kept %s", directory);
     } else {
-      RunResources.deleteRecursively(directory);
+      TestCluster.deleteRecursively(directory);
     }
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.project;
 
+import lockstep.local.JavaExecutable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,9 +18,8 @@ final class ClojureProcess {
   /** Requires the exit status 0, and returns the standard output and error. */
   static String runMain(String classPath, String... arguments)
       throws IOException, InterruptedException {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command =
-        new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1", "-cp", classPath, "clojure.main"));
+        new ArrayList<>(List.of(JavaExecutable.PATH, "-XX:TieredStopAtLevel=1", "-cp", classPath, "clojure.main"));
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {

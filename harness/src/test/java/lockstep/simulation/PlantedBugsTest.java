@@ -1,5 +1,6 @@
 package lockstep.simulation;
 
+import lockstep.local.JavaExecutable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,7 @@ class PlantedBugsTest {
 
     Process simulator =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                JavaExecutable.PATH,
                 "-XX:+UseParallelGC",
                 "-Xmx2g",
                 "-cp",

@@ -58,12 +58,6 @@ final class DevCommand implements Callable<Integer> {
       description = "Use mutual TLS, with credentials in DIRECTORY/certificates.")
   boolean usesTls;
 
-  @Option(
-      names = "--restore",
-      paramLabel = "FILE",
-      description = "Create the cluster from a backup.")
-  @Nullable Path backupFile;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalClusterOptions options =
@@ -81,8 +75,8 @@ final class DevCommand implements Callable<Integer> {
     if (usesTls) {
       options.enableTls();
     }
-    if (backupFile != null) {
-      options.setBackup(BackupFile.verify(backupFile));
+    if (layoutOptions.backupFile != null) {
+      options.setBackup(BackupFile.verify(layoutOptions.backupFile));
     }
     properties.forEach(options::setProperty);
     // The cluster's shutdown hook stops the servers on SIGTERM or SIGINT.

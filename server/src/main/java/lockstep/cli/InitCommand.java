@@ -27,19 +27,13 @@ final class InitCommand extends AdminCommand {
 
   @Mixin LayoutOptions layoutOptions = new LayoutOptions();
 
-  @Option(
-      names = "--restore",
-      paramLabel = "FILE",
-      description = "Create the cluster from a backup.")
-  @Nullable Path backupFile;
-
   @Override
   void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
     ClusterDescriptor descriptor =
-        backupFile == null
+        layoutOptions.backupFile == null
             ? admin.createCluster(layoutOptions.createLayout())
             : ClusterRestore.restoreCluster(
-                admin, BackupFile.verify(backupFile), layoutOptions.createLayout());
+                admin, BackupFile.verify(layoutOptions.backupFile), layoutOptions.createLayout());
     admin.awaitStatus(
         "a leader on every shard (the servers must reach each other at the listed addresses)",
         LEADER_TIMEOUT,

@@ -1,5 +1,6 @@
 package lockstep.cli;
 
+import java.nio.file.Path;
 import lockstep.admin.client.ClusterLayout;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,6 +21,12 @@ final class LayoutOptions {
       paramLabel = "N",
       description = "Replicas per shard (default: 3, or the number of servers if that is lower).")
   @Nullable Integer replicaCount;
+
+  @Option(
+      names = "--restore",
+      paramLabel = "FILE",
+      description = "Create the cluster from a backup.")
+  @Nullable Path backupFile;
 
   ClusterLayout createLayout() {
     return new ClusterLayout(shardCount, replicaCount);

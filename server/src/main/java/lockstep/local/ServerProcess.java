@@ -35,7 +35,7 @@ final class ServerProcess implements ServerInstance {
       throws IOException {
     List<String> command = new ArrayList<>(options.commandPrefix.apply(nodeId));
     boolean sharesCores = command.isEmpty();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JavaExecutable.PATH);
     command.addAll(readDefaultJvmOptions());
     command.add("-XX:MaxRAMPercentage=" + (double) TOTAL_HEAP_PERCENT / nodeCount);
     if (sharesCores) {

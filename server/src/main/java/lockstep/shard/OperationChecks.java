@@ -32,10 +32,10 @@ final class OperationChecks {
               + name.getShard(state.shardCount)
               + ", not to shard "
               + state.shard);
-    } else if (countPayloadBytes(operation) > Limits.MAX_VALUE_BYTES) {
+    } else if (operation.getPayloadBytes() > Limits.MAX_VALUE_BYTES) {
       return createLimitFailure(
           "the value for channel " + name,
-          countPayloadBytes(operation),
+          operation.getPayloadBytes(),
           "bytes",
           Limits.MAX_VALUE_BYTES);
     } else if (operation instanceof Operation.Watch
@@ -98,7 +98,7 @@ final class OperationChecks {
 
   /** Returns a size that is at most about the encoded size of {@code operation}. */
   static int estimateBytes(Operation operation) {
-    int byteCount = OVERHEAD_BYTES + countPayloadBytes(operation);
+    int byteCount = OVERHEAD_BYTES + operation.getPayloadBytes();
     if (operation instanceof Operation.Transact transact) {
       byteCount +=
           2
@@ -107,17 +107,6 @@ final class OperationChecks {
                   + transact.putChannels().size());
     }
     return byteCount;
-  }
-
-  private static int countPayloadBytes(Operation operation) {
-    if (operation instanceof Operation.Transact transact) {
-      return transact.call().payload().length;
-    } else if (operation instanceof Operation.Put put) {
-      return put.value().length;
-    } else if (operation instanceof Operation.Offer offer) {
-      return offer.value().length;
-    }
-    return operation instanceof Operation.PutReserved put ? put.value().length : 0;
   }
 
   private static ObjectName getTarget(Operation operation) {

@@ -1,5 +1,6 @@
 package lockstep.cli;
 
+import lockstep.local.JavaExecutable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,11 +37,10 @@ class DevCommandTest {
   }
 
   private Process startDev() throws IOException {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classPath = System.getProperty("java.class.path");
     Process command =
         new ProcessBuilder(
-                java,
+                JavaExecutable.PATH,
                 "-cp",
                 classPath,
                 Main.class.getName(),

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.client.runtime.UncaughtErrors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,7 +35,7 @@ public final class ChannelPort {
       try {
         value = channel.decode(taken).getValue();
       } catch (RuntimeException e) {
-        Channels.reportError(e);
+        UncaughtErrors.reportError(e);
         Operation nack = new Operation.Nack(taken.delivered().id(), true);
         channel.channels.core.schedule(RETRY_DELAY_NANOS, () -> channel.submitUnanswered(nack));
         take(channel, callback);
@@ -45,7 +46,7 @@ public final class ChannelPort {
     }
     if (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit()) {
       // A nil would say that the channel has ended.
-      Channels.reportError(
+      UncaughtErrors.reportError(
           ClientRuntime.createException(failed.failure(), "a take from " + channel));
       channel.channels.core.schedule(RETRY_DELAY_NANOS, () -> take(channel, callback));
     } else {
@@ -77,7 +78,7 @@ public final class ChannelPort {
     try {
       return outcome.get();
     } catch (RuntimeException e) {
-      Channels.reportError(e);
+      UncaughtErrors.reportError(e);
       return null;
     }
   }

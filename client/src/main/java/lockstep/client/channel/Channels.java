@@ -60,10 +60,4 @@ public final class Channels {
   public void close() {
     consumers.forEach(ChannelConsumer::stop);
   }
-
-  /** Reports an error that has no caller to be thrown to, as core.async does. */
-  static void reportError(Throwable error) {
-    Thread thread = Thread.currentThread();
-    thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
-  }
 }

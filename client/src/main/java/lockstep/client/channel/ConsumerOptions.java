@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.client.runtime.UncaughtErrors;
 import java.time.Duration;
 import java.util.function.Consumer;
 import lockstep.protocol.Limits;
@@ -27,7 +28,7 @@ public record ConsumerOptions(
   /** One value at a time, unlimited attempts, and errors to the uncaught exception handler. */
   public static final ConsumerOptions DEFAULTS =
       new ConsumerOptions(
-          1, 0, Integer.MAX_VALUE, null, Duration.ofMillis(100), Channels::reportError);
+          1, 0, Integer.MAX_VALUE, null, Duration.ofMillis(100), UncaughtErrors::reportError);
 
   public ConsumerOptions {
     requireAtLeast("concurrency", concurrency, 1);

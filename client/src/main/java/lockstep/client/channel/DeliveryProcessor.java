@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.client.runtime.UncaughtErrors;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -115,7 +116,7 @@ final class DeliveryProcessor<T> {
     try {
       options.errorListener().accept(error);
     } catch (Throwable e) {
-      Channels.reportError(e);
+      UncaughtErrors.reportError(e);
     }
   }
 

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.client.runtime.UncaughtErrors;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -28,7 +29,7 @@ final class OrderedExecutor implements Executor {
       try {
         tasks.remove().run();
       } catch (Throwable e) {
-        Channels.reportError(e);
+        UncaughtErrors.reportError(e);
       }
     } while (pendingCount.decrementAndGet() > 0);
   }

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.client.runtime.UncaughtErrors;
 import clojure.lang.AFn;
 import clojure.lang.IFn;
 import clojure.lang.RT;
@@ -66,7 +67,7 @@ final class PutTransducer {
       return step.get();
     } catch (Throwable e) {
       if (exceptionHandler == null) {
-        Channels.reportError(e);
+        UncaughtErrors.reportError(e);
       } else {
         Object replacement = exceptionHandler.invoke(e);
         if (replacement != null) {

@@ -106,7 +106,7 @@ public final class ClientCore {
 
   private static @Nullable String describeExcess(Operation operation, byte @Nullable [] bundle) {
     boolean isCall = operation instanceof Operation.Transact;
-    int payloadBytes = Request.getPayloadBytes(operation);
+    int payloadBytes = operation.getPayloadBytes();
     int maxBytes = isCall ? Limits.MAX_CALL_BYTES : Limits.MAX_VALUE_BYTES;
     if (payloadBytes > maxBytes) {
       return describeExcess(isCall ? "call" : "value", payloadBytes, maxBytes);

@@ -40,19 +40,7 @@ final class Request extends Command implements Cancellable {
     this.bundle = bundle;
     this.handler = handler;
     this.canPark = operation.canPark();
-    this.encodedBytes = HEADER_BYTES + getPayloadBytes(operation) + countNameBytes(operation);
-  }
-
-  /** Returns the size of the call or the channel value in {@code operation}. */
-  static int getPayloadBytes(Operation operation) {
-    if (operation instanceof Operation.Transact transact) {
-      return transact.call().payload().length;
-    } else if (operation instanceof Operation.Put put) {
-      return put.value().length;
-    } else if (operation instanceof Operation.Offer offer) {
-      return offer.value().length;
-    }
-    return operation instanceof Operation.PutReserved put ? put.value().length : 0;
+    this.encodedBytes = HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
   }
 
   private static int countNameBytes(Operation operation) {

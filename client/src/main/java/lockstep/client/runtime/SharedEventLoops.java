@@ -24,7 +24,7 @@ public final class SharedEventLoops {
                 "lockstep-client",
                 NettyEventLoop.DEFAULT_STACK_BYTES,
                 /* isDaemon= */ true,
-                SharedEventLoops::reportFailure)
+                UncaughtErrors::reportError)
             : Collections.min(CLIENT_COUNTS.entrySet(), Map.Entry.comparingByValue()).getKey();
     CLIENT_COUNTS.merge(loop, 1, Integer::sum);
     return loop;
@@ -40,11 +40,5 @@ public final class SharedEventLoops {
   private static synchronized boolean removeClient(NettyEventLoop loop) {
     return CLIENT_COUNTS.computeIfPresent(loop, (unused, count) -> count == 1 ? null : count - 1)
         == null;
-  }
-
-  /** Passes {@code failure} to the current thread's handler of uncaught exceptions. */
-  public static void reportFailure(Throwable failure) {
-    Thread thread = Thread.currentThread();
-    thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
   }
 }

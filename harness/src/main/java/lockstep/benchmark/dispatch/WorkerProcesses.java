@@ -1,5 +1,6 @@
 package lockstep.benchmark.dispatch;
 
+import lockstep.local.JavaExecutable;
 import com.google.gson.Gson;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,7 +75,7 @@ final class WorkerProcesses implements AutoCloseable {
 
   private static Process startProcess(WorkerMain.Assignment assignment) throws IOException {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JavaExecutable.PATH);
     List<String> jvmOptions = assignment.settings().workerJvmOptions();
     command.addAll(jvmOptions.isEmpty() ? JVM_OPTIONS : jvmOptions);
     command.add("-XX:+EnableDynamicAgentLoading");

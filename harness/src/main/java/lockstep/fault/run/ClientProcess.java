@@ -1,5 +1,6 @@
 package lockstep.fault.run;
 
+import lockstep.local.JavaExecutable;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.DataInputStream;
@@ -81,7 +82,7 @@ public final class ClientProcess implements AutoCloseable {
     this.cluster = cluster;
     this.lastClientId = lastClientId;
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JavaExecutable.PATH);
     command.addAll(JVM_OPTIONS);
     command.add("-XX:TieredStopAtLevel=" + (isOptimized ? 4 : 1));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));

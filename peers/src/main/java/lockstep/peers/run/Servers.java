@@ -1,5 +1,6 @@
 package lockstep.peers.run;
 
+import lockstep.local.JavaExecutable;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,7 +68,7 @@ public final class Servers {
   public static List<String> createJavaCommand(
       List<String> jvmOptions, List<String> classPath, Class<?> mainClass, String... arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JavaExecutable.PATH);
     command.addAll(jvmOptions);
     command.add("-XX:+PerfDisableSharedMem");
     command.add("-Djava.net.preferIPv4Stack=true");
