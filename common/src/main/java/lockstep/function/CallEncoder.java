@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import clojure.lang.DynamicClassLoader;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
 import clojure.lang.Symbol;
@@ -68,12 +69,19 @@ public final class CallEncoder {
     try {
       Object closure = BuiltIns.getCoreVar("fnil").invoke(BuiltIns.getCoreVar("inc").deref(), 0L);
       encode(closure, BuiltIns.getCoreVar("spread"));
-      if (Namespace.find(Symbol.intern("lockstep.core")) != null) {
+      if (isClojureApiLoadedFromSource()) {
         ClassFiles.warmUpAgent();
       }
     } catch (UnencodableValueException expected) {
       // The first call that needs the agent reports why it is missing.
     }
+  }
+
+  private static boolean isClojureApiLoadedFromSource() {
+    Namespace api = Namespace.find(Symbol.intern("lockstep.core"));
+    Var connect = api == null ? null : api.findInternedVar(Symbol.intern("connect"));
+    return connect != null
+        && connect.getRawRoot().getClass().getClassLoader() instanceof DynamicClassLoader;
   }
 
   /** Returns a codec for state that uses this process's record classes and ships comparators. */

@@ -22,7 +22,7 @@ class UberjarTest {
   @TempDir Path directory;
 
   @Test
-  void applicationCompiledAheadOfTimeShipsItsTransactions() throws Exception {
+  void applicationCompiledAheadOfTimeShipsItsTransactionsWithNoAgent() throws Exception {
     copyCodeSource(AtomHandle.class);
     copyCodeSource(LockstepClient.class);
     String classPath = directory + File.pathSeparator + ClojureProcess.TEST_CLASS_PATH;
@@ -39,10 +39,13 @@ class UberjarTest {
             (let [tasks (lockstep.async/chan client "tasks")
                   driver (dispatch.core/dispatch! tasks (clojure.core.async/<!! tasks))]
               (println "version" (:version driver))))
+          (while (some #(.endsWith (.getName %%) "warm-up") (keys (Thread/getAllStackTraces)))
+            (Thread/sleep 10))
+          (println "agent" (lockstep.function.Agent/getInstrumentation))
           """;
       assertThat(
               ClojureProcess.runMain(classPath, "-e", program.formatted(cluster.getServerList())))
-          .contains("version 1");
+          .contains("version 1", "agent nil");
     }
   }
 
