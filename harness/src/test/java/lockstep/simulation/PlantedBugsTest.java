@@ -13,11 +13,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs the simulator with one bug at a time in front of the class path. Takes several minutes. */
-@EnabledIfSystemProperty(named = "plantedBugs", matches = "true")
 class PlantedBugsTest {
   private static final int MAX_SEED_COUNT = 20_000;
 
+  @ParameterizedTest
+  @MethodSource("lockstep.simulation.PlantedBugs#listBugs")
+  void matchesTheSourceAndCompiles(PlantedBug bug, @TempDir Path classDirectory)
+      throws IOException {
+    bug.compileInto(classDirectory);
+  }
+
+  /** Runs the simulator with one bug at a time in front of the class path. Takes several minutes. */
+  @EnabledIfSystemProperty(named = "plantedBugs", matches = "true")
   @ParameterizedTest
   @MethodSource("lockstep.simulation.PlantedBugs#listBugs")
   void simulatorCatches(PlantedBug bug, @TempDir Path classDirectory)
