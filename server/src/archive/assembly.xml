@@ -54,6 +54,10 @@
       <outputDirectory>docs</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../monitoring</directory>
+      <outputDirectory>monitoring</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../examples</directory>
       <outputDirectory>examples</outputDirectory>
       <includes>
