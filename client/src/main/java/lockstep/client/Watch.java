@@ -1,6 +1,5 @@
 package lockstep.client;
 
-import lockstep.client.runtime.UncaughtErrors;
 import clojure.lang.IFn;
 import java.util.ArrayDeque;
 import java.util.concurrent.ForkJoinPool;
@@ -12,7 +11,7 @@ import lockstep.client.core.RequestFailure;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
-import lockstep.client.runtime.SharedEventLoops;
+import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.Handles;
 import lockstep.handle.ReferenceHandle;
 import org.jspecify.annotations.Nullable;

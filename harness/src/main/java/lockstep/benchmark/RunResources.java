@@ -1,14 +1,12 @@
 package lockstep.benchmark;
 
-import lockstep.testing.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.stream.Stream;
+import lockstep.testing.TestCluster;
 
 /** Releases a run's processes and files in reverse order, also on SIGINT and SIGTERM. */
 public final class RunResources implements AutoCloseable {
@@ -27,7 +25,10 @@ public final class RunResources implements AutoCloseable {
 
   public Path createDirectory(Path parent, boolean isKept) throws IOException {
     Path directory = Files.createTempDirectory(Files.createDirectories(parent), "lockstep-bench-");
-    add(isKept ? () -> log.println("kept " + directory) : () -> TestCluster.deleteRecursively(directory));
+    add(
+        isKept
+            ? () -> log.println("kept " + directory)
+            : () -> TestCluster.deleteRecursively(directory));
     return directory;
   }
 

@@ -1,6 +1,5 @@
 package lockstep.fault;
 
-import lockstep.testing.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -28,6 +27,7 @@ import lockstep.fault.scenario.MembershipScenario;
 import lockstep.fault.scenario.RandomFaultsScenario;
 import lockstep.fault.scenario.Scenario;
 import lockstep.fault.scenario.WorkerFailureScenario;
+import lockstep.testing.TestCluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

@@ -1,6 +1,5 @@
 package lockstep.idioms;
 
-import lockstep.local.JavaExecutable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import lockstep.local.JavaExecutable;
 import org.junit.jupiter.api.Test;
 
 /** Compiles all Clojure code that is not a test, in a JVM that has loaded none of it. */

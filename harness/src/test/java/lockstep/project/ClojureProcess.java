@@ -1,13 +1,12 @@
 package lockstep.project;
 
-import lockstep.local.JavaExecutable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.local.JavaExecutable;
 
 /** Runs {@code clojure.main} in another JVM. */
 final class ClojureProcess {
@@ -19,7 +18,9 @@ final class ClojureProcess {
   static String runMain(String classPath, String... arguments)
       throws IOException, InterruptedException {
     List<String> command =
-        new ArrayList<>(List.of(JavaExecutable.PATH, "-XX:TieredStopAtLevel=1", "-cp", classPath, "clojure.main"));
+        new ArrayList<>(
+            List.of(
+                JavaExecutable.PATH, "-XX:TieredStopAtLevel=1", "-cp", classPath, "clojure.main"));
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {

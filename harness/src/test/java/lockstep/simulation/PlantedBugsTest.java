@@ -1,6 +1,5 @@
 package lockstep.simulation;
 
-import lockstep.local.JavaExecutable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import lockstep.harness.HarnessMain;
+import lockstep.local.JavaExecutable;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,9 @@ class PlantedBugsTest {
     bug.compileInto(classDirectory);
   }
 
-  /** Runs the simulator with one bug at a time in front of the class path. Takes several minutes. */
+  /**
+   * Runs the simulator with one bug at a time in front of the class path. Takes several minutes.
+   */
   @EnabledIfSystemProperty(named = "plantedBugs", matches = "true")
   @ParameterizedTest
   @MethodSource("lockstep.simulation.PlantedBugs#listBugs")

@@ -2,7 +2,6 @@ package lockstep.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import lockstep.admin.client.ClusterAdmin;
@@ -10,10 +9,8 @@ import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.recovery.BackupFile;
 import lockstep.recovery.ClusterRestore;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "init",

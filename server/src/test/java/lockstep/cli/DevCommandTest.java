@@ -1,6 +1,5 @@
 package lockstep.cli;
 
-import lockstep.local.JavaExecutable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.Polling;
+import lockstep.local.JavaExecutable;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.transport.Address;

@@ -1,11 +1,11 @@
 package lockstep.client.channel;
 
-import lockstep.client.runtime.UncaughtErrors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.UncaughtErrors;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package lockstep.client.channel;
 
-import lockstep.client.runtime.UncaughtErrors;
 import java.time.Duration;
 import java.util.function.Consumer;
+import lockstep.client.runtime.UncaughtErrors;
 import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 

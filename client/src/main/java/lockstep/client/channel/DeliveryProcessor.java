@@ -1,10 +1,10 @@
 package lockstep.client.channel;
 
-import lockstep.client.runtime.UncaughtErrors;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import lockstep.client.runtime.UncaughtErrors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a consumer's handler on one delivery, and decides what happens to the delivery. */

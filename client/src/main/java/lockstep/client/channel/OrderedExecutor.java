@@ -1,10 +1,10 @@
 package lockstep.client.channel;
 
-import lockstep.client.runtime.UncaughtErrors;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import lockstep.client.runtime.UncaughtErrors;
 
 /** Runs tasks one at a time, in order, on another executor. A burst costs one thread wake-up. */
 final class OrderedExecutor implements Executor {

@@ -1,12 +1,12 @@
 package lockstep.client.channel;
 
-import lockstep.client.runtime.UncaughtErrors;
 import clojure.lang.AFn;
 import clojure.lang.IFn;
 import clojure.lang.RT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import lockstep.client.runtime.UncaughtErrors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package lockstep.benchmark.dispatch;
 
-import lockstep.local.JavaExecutable;
 import com.google.gson.Gson;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
+import lockstep.local.JavaExecutable;
 
 /** This machine's worker processes and their logs. */
 final class WorkerProcesses implements AutoCloseable {

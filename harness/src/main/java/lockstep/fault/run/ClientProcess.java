@@ -1,6 +1,5 @@
 package lockstep.fault.run;
 
-import lockstep.local.JavaExecutable;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.DataInputStream;
@@ -20,6 +19,7 @@ import lockstep.fault.client.Activity;
 import lockstep.fault.client.ClientCommand;
 import lockstep.fault.client.ClientMain;
 import lockstep.fault.client.RecordStream;
+import lockstep.local.JavaExecutable;
 import lockstep.local.LocalCluster;
 
 /** A running {@link ClientMain}. Not thread-safe. */

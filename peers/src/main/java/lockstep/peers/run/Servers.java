@@ -1,6 +1,5 @@
 package lockstep.peers.run;
 
-import lockstep.local.JavaExecutable;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lockstep.benchmark.RunResources;
+import lockstep.local.JavaExecutable;
 
 /** The server processes of one run: pinned, on free loopback ports, and ended with the run. */
 public final class Servers {
