@@ -31,7 +31,7 @@
     <netty.version>4.2.21.Final</netty.version>
     <prometheus.version>1.10.0</prometheus.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <!-- The newest releases that run on JDK 17. Later JDKs use them too, to get the same verdicts. -->
+    <!-- The newest releases that run on JDK 17. Error Prone is the same on every JDK, and so are its verdicts. -->
     <error-prone.version>2.42.0</error-prone.version>
     <google-java-format.version>1.28.0</google-java-format.version>
     <!-- Records carry byte arrays by design, and enum ordinals are part of the wire format. -->
@@ -140,6 +140,14 @@
       <!-- Benchmarks against other systems; see docs/peers.md. -->
       <id>peers</id>
       <modules><module>peers</module></modules>
+    </profile>
+    <profile>
+      <!-- Spotless refuses the older formatter on JDK 25. -->
+      <id>jdk-21</id>
+      <activation><jdk>[21,)</jdk></activation>
+      <properties>
+        <google-java-format.version>1.33.0</google-java-format.version>
+      </properties>
     </profile>
     <profile>
       <!-- Source and Javadoc jars; the server module adds its archive. -Dquick turns it off. -->
