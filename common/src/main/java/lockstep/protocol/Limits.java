@@ -46,5 +46,8 @@ public final class Limits {
   /** Watches of one session on a shard. */
   public static final int MAX_WATCHES = 65_536;
 
+  /** Elements of any list in a {@link ClientMessage}. */
+  public static final int MAX_CLIENT_LIST_LENGTH = 2 * MAX_WATCHES;
+
   private Limits() {}
 }

@@ -98,7 +98,7 @@ final class DerivedCodecs {
 
     @Override
     public Object read(WireReader reader) {
-      int count = reader.readLength();
+      int count = reader.readListLength();
       if (count <= 1) {
         return count == 0 ? List.of() : List.of(elementCodec.read(reader));
       }

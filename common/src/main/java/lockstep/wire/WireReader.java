@@ -12,6 +12,7 @@ public final class WireReader {
   private final byte[] buffer;
   private final int limit;
   private int offset;
+  private int maxListLength = Integer.MAX_VALUE;
 
   public WireReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -85,6 +86,20 @@ public final class WireReader {
   public int readLength() {
     int length = readVarInt();
     requireRemaining(length);
+    return length;
+  }
+
+  /** Makes longer lists malformed. Decoded, a list can take 30 times the size of its input. */
+  public void setMaxListLength(int length) {
+    maxListLength = length;
+  }
+
+  int readListLength() {
+    int length = readLength();
+    if (length > maxListLength) {
+      throw new MalformedDataException(
+          "a list has " + length + " elements, and the limit is " + maxListLength);
+    }
     return length;
   }
 

@@ -3,6 +3,7 @@ package lockstep.node;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 import lockstep.transport.Connection;
@@ -83,6 +84,7 @@ final class ClientSession implements Session, ClientEndpoint {
 
   /** Returns false if it stopped at the limit of unhandled messages. */
   private boolean readMessages(WireReader frame) {
+    frame.setMaxListLength(Limits.MAX_CLIENT_LIST_LENGTH);
     while (frame.hasRemaining()) {
       if (isBacklogged()) {
         return false;

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.protocol.ClientMessage.WatchPosition;
-import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.object.WatchTable;
@@ -25,8 +24,7 @@ final class WatchStreams {
   }
 
   void resumeWatches(LeaderSession session, List<WatchPosition> positions) {
-    for (WatchPosition position :
-        positions.subList(0, Math.min(positions.size(), 2 * Limits.MAX_WATCHES))) {
+    for (WatchPosition position : positions) {
       session.watchVersions.put(position.name(), position.version());
     }
     sendMissedEvents(session, session.watchVersions);

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
 import lockstep.handle.AtomHandle;
+import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.Attach;
 import lockstep.protocol.ClientMessage.SessionNonce;
@@ -97,6 +98,21 @@ class ClientLimitsTest {
       }
       assertThat(((ServerMessage.ReadRefused) reply).reason())
           .contains("reads of this client already wait");
+    }
+  }
+
+  @Test
+  void disconnectsAClientWhoseListExceedsTheLimit() throws Exception {
+    try (TestCluster cluster = startSmallServer();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList());
+        ProtocolClient sender = new ProtocolClient(cluster.getAddresses().get(0))) {
+      // The frame has 20 MB. Decoded, it would take more than the server's heap.
+      List<ObjectName> keys = Collections.nCopies(10_000_000, ObjectName.of("a"));
+      Operation operation =
+          new Operation.Transact(new Call(null, new byte[0]), keys, List.of(), List.of());
+      sender.send(List.of(createAttach(1, 1, 0), new ClientMessage.Request(0, 1, 0, operation)));
+      sender.awaitClose();
+      assertThat(client.atom("a").create(1L)).isTrue();
     }
   }
 

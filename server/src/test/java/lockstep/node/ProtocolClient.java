@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
@@ -25,6 +26,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
       new NettyEventLoop("test-client", 0, true, Throwable::printStackTrace);
   private final CompletableFuture<Connection> connection = new CompletableFuture<>();
   private final CompletableFuture<HandshakeReply> handshake = new CompletableFuture<>();
+  private final CompletableFuture<String> closeReason = new CompletableFuture<>();
   private final BlockingQueue<ServerMessage> messages = new LinkedBlockingQueue<>();
 
   ProtocolClient(Address address) {
@@ -43,6 +45,10 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
     return handshake.join();
   }
 
+  void awaitClose() {
+    closeReason.join();
+  }
+
   void send(List<? extends ClientMessage> batch) {
     WireWriter frame = new WireWriter();
     batch.forEach(message -> Codec.of(ClientMessage.class).write(frame, message));
@@ -52,8 +58,13 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   /** Returns the next message that is not about routes. */
   ServerMessage receive() throws InterruptedException {
     while (true) {
-      ServerMessage message = messages.take();
-      if (!(message instanceof ServerMessage.ClusterView
+      boolean wasClosed = closeReason.isDone();
+      ServerMessage message = messages.poll(100, TimeUnit.MILLISECONDS);
+      if (message == null) {
+        if (wasClosed) {
+          throw new AssertionError("the connection ended: " + closeReason.join());
+        }
+      } else if (!(message instanceof ServerMessage.ClusterView
           || message instanceof ServerMessage.BusyKeys
           || message instanceof ServerMessage.RouteChanged)) {
         return message;
@@ -81,6 +92,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   public void handleClose(String reason) {
     connection.completeExceptionally(new IOException(reason));
     handshake.completeExceptionally(new IOException(reason));
+    closeReason.complete(reason);
   }
 
   @Override
