@@ -102,7 +102,11 @@ final class TestClient {
     watchVersions.forEach((name, version) -> positions.add(new WatchPosition(name, version)));
     sendMessage(
         new ClientMessage.Attach(
-            shard, ++attachId, nonce, sessionId, 0, lastDeliveryNumber, positions));
+            shard, takeAttachId(), nonce, sessionId, 0, lastDeliveryNumber, positions));
+  }
+
+  long takeAttachId() {
+    return ++attachId;
   }
 
   /** Attaches and sends the unanswered requests again. */

@@ -1,0 +1,238 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ClientMessage.SequenceRange;
+import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.ClientMessage.WatchPosition;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Sends well-formed messages that follow no protocol rule. An exception from a shard would stop its
+ * server, so none may be thrown, and the replicas must still agree.
+ */
+class ArbitraryMessagesTest {
+  private static final int SHARD_COUNT = 3;
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 100);
+  private static final int STEP_COUNT = 1000;
+  private static final byte[] VALUE = {'v'};
+  private static final List<byte[]> BUNDLES = List.of(new byte[0], new byte[] {1});
+
+  @Test
+  void noMessageStopsAShard() {
+    long returnedCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try {
+        returnedCount += new Run(seed).sendMessages();
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + " failed", failure);
+      }
+    }
+    assertThat(returnedCount).as("transactions that committed").isGreaterThan(10L * SEED_COUNT);
+  }
+
+  /** A connection, and the sequence number that its session probably expects. */
+  private static final class Sender {
+    final TestClient client;
+    long nextSequence = 1;
+
+    Sender(TestClient client) {
+      this.client = client;
+    }
+  }
+
+  private static final class Run {
+    private final ShardFixture fixture = new ShardFixture(SHARD_COUNT);
+    private final Random random;
+    private final List<ObjectName> names = new ArrayList<>();
+    private final List<Sender> senders = new ArrayList<>();
+    private final List<TestClient> allClients = new ArrayList<>();
+
+    Run(int seed) {
+      random = new Random(seed);
+      for (int index = 0; index < 2 * SHARD_COUNT; index++) {
+        names.add(fixture.createName("name" + index, index % SHARD_COUNT));
+        senders.add(openSession(index % SHARD_COUNT));
+      }
+    }
+
+    /** Returns the number of transactions that committed. */
+    long sendMessages() {
+      for (int step = 0; step < STEP_COUNT; step++) {
+        runStep();
+      }
+      fixture.settle();
+      fixture.checkReplicas();
+      return allClients.stream()
+          .flatMap(client -> client.messages.stream())
+          .filter(
+              message ->
+                  message instanceof ServerMessage.Reply reply
+                      && reply.result() instanceof Result.Returned)
+          .count();
+    }
+
+    private Sender openSession(int shard) {
+      TestClient client = new TestClient(fixture, shard, new SessionNonce(2, allClients.size()));
+      allClients.add(client);
+      client.attach();
+      BUNDLES.forEach(bundle -> client.sendMessage(new ClientMessage.InstallBundle(shard, bundle)));
+      return new Sender(client);
+    }
+
+    private void runStep() {
+      int index = random.nextInt(senders.size());
+      Sender sender = senders.get(index);
+      TestClient client = sender.client;
+      int shard = client.shard;
+      switch (random.nextInt(60)) {
+        case 0 -> {
+          client.sendMessage(new ClientMessage.CloseSession(shard));
+          senders.set(index, openSession(shard));
+        }
+        case 1 -> {
+          fixture.shards.get(shard).commit();
+          fixture.failOver(shard);
+          senders.forEach(other -> other.client.attach());
+        }
+        case 2 -> fixture.advanceTime(Duration.ofMillis(300));
+        case 3, 4 -> fixture.settle();
+        case 5 -> client.sendMessage(new ClientMessage.Abandon(shard, generateOldSequence(sender)));
+        case 6 -> {
+          SequenceRange range = new SequenceRange(generateNumber(), generateNumber());
+          client.sendMessage(new ClientMessage.Release(shard, List.of(range)));
+        }
+        case 7 -> {
+          List<WatchPosition> positions =
+              generateList(() -> new WatchPosition(choose(names), generateNumber()));
+          client.sendMessage(
+              new ClientMessage.Attach(
+                  shard, client.takeAttachId(), client.nonce, 0, 0, generateNumber(), positions));
+        }
+        case 8 -> client.read(choose(names));
+        case 9, 10, 11 -> sendRequest(client, generateOldSequence(sender));
+        case 12, 13, 14, 15 -> fixture.shards.get(shard).commit();
+        case 16, 17, 18, 19, 20, 21, 22, 23 -> {
+          for (int count = 0; count < 3 && !fixture.messagesInFlight.isEmpty(); count++) {
+            fixture.deliverMessage(fixture.messagesInFlight.removeFirst());
+          }
+        }
+        default -> sendRequest(client, sender.nextSequence++);
+      }
+    }
+
+    private void sendRequest(TestClient client, long sequence) {
+      long releaseBelow = random.nextInt(10) == 0 ? generateNumber() : 0;
+      client.sendMessage(
+          new ClientMessage.Request(
+              client.shard, sequence, releaseBelow, generateOperation(client.shard)));
+    }
+
+    private Operation generateOperation(int shard) {
+      ObjectName name = names.get(shard + SHARD_COUNT * random.nextInt(2));
+      return switch (random.nextInt(26)) {
+        case 0 -> new Operation.Watch(name);
+        case 1 -> new Operation.Unwatch(name);
+        case 2, 3 -> new Operation.CreateChannel(name, generateBuffer());
+        case 4 ->
+            random.nextBoolean()
+                ? new Operation.DeleteChannel(name)
+                : new Operation.CloseChannel(name, random.nextBoolean());
+        case 5, 6 -> new Operation.Put(name, VALUE);
+        case 7 -> new Operation.Offer(choose(names), VALUE);
+        case 8 -> new Operation.Reserve(name, random.nextBoolean());
+        case 9 -> new Operation.PutReserved(name, generateNumber(), VALUE);
+        case 10 -> new Operation.CancelReservation(name, generateNumber());
+        case 11, 12 -> new Operation.AddDemand(name, random.nextInt(3), (int) generateNumber());
+        case 13 -> new Operation.CancelDemand(name);
+        case 14 -> new Operation.Poll(name);
+        case 15 -> new Operation.AwaitValue(name);
+        case 16 -> new Operation.Ack(generateDelivery());
+        case 17, 18 -> new Operation.Nack(generateDelivery(), random.nextBoolean());
+        default -> generateTransaction();
+      };
+    }
+
+    private Operation generateTransaction() {
+      List<DeliveryId> deliveries = generateList(this::generateDelivery);
+      ObjectName key = choose(names);
+      ObjectName channel = choose(names);
+      int actions = random.nextInt(32);
+      BundleId bundleId = random.nextBoolean() ? null : BundleId.compute(choose(BUNDLES));
+      ScriptedEvaluator.Body body =
+          run -> {
+            if ((actions & 1) != 0) {
+              IntStream.range(0, deliveries.size()).forEach(run::acknowledge);
+            }
+            if ((actions & 2) != 0) {
+              run.put(channel, "p");
+            }
+            return switch (actions >> 2) {
+              case 0 -> run.delete(key);
+              case 1 -> run.setValidator(key);
+              default -> run.write(key, "w");
+            };
+          };
+      return new Operation.Transact(
+          fixture.evaluator.createCall(bundleId, body),
+          generateList(() -> choose(names)),
+          deliveries,
+          generateList(() -> choose(names)));
+    }
+
+    /** Returns a recent delivery to any session, its next attempt, or one that never existed. */
+    private DeliveryId generateDelivery() {
+      List<DeliveryId> known =
+          choose(senders).client.deliveries.stream().map(delivery -> delivery.id()).toList();
+      if (known.isEmpty() || random.nextInt(5) == 0) {
+        return new DeliveryId(choose(names), generateNumber(), random.nextInt(3));
+      }
+      DeliveryId id = choose(known.subList(Math.max(0, known.size() - 3), known.size()));
+      return new DeliveryId(id.channel(), id.valueId(), id.attempt() + random.nextInt(4) / 3);
+    }
+
+    private ChannelBuffer generateBuffer() {
+      ChannelBuffer.Kind kind = choose(List.of(ChannelBuffer.Kind.values()));
+      return new ChannelBuffer(
+          kind,
+          switch (kind) {
+            case UNBUFFERED -> 0;
+            case PROMISE -> 1;
+            default -> choose(List.of(1, 2, Integer.MAX_VALUE));
+          });
+    }
+
+    private long generateOldSequence(Sender sender) {
+      return sender.nextSequence - 1 - random.nextInt(6);
+    }
+
+    private long generateNumber() {
+      return random.nextInt(4) == 0
+          ? choose(List.of(Long.MIN_VALUE, -1L, 0L, (long) Integer.MAX_VALUE, Long.MAX_VALUE))
+          : random.nextInt(30);
+    }
+
+    private <T> List<T> generateList(Supplier<T> generator) {
+      return Stream.generate(generator).limit(random.nextInt(3)).toList();
+    }
+
+    private <T> T choose(List<T> elements) {
+      return elements.get(random.nextInt(elements.size()));
+    }
+  }
+}
