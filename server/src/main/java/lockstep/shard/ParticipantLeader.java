@@ -42,12 +42,16 @@ final class ParticipantLeader {
   /** Returns whether a key of {@code footprint} is released to a shard that is unreachable. */
   static boolean hasStuckKey(LeaderLog log, Footprint footprint) {
     for (Object key : footprint.listLockKeys()) {
-      KeyLock lock = log.state.claims.findLock(key);
-      if (lock != null && !log.context.isShardReachable(lock.getCoordinator())) {
+      if (isStuck(log, key)) {
         return true;
       }
     }
     return false;
+  }
+
+  static boolean isStuck(LeaderLog log, Object key) {
+    KeyLock lock = log.state.claims.findLock(key);
+    return lock != null && !log.context.isShardReachable(lock.getCoordinator());
   }
 
   List<ObjectName> findStuckKeys(int limit) {

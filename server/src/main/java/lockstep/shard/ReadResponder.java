@@ -45,7 +45,7 @@ final class ReadResponder {
   }
 
   private void delayRead(ClientEndpoint client, ClientMessage.Read read) {
-    if (tryStartWaiting(client, read)) {
+    if (tryStartWaiting(client, read, /* isKeyStuck= */ false)) {
       delayedReads.computeIfAbsent(client, unused -> new ArrayDeque<>()).add(read);
     }
   }
@@ -65,7 +65,7 @@ final class ReadResponder {
   private void startRead(ClientEndpoint client, ClientMessage.Read read) {
     if (!releaseWaiters.isReleased(read.name())) {
       answerRead(client, read);
-    } else if (tryStartWaiting(client, read)) {
+    } else if (tryStartWaiting(client, read, ParticipantLeader.isStuck(log, read.name()))) {
       releaseWaiters.addWaiter(
           read.name(),
           () -> {
@@ -79,13 +79,14 @@ final class ReadResponder {
     }
   }
 
-  private boolean tryStartWaiting(ClientEndpoint client, ClientMessage.Read read) {
-    boolean isShardFull = waitingCount >= MAX_WAITING_READS;
-    if (isShardFull || waitingCounts.getOrDefault(client, 0) >= MAX_WAITING_READS_PER_CLIENT) {
+  /** Reads of stuck keys wait for a whole outage, so they may use only half of each limit. */
+  private boolean tryStartWaiting(ClientEndpoint client, ClientMessage.Read read, boolean isKeyStuck) {
+    int divisor = isKeyStuck ? 2 : 1;
+    int clientCount = waitingCounts.getOrDefault(client, 0);
+    boolean isShardFull = waitingCount >= MAX_WAITING_READS / divisor;
+    if (isShardFull || clientCount >= MAX_WAITING_READS_PER_CLIENT / divisor) {
       String reason =
-          (isShardFull
-                  ? MAX_WAITING_READS + " reads"
-                  : MAX_WAITING_READS_PER_CLIENT + " reads of this client")
+          (isShardFull ? waitingCount + " reads" : clientCount + " reads of this client")
               + " already wait on shard "
               + log.state.shard
               + "; `lockstep status` lists the keys that are stuck";

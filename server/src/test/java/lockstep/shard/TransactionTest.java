@@ -346,6 +346,23 @@ class TransactionTest {
   }
 
   @Test
+  void readsOfStuckKeyLeaveCapacityForReadsOfOtherKeys() {
+    makeSecondKeyStuck();
+    TestClient reader = clients.get(1);
+    for (int count = 0; count < ReadResponder.MAX_WAITING_READS_PER_CLIENT; count++) {
+      reader.read(second);
+    }
+    ObjectName bystander = fixture.createName("bystander", 1);
+    holdCommands(LinkCommand.Apply.class);
+    clients.get(2).append("b", third, bystander);
+    fixture.settle();
+    long readId = reader.read(bystander);
+    fixture.releaseMessages();
+    fixture.failOver(0);
+    assertThat(reader.readValues.get(readId)).isEqualTo("b");
+  }
+
+  @Test
   void attemptQueuedBehindKeyThatBecomesStuckIsWithdrawn() {
     holdCommands(LinkCommand.Apply.class);
     client.append("t", first, second);
