@@ -80,7 +80,8 @@ final class ReadResponder {
   }
 
   /** Reads of stuck keys wait for a whole outage, so they may use only half of each limit. */
-  private boolean tryStartWaiting(ClientEndpoint client, ClientMessage.Read read, boolean isKeyStuck) {
+  private boolean tryStartWaiting(
+      ClientEndpoint client, ClientMessage.Read read, boolean isKeyStuck) {
     int divisor = isKeyStuck ? 2 : 1;
     int clientCount = waitingCounts.getOrDefault(client, 0);
     boolean isShardFull = waitingCount >= MAX_WAITING_READS / divisor;

@@ -2,7 +2,6 @@ package lockstep.shard;
 
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,10 +53,9 @@ final class WatchStreams {
   }
 
   void handleTick() {
-    for (Iterator<LeaderSession> iterator = laggingSessions.iterator(); iterator.hasNext(); ) {
-      LeaderSession session = iterator.next();
+    for (LeaderSession session : List.copyOf(laggingSessions)) {
       if (!isCongested(session)) {
-        iterator.remove();
+        laggingSessions.remove(session);
         sendMissedEvents(session, session.watchVersions);
       }
     }
@@ -70,6 +68,10 @@ final class WatchStreams {
   private void sendMissedEvents(LeaderSession session, Map<ObjectName, Long> versions) {
     for (WatchTable.Event event :
         log.state.watches.findEventsAfter(session.getId(), versions, log.state.objects)) {
+      if (isCongested(session)) {
+        laggingSessions.add(session);
+        return;
+      }
       sendEvent(session, event);
     }
   }

@@ -17,6 +17,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.Attach;
 import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -63,6 +64,46 @@ class ClientLimitsTest {
               .mapToObj(index -> atom.getValueAsync().thenApply(LARGE_VALUE::equals))
               .toList();
       assertThat(reads).allMatch(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void resumesWatchesWhoseMissedValuesExceedTheOutputLimit() throws Exception {
+    int atomCount = 72;
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setInProcess(false)
+                        .setNodeCount(1)
+                        .setShardCount(1)
+                        .addJvmOptions("-Xmx2g"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList());
+        ProtocolClient watcher = new ProtocolClient(cluster.getAddresses().get(0))) {
+      List<WatchPosition> positions = new ArrayList<>();
+      try (ProtocolClient earlier = new ProtocolClient(cluster.getAddresses().get(0))) {
+        earlier.send(List.of(createAttach(1, 1, 0)));
+        earlier.receive();
+        for (int sequence = 1; sequence <= atomCount; sequence++) {
+          AtomHandle<String> atom = client.atom("watched/" + sequence);
+          atom.create("");
+          earlier.send(
+              List.of(
+                  new ClientMessage.Request(0, sequence, 0, new Operation.Watch(atom.getName()))));
+          Result result = ((ServerMessage.Reply) earlier.receive()).result();
+          positions.add(new WatchPosition(atom.getName(), ((Result.Watching) result).version()));
+        }
+      }
+      for (WatchPosition position : positions) {
+        client.<String>atom(position.name().toString()).update(value -> "x".repeat(4_000_000));
+      }
+      watcher.send(List.of(new Attach(0, 2, new SessionNonce(1, 1), 0, 0, 0, positions)));
+      assertThat(watcher.receive()).isInstanceOf(ServerMessage.Attached.class);
+      List<ObjectName> names = new ArrayList<>();
+      while (names.size() < atomCount) {
+        names.add(((ServerMessage.WatchEvent) watcher.receive()).name());
+      }
+      assertThat(names).doesNotHaveDuplicates();
     }
   }
 
