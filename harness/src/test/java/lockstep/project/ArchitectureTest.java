@@ -71,6 +71,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheStateMachineUsesTheLeaderClasses() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("lockstep.shard.leader", "lockstep.shard.machine")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("lockstep.shard.leader")
+        .check(CLASSES);
+  }
+
+  @Test
   void sansIoPackagesDoNotUseClojure() {
     noClasses()
         .that()

@@ -71,42 +71,42 @@ final class PlantedBugs {
             }"""),
         new PlantedBug(
             "an abandon answers \"not applied\" for a request that took effect",
-            "shard.RequestAdmission",
+            "shard.leader.RequestAdmission",
             "} else { resendResult(state, sequence); } return true;",
             "} else { gateway.sendResult(state, sequence, NOT_APPLIED); } return true;"),
         new PlantedBug(
             "a read ignores a key that is released to a coordinator",
-            "shard.ReadResponder",
+            "shard.leader.ReadResponder",
             "if (!releaseWaiters.isReleased(read.name())) {",
             "if (true) {"),
         new PlantedBug(
             "a read waits for only one of the attempts that share a key",
-            "shard.ReleaseWaiters",
+            "shard.leader.ReleaseWaiters",
             "lock != null && lock.isHeldSince(waiter.releaseCount)",
             "false"),
         new PlantedBug(
             "an attempt ignores the writes of others that share its keys",
-            "shard.RemoteWrites",
+            "shard.leader.RemoteWrites",
             "entry.commandCount > receivedCount ?",
             "false ?"),
         new PlantedBug(
             "an attempt prefers its coordinator's last write to a newer report",
-            "shard.RemoteWrites",
+            "shard.leader.RemoteWrites",
             "entry.commandCount > receivedCount ?",
             "entry.commandCount > 0 ?"),
         new PlantedBug(
             "a coordinator ignores recalls",
-            "shard.CoordinatorLeader",
+            "shard.leader.CoordinatorLeader",
             "part.isRecalled = true;",
             ""),
         new PlantedBug(
             "a coordinator accepts values from before Yield",
-            "shard.CoordinatorLeader",
+            "shard.leader.CoordinatorLeader",
             "|| report.receivedCount() < part.commandCount",
             ""),
         new PlantedBug(
             "a transaction acknowledges a revoked delivery",
-            "shard.TransactionView",
+            "shard.leader.TransactionView",
             "return !state.channels.isDeliveryValid(delivery);",
             "return false;"),
         new PlantedBug(
@@ -132,7 +132,7 @@ final class PlantedBugs {
             }"""),
         new PlantedBug(
             "a new leader grants takers no timeout",
-            "shard.SessionGateway",
+            "shard.leader.SessionGateway",
             "measureSilence(session, nowNanos) > timeout.toNanos()",
             "(session.client == null || measureSilence(session, nowNanos) > timeout.toNanos())"),
         new PlantedBug(

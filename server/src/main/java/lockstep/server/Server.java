@@ -16,7 +16,7 @@ import lockstep.monitoring.MonitoringServer;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
 import lockstep.sandbox.SandboxEvaluator;
-import lockstep.shard.ShardStateMachineFactory;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.storage.FileDisk;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;

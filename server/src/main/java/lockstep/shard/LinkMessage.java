@@ -62,7 +62,7 @@ public sealed interface LinkMessage {
   @Tag(5)
   record Refused(long receivedCount, long attemptId) implements Report {}
 
-  /** The released values exceed {@link Limits#MAX_TRANSACTION_BYTES}. */
+  /** The released values exceed {@link lockstep.protocol.Limits#MAX_TRANSACTION_BYTES}. */
   @Tag(6)
   record Oversized(long receivedCount, long attemptId) implements Report {}
 
@@ -97,7 +97,7 @@ public sealed interface LinkMessage {
   /** What an attempt may read on a participant. Only its coordinator can change the objects. */
   record ReleasedValues(
       List<KeyState> objects, List<DeliveryId> revokedDeliveries, List<Reservation> reservations) {
-    long countBytes() {
+    public long countBytes() {
       long byteCount = 0;
       for (KeyState key : objects) {
         byteCount += key.countBytes();
@@ -108,7 +108,7 @@ public sealed interface LinkMessage {
 
   /** The object called {@code name}, or null if none exists. */
   record KeyState(ObjectName name, @Nullable StoredObject object) {
-    int countBytes() {
+    public int countBytes() {
       return object == null ? 0 : object.countBytes();
     }
   }

@@ -12,6 +12,7 @@ import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.wire.Codec;
 
 /** Shards on an in-memory network, with a manual clock. */

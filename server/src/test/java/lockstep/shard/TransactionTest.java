@@ -13,6 +13,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.KeyLoad;
+import lockstep.shard.leader.ReadResponder;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.ObjectWrite;

@@ -19,7 +19,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.ShardOptions;
-import lockstep.shard.ShardStateMachineFactory;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.environment.Scheduler;

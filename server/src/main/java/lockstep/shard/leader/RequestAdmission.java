@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
@@ -7,6 +7,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.shard.ClientEndpoint;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;

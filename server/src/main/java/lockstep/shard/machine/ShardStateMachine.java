@@ -1,8 +1,14 @@
-package lockstep.shard;
+package lockstep.shard.machine;
 
 import java.util.List;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.BundleId;
+import lockstep.shard.LeaderContext;
+import lockstep.shard.ShardLeader;
+import lockstep.shard.ShardOptions;
+import lockstep.shard.ShardStatistics;
+import lockstep.shard.StateMachine;
+import lockstep.shard.leader.Leader;
 import lockstep.shard.link.Link;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;

@@ -1,10 +1,11 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
 
 /** Answers the probes of parked transactions, and remembers those that wait for a full channel. */

@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +22,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;

@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +18,8 @@ import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.KeyLoad;
+import lockstep.shard.ClientEndpoint;
+import lockstep.shard.ShardOptions;
 import lockstep.shard.channel.Taker;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;

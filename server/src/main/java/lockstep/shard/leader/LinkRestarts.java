@@ -1,5 +1,6 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
+import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.state.Command;
 

@@ -1,8 +1,9 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Link;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;

@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -8,6 +8,7 @@ import java.util.Map;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.ClientEndpoint;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.util.List;
 import java.util.Map;
@@ -8,6 +8,7 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;

@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSet;

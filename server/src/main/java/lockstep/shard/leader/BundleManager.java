@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,16 +11,17 @@ import java.util.Map;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.state.Command;
 
 /** Installs, loads, fetches and evicts the bundles of a shard. */
-final class BundleManager {
+public final class BundleManager {
   /** Bounds on the bundles that no validator uses; beyond them the least recently used go. */
-  static final int MAX_UNREFERENCED_BUNDLES = 1024;
+  public static final int MAX_UNREFERENCED_BUNDLES = 1024;
 
   static final long MAX_UNREFERENCED_BYTES = 64 << 20;
-  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+  public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
 
   private static final long SWEEP_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long FETCH_TIMEOUT_NANOS = Duration.ofMillis(250).toNanos();

@@ -1,8 +1,11 @@
-package lockstep.shard;
+package lockstep.shard.machine;
 
 import java.io.IOException;
 import java.io.InputStream;
 import lockstep.evaluation.Evaluator;
+import lockstep.shard.ShardOptions;
+import lockstep.shard.StateMachine;
+import lockstep.shard.StateMachineFactory;
 import lockstep.shard.state.ShardState;
 
 /** Creates the production state machines. */

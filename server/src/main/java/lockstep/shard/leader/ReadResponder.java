@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -7,14 +7,15 @@ import java.util.Map;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.ClientEndpoint;
 
 /**
  * Answers reads. A read waits while its key is released to another shard, and while its client has
  * not read the earlier replies, because each reply holds a copy of the value.
  */
-final class ReadResponder {
+public final class ReadResponder {
   static final int MAX_WAITING_READS = 262_144;
-  static final int MAX_WAITING_READS_PER_CLIENT = 16_384;
+  public static final int MAX_WAITING_READS_PER_CLIENT = 16_384;
 
   private final LeaderLog log;
   private final ReleaseWaiters releaseWaiters;

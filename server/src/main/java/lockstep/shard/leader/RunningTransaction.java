@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -15,6 +15,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.ServerMessage.KeyLoad;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;

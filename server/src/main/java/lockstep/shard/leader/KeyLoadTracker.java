@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -10,6 +10,7 @@ import java.util.List;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.KeyLoad;
+import lockstep.shard.LeaderContext;
 
 /**
  * Estimates how many attempts use each key of this shard, so that clients can send a transaction to

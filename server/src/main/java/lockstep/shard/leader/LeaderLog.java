@@ -1,6 +1,7 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.util.ArrayDeque;
+import lockstep.shard.LeaderContext;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.WireWriter;

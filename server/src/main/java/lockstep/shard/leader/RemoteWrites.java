@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.state.ShardState;
 
 /**

@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.state.Command;

@@ -1,9 +1,10 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.function.Predicate;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -7,6 +7,11 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
+import lockstep.shard.ClientEndpoint;
+import lockstep.shard.LeaderContext;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.ShardLeader;
+import lockstep.shard.ShardOptions;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.inspection.KeySampler;
@@ -18,7 +23,7 @@ import lockstep.shard.transaction.Claim;
 import lockstep.shard.transaction.ClaimTable;
 
 /** Routes the inputs of one term to the components that handle them. */
-final class Leader implements ShardLeader {
+public final class Leader implements ShardLeader {
   private final LeaderLog log;
   private final KeyLoadTracker loads;
   private final KeyScheduler scheduler;
@@ -37,7 +42,8 @@ final class Leader implements ShardLeader {
   private final LinkRestarts linkRestarts;
   private boolean isStarted;
 
-  Leader(ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
+  public Leader(
+      ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
     log = new LeaderLog(state, context);
     loads = new KeyLoadTracker(context);
     scheduler = new KeyScheduler(log, new SchedulerEvents());

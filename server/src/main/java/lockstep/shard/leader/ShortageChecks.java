@@ -1,4 +1,4 @@
-package lockstep.shard;
+package lockstep.shard.leader;
 
 import java.util.Map;
 import lockstep.cluster.Shortage;
