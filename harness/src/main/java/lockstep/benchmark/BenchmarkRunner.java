@@ -19,11 +19,13 @@ import java.util.stream.IntStream;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.report.BenchmarkResult;
+import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
 import lockstep.local.LocalCluster;
+import lockstep.transport.CredentialRole;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one machine through a run: cluster, data, load, faults and audit. */
@@ -35,6 +37,7 @@ final class BenchmarkRunner {
   private static final Set<String> MACHINE_SETTINGS =
       Set.of(
           "servers",
+          "credential",
           "machine-index",
           "client-cores",
           "worker-jvm-option",
@@ -131,17 +134,22 @@ final class BenchmarkRunner {
       String name, Map<String, String> settings, LoadSettings load, RunResources resources)
       throws Exception {
     Path directory = resources.createDirectory(run.workDirectory, run.keepsFiles);
-    String servers = clusterOptions.servers;
-    if (servers == null) {
+    ClusterAccess access;
+    if (clusterOptions.servers == null) {
       log.printf("starting %d servers%n", clusterOptions.nodeCount);
       cluster = resources.add(clusterOptions.startCluster(directory.resolve("cluster")));
-      servers = cluster.getServerList();
+      access =
+          new ClusterAccess(
+              cluster.getServerList(),
+              Objects.toString(cluster.getCredentialFile(CredentialRole.CLIENT), null));
+    } else {
+      access = new ClusterAccess(clusterOptions.servers, clusterOptions.credentialFile);
     }
     clusterOptions.pinClients();
     String runId =
         Objects.requireNonNullElse(run.runId, UUID.randomUUID().toString().substring(0, 8));
     Machines machines =
-        resources.add(new Machines(servers, run.prefix, runId, run.machineIndex, run.machineCount));
+        resources.add(new Machines(access, run.prefix, runId, run.machineIndex, run.machineCount));
     Map<String, String> sharedSettings = new TreeMap<>(settings);
     sharedSettings.keySet().removeAll(MACHINE_SETTINGS);
     List<String> commands = machines.exchange("settings", name + " " + sharedSettings);
@@ -155,7 +163,7 @@ final class BenchmarkRunner {
     long proposedSeed =
         run.seed != null ? run.seed : ThreadLocalRandom.current().nextLong(1L << 48);
     long seed = machines.exchange("seed", proposedSeed).get(0);
-    return new RunContext(servers, run.prefix, seed, load, machines, directory, log);
+    return new RunContext(access, run.prefix, seed, load, machines, directory, log);
   }
 
   private void runConcurrently(RunMonitor monitor, List<Threads.Task> tasks) throws Exception {

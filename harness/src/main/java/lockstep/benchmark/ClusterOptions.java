@@ -24,6 +24,15 @@ final class ClusterOptions {
       description = "Use this cluster instead of starting one.")
   @Nullable String servers;
 
+  @Option(
+      names = "--credential",
+      paramLabel = "FILE",
+      description = "The client credential for a cluster at --servers that uses TLS.")
+  @Nullable String credentialFile;
+
+  @Option(names = "--tls", description = "Start the cluster with mutual TLS.")
+  boolean usesTls;
+
   @Option(names = "--nodes", paramLabel = "N", description = "Servers to start (default 3).")
   int nodeCount = 3;
 
@@ -50,6 +59,11 @@ final class ClusterOptions {
   Map<String, String> serverProperties = new LinkedHashMap<>();
 
   void validate() {
+    requireOption(
+        servers == null || !usesTls, "--tls cannot be used with --servers: use --credential FILE");
+    requireOption(
+        servers != null || credentialFile == null,
+        "--credential needs --servers: use --tls to start a cluster with TLS");
     requireOption(nodeCount >= 1, "--nodes must be at least 1");
     requireOption(
         shardCount >= 1 && shardCount <= Limits.MAX_SHARD_COUNT,
@@ -75,6 +89,9 @@ final class ClusterOptions {
         new LocalClusterOptions(directory).setNodeCount(nodeCount).setShardCount(shardCount);
     if (!serverCores.isEmpty()) {
       options.setCommandPrefix(node -> List.of("taskset", "-c", serverCores.get(node)));
+    }
+    if (usesTls) {
+      options.enableTls();
     }
     serverJvmOptions.forEach(options::addJvmOptions);
     serverProperties.forEach(options::setProperty);

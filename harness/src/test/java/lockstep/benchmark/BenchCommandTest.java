@@ -76,6 +76,15 @@ class BenchCommandTest {
     assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(50);
   }
 
+  @Test
+  void workersConnectToStartedClusterWithTls() {
+    BenchRun run =
+        BenchRun.execute(
+            SMALL_DISPATCH + " --tls --nodes 1 --shards 2 --warmup-s 0 --duration-s 1 --json",
+            "--work-dir=" + directory);
+    assertThat(run.assertExitCode(0).parseResult().get("audit").getAsString()).isEqualTo("ok");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "hot-counter --rate 0, --rate must be",
@@ -84,6 +93,7 @@ class BenchCommandTest {
     "dispatch --kill-server-at 0, cannot be used with --servers",
     "dispatch --rate 10 --in-flight 10, not both",
     "dispatch --clients 2, --clients must provide",
+    "zipf --tls, use --credential FILE",
     "zipf --machine-count 2, needs --run-id",
     "zipf --report missing/report.html, does not exist"
   })

@@ -38,6 +38,7 @@ import lockstep.benchmark.dispatch.DispatchState;
 import lockstep.benchmark.dispatch.Task;
 import lockstep.benchmark.workload.Bulk;
 import lockstep.benchmark.workload.ClojureApi;
+import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
@@ -107,7 +108,7 @@ class BackupUnderLoadTest {
   void backupNeverHasAWriteWithoutThoseThatPrecededIt() throws Exception {
     List<String> names = IntStream.range(0, 6).mapToObj(index -> "counter/" + index).toList();
     try (TestCluster cluster = TestCluster.start();
-        Closeable client = ClojureApi.connect(cluster.getServerList())) {
+        Closeable client = ClojureApi.connect(new ClusterAccess(cluster.getServerList()))) {
       IFn round = (IFn) ClojureApi.loadFunction(SUPPORT, "create-round").invoke(client, names);
       CompletableFuture<?> writer = runUntilStopped(round);
       Set<Long> observedValues = new HashSet<>();
@@ -172,8 +173,8 @@ class BackupUnderLoadTest {
     Set<Long> appliedBeforeBackup;
     long clusterId;
     try (TestCluster cluster = startCluster(options -> {});
-        Closeable producerClient = ClojureApi.connect(cluster.getServerList());
-        Closeable workerClient = ClojureApi.connect(cluster.getServerList())) {
+        Closeable producerClient = ClojureApi.connect(new ClusterAccess(cluster.getServerList()));
+        Closeable workerClient = ClojureApi.connect(new ClusterAccess(cluster.getServerList()))) {
       clusterId = cluster.getStatus().descriptor().clusterId();
       DispatchProducer producer = createProducer(producerClient);
       loadData(producer);
@@ -199,7 +200,7 @@ class BackupUnderLoadTest {
     }
     BackupFile backup = BackupFile.verify(file);
     try (TestCluster restored = startCluster(options -> options.setBackup(backup));
-        Closeable client = ClojureApi.connect(restored.getServerList())) {
+        Closeable client = ClojureApi.connect(new ClusterAccess(restored.getServerList()))) {
       assertThat(restored.getStatus().descriptor().clusterId()).isNotEqualTo(clusterId);
       Set<Long> pendingIds = takePendingIds(restored, client);
       assertThat(pendingIds).isNotEmpty().doesNotContainAnyElementsOf(appliedBeforeBackup);

@@ -60,7 +60,7 @@ public final class DispatchWorkload implements Workload {
   public void prepare() throws IOException, InterruptedException, ExecutionException {
     workers.start(context, plan, channelNames);
     int producerCount = DispatchSettings.countProducers(context.load().clientCount());
-    clients.addAll(ClojureApi.connectAll(context.servers(), machines.getShare(producerCount)));
+    clients.addAll(ClojureApi.connectAll(context.access(), machines.getShare(producerCount)));
     for (Closeable client : clients) {
       producers.add(
           (DispatchProducer)

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.benchmark.workload.ClojureApi;
+import lockstep.benchmark.workload.ClusterAccess;
 
 /**
  * A worker process of the dispatch job. It prints {@link #READY_LINE} once its consumers run, and
@@ -18,7 +19,7 @@ public final class WorkerMain {
 
   /** The process's argument, as JSON. It has one client per element of {@code channelsByClient}. */
   record Assignment(
-      String servers,
+      ClusterAccess access,
       String prefix,
       DispatchSettings settings,
       List<List<String>> channelsByClient,
@@ -42,7 +43,7 @@ public final class WorkerMain {
     List<Closeable> clients = new ArrayList<>();
     List<Closeable> consumers = new ArrayList<>();
     for (List<String> channels : assignment.channelsByClient()) {
-      Closeable client = ClojureApi.connect(assignment.servers());
+      Closeable client = ClojureApi.connect(assignment.access());
       clients.add(client);
       for (String channel : channels) {
         consumers.add(

@@ -43,7 +43,7 @@ final class WorkerProcesses implements AutoCloseable {
       processes.add(
           startProcess(
               new WorkerMain.Assignment(
-                  context.servers(),
+                  context.access(),
                   context.prefix(),
                   plan.getSettings(),
                   share,

@@ -48,7 +48,7 @@ public final class OperationWorkload implements Workload {
   @Override
   public void prepare() throws InterruptedException, ExecutionException {
     int clientCount = context.machines().getShare(context.load().clientCount());
-    clients.addAll(ClojureApi.connectAll(context.servers(), clientCount));
+    clients.addAll(ClojureApi.connectAll(context.access(), clientCount));
     operation.load(List.copyOf(clients));
   }
 

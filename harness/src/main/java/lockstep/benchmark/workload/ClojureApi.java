@@ -17,15 +17,18 @@ public final class ClojureApi {
     return Clojure.var(namespace, name);
   }
 
-  public static Closeable connect(String servers) {
-    return (Closeable) loadFunction("lockstep.core", "connect").invoke(servers);
+  public static Closeable connect(ClusterAccess access) {
+    Object options =
+        Clojure.var("clojure.core", "hash-map")
+            .invoke(Clojure.read(":tls"), access.credentialFile());
+    return (Closeable) loadFunction("lockstep.core", "connect").invoke(access.servers(), options);
   }
 
   /** Returns {@code clientCount} clients, each with its own connections and sessions. */
-  public static List<Closeable> connectAll(String servers, int clientCount) {
+  public static List<Closeable> connectAll(ClusterAccess access, int clientCount) {
     List<Closeable> clients = new ArrayList<>();
     while (clients.size() < clientCount) {
-      clients.add(connect(servers));
+      clients.add(connect(access));
     }
     return clients;
   }

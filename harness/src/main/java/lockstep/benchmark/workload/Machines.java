@@ -30,11 +30,11 @@ public final class Machines implements Closeable {
   private final Object coordination;
 
   /** Joins the run {@code runId} as machine {@code index} of {@code count}. */
-  public Machines(String servers, String prefix, String runId, int index, int count) {
+  public Machines(ClusterAccess access, String prefix, String runId, int index, int count) {
     this.runId = runId;
     this.index = index;
     this.count = count;
-    client = ClojureApi.connect(servers);
+    client = ClojureApi.connect(access);
     coordination = getFunction("join!").invoke(client, prefix + runId, (long) index);
   }
 

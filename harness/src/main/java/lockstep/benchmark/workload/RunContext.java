@@ -6,14 +6,13 @@ import java.nio.file.Path;
 /**
  * What a {@link Workload} runs against.
  *
- * @param servers comma-separated addresses
  * @param prefix the start of every object name that the workload uses
  * @param seed the same on every machine
  * @param directory holds the run's temporary files
  * @param log receives progress
  */
 public record RunContext(
-    String servers,
+    ClusterAccess access,
     String prefix,
     long seed,
     LoadSettings load,

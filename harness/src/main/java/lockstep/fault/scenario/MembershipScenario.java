@@ -16,6 +16,7 @@ import lockstep.benchmark.dispatch.DispatchWorkload;
 import lockstep.benchmark.measurement.IntervalSummary;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
+import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
@@ -92,10 +93,11 @@ public final class MembershipScenario implements Scenario {
   private static Workload createDispatchJob(ScenarioRun run, String servers, LoadSettings load) {
     ScenarioSettings settings = run.getSettings();
     String prefix = "dispatch/";
-    Machines machines = run.addResource(new Machines(servers, prefix, "membership", 0, 1));
+    ClusterAccess access = new ClusterAccess(servers);
+    Machines machines = run.addResource(new Machines(access, prefix, "membership", 0, 1));
     return new DispatchWorkload(
         new RunContext(
-            servers,
+            access,
             prefix,
             settings.seed(),
             load,
