@@ -132,9 +132,7 @@ final class PlantedBugs {
             }"""),
         new PlantedBug(
             "a new leader grants takers no timeout",
-            "shard.leader.SessionGateway",
-            "measureSilence(session, nowNanos) > timeout.toNanos()",
-            "(session.client == null || measureSilence(session, nowNanos) > timeout.toNanos())"),
+            "shard.leader.SessionExpiry", "long silenceNanos = measureSilence(session); if (silenceNanos <=", "long silenceNanos = session.client == null ? Long.MAX_VALUE : measureSilence(session); if (silenceNanos <="),
         new PlantedBug(
             "a snapshot omits locks",
             "shard.transaction.ClaimTable",

@@ -1,5 +1,7 @@
 package lockstep.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,8 +138,48 @@ class ChannelTest {
     assertThat(worker.call(new Operation.Ack(worker.deliveries.get(0).id()))).isEqualTo(DONE);
   }
 
-  @Test
-  void pauseOfTheServerExpiresNoTaker() {
+  @ParameterizedTest
+@ValueSource(ints = {2100, 3000, 4900})
+void frozenTakerExpiresThoughEveryLeaderLastsLessThanTheTimeout(int termMillis) {
+createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
+worker.demand(channel, 1);
+otherWorker.demand(channel, 1);
+worker.connection.freeze();
+for (int elapsedMillis = 50; elapsedMillis <= 8000; elapsedMillis += 50) {
+fixture.advanceTime(Duration.ofMillis(50));
+if (elapsedMillis % termMillis == 0) { fixture.failOver(0); otherWorker.attach(); }
+if (elapsedMillis == 7000) { assertThat(otherWorker.deliveries).isEmpty(); }
+}
+fixture.advanceTime(Duration.ofSeconds(1));
+assertThat(otherWorker.getDeliveredValues()).containsExactly("a"); worker.attach(); producer.attach(); }
+
+@Test void takerThatIsHeardInEveryOtherTermKeepsItsValue() {
+createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
+worker.demand(channel, 1);
+for (int round = 0; round < 10; round++) {
+worker.connection.freeze();
+fixture.advanceTime(Duration.ofMillis(2500));
+fixture.failOver(0);
+fixture.advanceTime(Duration.ofMillis(4400));
+// The term ends before its next tick.
+worker.attach();
+fixture.settle();
+fixture.failOver(0); } worker.attach(); assertThat(shard.getStatistics().heldDeliveryCount()).isOne();
+}
+
+@Test
+void termsTooShortToFindTheLeaderDoNotCountAsSilence() {
+createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
+worker.demand(channel, 1);
+for (int term = 0; term < 20; term++) {
+fixture.failOver(0);
+fixture.advanceTime(Duration.ofSeconds(2));
+}
+worker.attach();
+assertThat(shard.getStatistics().heldDeliveryCount()).isOne();
+}
+
+@Test void pauseOfTheServerExpiresNoTaker() {
     createChannel(ChannelBuffer.Kind.FIXED, 8, "a");
     worker.demand(channel, 1);
     worker.connection.freeze();
@@ -155,9 +197,12 @@ class ChannelTest {
     long oldEpoch = worker.takerEpoch;
     long startBytes = shard.logBytes;
     worker.connection.freeze();
-    fixture.advanceTime(Duration.ofSeconds(5));
-    assertThat(shard.logBytes).isEqualTo(startBytes);
-    fixture.advanceTime(Duration.ofMillis(50));
+    fixture.advanceTime(Duration.ofSeconds(2)); assertThat(shard.logBytes).isEqualTo(startBytes);
+fixture.advanceTime(Duration.ofSeconds(3));
+assertThat(worker.takerEpoch).isEqualTo(oldEpoch);
+assertThat(shard.logBytes - startBytes).as("six SetSilence commands").isEqualTo(6 * 4);
+startBytes = shard.logBytes;
+fixture.advanceTime(Duration.ofMillis(50));
     assertThat(shard.logBytes - startBytes).isEqualTo(2);
     assertThat(worker.takerEpoch).isEqualTo(oldEpoch + 1);
     worker.call(new Operation.AddDemand(channel, oldEpoch, 1));

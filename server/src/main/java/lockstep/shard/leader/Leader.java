@@ -27,7 +27,7 @@ public final class Leader implements ShardLeader {
   private final LeaderLog log;
   private final KeyLoadTracker loads;
   private final KeyScheduler scheduler;
-  private final SessionGateway gateway;
+  private final SessionGateway gateway; private final SessionExpiry expiry;
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
   private final ReadResponder reads;
@@ -47,7 +47,7 @@ public final class Leader implements ShardLeader {
     log = new LeaderLog(state, context);
     loads = new KeyLoadTracker(context);
     scheduler = new KeyScheduler(log, new SchedulerEvents());
-    gateway = new SessionGateway(log, options, loads);
+    gateway = new SessionGateway(log, loads); expiry = new SessionExpiry(log, gateway, options);
     bundles = new BundleManager(log, evaluator);
     releaseWaiters = new ReleaseWaiters(log);
     reads = new ReadResponder(log, releaseWaiters);
@@ -144,7 +144,7 @@ public final class Leader implements ShardLeader {
   public void handleTick() {
     startTerm();
     loads.handleTick();
-    gateway.handleTick();
+    expiry.handleTick(); gateway.handleTick();
     watches.handleTick();
     reads.handleTick();
     bundles.handleTick();

@@ -1,5 +1,6 @@
 package lockstep.shard.leader;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -25,7 +26,7 @@ import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;
 import org.jspecify.annotations.Nullable;
 
-/** Binds sessions to connections, sends their outputs, and expires the silent ones. */
+/** Binds sessions to connections and sends their outputs. */
 final class SessionGateway {
   static final int MAX_SESSIONS = 65_536;
   static final int MAX_SESSIONS_PER_HOST = 8192;
@@ -33,18 +34,11 @@ final class SessionGateway {
   /** The number of ticks in which every session is checked once. */
   private static final int SWEEP_TICK_COUNT = 32;
 
-  /** A longer gap between ticks means that this process, not its clients, was paused. */
-  private static final long MAX_TICK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** Session timeouts of silence, summed over all leaders, after which a session expires. */
-  private static final int MAX_TOTAL_TIMEOUT_COUNT = 2;
-
-  /** Silence is logged in steps of this fraction of the session timeout. */
-  private static final int SILENCE_STEP_DIVISOR = 32;
+  
 
   private final LeaderLog log;
   private final KeyLoadTracker loads;
-  private final ShardOptions options;
+  
   private final Long2ObjectLinkedOpenHashMap<LeaderSession> sessions =
       new Long2ObjectLinkedOpenHashMap<>();
   private final IdentityHashMap<ClientEndpoint, LeaderSession> sessionsByClient =
@@ -54,23 +48,14 @@ final class SessionGateway {
   private final Set<ClientEndpoint> notifiedClients = new LinkedHashSet<>();
 
   private final Map<String, Integer> sessionCountsByHost = new HashMap<>();
-  private final long silenceStepNanos;
-  private long graceStartNanos;
-  private long lastTickNanos;
+  
 
-  SessionGateway(LeaderLog log, ShardOptions options, KeyLoadTracker loads) {
+  SessionGateway(LeaderLog log, KeyLoadTracker loads) {
     this.loads = loads;
     this.log = log;
-    this.options = options;
-    // A live client is never silent for the taker timeout, so it causes no log entry.
-    silenceStepNanos =
-        Math.max(
-            options.takerTimeout().toNanos(),
-            options.sessionTimeout().toNanos() / SILENCE_STEP_DIVISOR);
-    graceStartNanos = log.context.nanoTime();
-    lastTickNanos = graceStartNanos;
+    
     for (Session session : log.state.sessions.getSessions()) {
-      sessions.put(session.getId(), new LeaderSession(session, graceStartNanos));
+      sessions.put(session.getId(), new LeaderSession(session, log.context.nanoTime()));
     }
   }
 
@@ -92,7 +77,7 @@ final class SessionGateway {
     if (session == null && notifiedClients.add(client)) {
       log.context.sendToClient(client, new ServerMessage.Detached(log.state.shard, 0, null));
     }
-    return session != null && session.isAttached ? session : null;
+    if (session == null || !session.isAttached) { return null; } clearSilence(session); return session;
   }
 
   /** Returns the session that {@code attach} has bound, or null if it was refused. */
@@ -122,7 +107,7 @@ final class SessionGateway {
     sessionsByClient.put(client, session);
     session.client = client;
     session.attachId = attach.attachId();
-    session.isAttached = true;
+    session.isAttached = true; clearSilence(session);
     long takerEpoch = log.state.channels.getTakerEpoch(session.getId());
     sendMessage(
         session, new ServerMessage.Attached(shard, attach.attachId(), session.getId(), takerEpoch));
@@ -213,17 +198,15 @@ final class SessionGateway {
     }
   }
 
-  void handleTick() {
-    long nowNanos = log.context.nanoTime();
-    if (nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS) {
-      graceStartNanos = nowNanos;
-    }
-    lastTickNanos = nowNanos;
-    expireTakers(nowNanos);
-    for (int count = countSweptPerTick(sessions.size()); count > 0; count--) {
-      checkSilence(sessions.getAndMoveToLast(sessions.firstLongKey()), nowNanos);
-    }
-    for (int count = countSweptPerTick(notifiedClients.size()); count > 0; count--) {
+  /** Resets the logged silence of {@code session}, whose client has been heard. */
+void clearSilence(LeaderSession session) {
+if (session.session.getSilenceMillis() > 0) { log.appendCommand(new Command.SetSilence(session.getId(), 0)); } }
+
+/** Passes one tick's share of the sessions to {@code visitor}, which may close them. */
+void sweepSessions(Consumer<LeaderSession> visitor) {
+for (int count = countSweptPerTick(sessions.size()); count > 0; count--) { visitor.accept(sessions.getAndMoveToLast(sessions.firstLongKey())); } }
+
+void handleTick() { for (int count = countSweptPerTick(notifiedClients.size()); count > 0; count--) {
       ClientEndpoint client = notifiedClients.iterator().next();
       notifiedClients.remove(client);
       if (client.isOpen()) {
@@ -232,49 +215,9 @@ final class SessionGateway {
     }
   }
 
-  /**
-   * Each leader grants a session a full timeout. That alone would never expire one on a shard whose
-   * leader changes more often, so the silence is also summed in the log.
-   */
-  private void checkSilence(LeaderSession session, long nowNanos) {
-    long silenceNanos = measureSilence(session, nowNanos);
-    long unloggedNanos = Math.min(silenceNanos, nowNanos - session.silenceLoggedNanos);
-    long loggedMillis = session.session.getSilenceMillis();
-    if (silenceNanos > options.sessionTimeout().toNanos()) {
-      closeSession(session);
-    } else if (loggedMillis > 0 && session.getActivityNanos() - session.silenceLoggedNanos > 0) {
-      log.appendCommand(new Command.SetSilence(session.getId(), 0));
-    } else if (unloggedNanos > silenceStepNanos) {
-      long totalMillis = loggedMillis + Duration.ofNanos(unloggedNanos).toMillis();
-      session.silenceLoggedNanos = nowNanos;
-      if (totalMillis > MAX_TOTAL_TIMEOUT_COUNT * options.sessionTimeout().toMillis()) {
-        closeSession(session);
-      } else {
-        log.appendCommand(new Command.SetSilence(session.getId(), totalMillis));
-      }
-    }
-  }
-
   private static int countSweptPerTick(int size) {
     return (size + SWEEP_TICK_COUNT - 1) / SWEEP_TICK_COUNT;
   }
 
-  private void expireTakers(long nowNanos) {
-    LongList expiredIds = new LongArrayList();
-    for (Taker taker : log.state.channels.getTakers()) {
-      LeaderSession session = sessions.get(taker.getSessionId());
-      boolean isClosed = session.client != null && !session.client.isOpen();
-      Duration timeout = isClosed ? options.reconnectTimeout() : options.takerTimeout();
-      if (measureSilence(session, nowNanos) > timeout.toNanos() && taker.hasExpirableState()) {
-        expiredIds.add(taker.getSessionId());
-      }
-    }
-    for (long sessionId : expiredIds.toLongArray()) {
-      log.appendCommand(new Command.ExpireTaker(sessionId));
-    }
-  }
-
-  private long measureSilence(LeaderSession session, long nowNanos) {
-    return Math.min(nowNanos - session.getActivityNanos(), nowNanos - graceStartNanos);
-  }
+  
 }

@@ -1,0 +1,116 @@
+package lockstep.shard.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
+import lockstep.shard.ShardOptions;
+import lockstep.shard.channel.Taker;
+import lockstep.shard.state.Command;
+
+/**
+ * Expires silent takers and sessions. Each leader measures silence from the start of its term. That
+ * alone would expire nothing on a shard whose leader keeps changing, so the silence is also summed
+ * in the log, until the client is heard again.
+ */
+final class SessionExpiry {
+  /**
+   * Silence that a live client does not reach: two heartbeat intervals, and the time to find a new
+   * leader. No leader logs or acts on the sum before it has measured this much itself.
+   */
+  private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A longer gap between ticks means that this process, not its clients, was paused. */
+  private static final long MAX_TICK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Session timeouts of summed silence after which a session expires. */
+  private static final int MAX_TOTAL_TIMEOUT_COUNT = 2;
+
+  /** Silence is logged in steps of these fractions of the timeouts. */
+  private static final int SESSION_STEP_DIVISOR = 32;
+
+  private static final int TAKER_STEP_DIVISOR = 10;
+
+  private final LeaderLog log;
+  private final SessionGateway gateway;
+  private final long sessionTimeoutNanos;
+  private final long takerTimeoutNanos;
+  private final long reconnectTimeoutNanos;
+  private final long sessionStepNanos;
+  private long graceStartNanos;
+  private long nowNanos;
+
+  SessionExpiry(LeaderLog log, SessionGateway gateway, ShardOptions options) {
+    this.log = log;
+    this.gateway = gateway;
+    sessionTimeoutNanos = options.sessionTimeout().toNanos();
+    takerTimeoutNanos = options.takerTimeout().toNanos();
+    reconnectTimeoutNanos = options.reconnectTimeout().toNanos();
+    sessionStepNanos = Math.max(takerTimeoutNanos, sessionTimeoutNanos / SESSION_STEP_DIVISOR);
+    nowNanos = log.context.nanoTime();
+    graceStartNanos = nowNanos;
+  }
+
+  void handleTick() {
+    long lastTickNanos = nowNanos;
+    nowNanos = log.context.nanoTime();
+    if (nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS) {
+      graceStartNanos = nowNanos;
+    }
+    LongList expiredIds = new LongArrayList();
+    for (Taker taker : log.state.channels.getTakers()) {
+      if (checkTaker(taker)) {
+        expiredIds.add(taker.getSessionId());
+      }
+    }
+    expiredIds.forEach((long sessionId) -> log.appendCommand(new Command.ExpireTaker(sessionId)));
+    gateway.sweepSessions(this::checkSession);
+  }
+
+  /** Returns whether {@code taker} has failed. */
+  private boolean checkTaker(Taker taker) {
+    LeaderSession session = requireNonNull(gateway.findSession(taker.getSessionId()));
+    clearSilenceIfActive(session);
+    boolean isClosed = session.client != null && !session.client.isOpen();
+    long timeoutNanos = isClosed ? reconnectTimeoutNanos : takerTimeoutNanos;
+    long silenceNanos = measureSilence(session);
+    if (silenceNanos <= Math.min(timeoutNanos, MIN_SILENCE_NANOS) || !taker.hasExpirableState()) {
+      return false;
+    }
+    return silenceNanos > timeoutNanos
+        || sumSilence(session, takerTimeoutNanos / TAKER_STEP_DIVISOR)
+            > takerTimeoutNanos + MIN_SILENCE_NANOS;
+  }
+
+  private void checkSession(LeaderSession session) {
+    clearSilenceIfActive(session);
+    long silenceNanos = measureSilence(session);
+    if (silenceNanos > sessionTimeoutNanos
+        || (silenceNanos > Math.max(sessionStepNanos, MIN_SILENCE_NANOS)
+            && sumSilence(session, sessionStepNanos) > MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {
+      gateway.closeSession(session);
+    }
+  }
+
+  private void clearSilenceIfActive(LeaderSession session) {
+    if (session.getActivityNanos() - session.silenceLoggedNanos > 0) {
+      gateway.clearSilence(session);
+    }
+  }
+
+  /** Returns the silence under all leaders, and logs it if it has grown by {@code stepNanos}. */
+  private long sumSilence(LeaderSession session, long stepNanos) {
+    long unloggedNanos = Math.min(measureSilence(session), nowNanos - session.silenceLoggedNanos);
+    Duration total = Duration.ofMillis(session.session.getSilenceMillis()).plusNanos(unloggedNanos);
+    if (unloggedNanos > stepNanos) {
+      session.silenceLoggedNanos = nowNanos;
+      log.appendCommand(new Command.SetSilence(session.getId(), total.toMillis()));
+    }
+    return total.toNanos();
+  }
+
+  private long measureSilence(LeaderSession session) {
+    return Math.min(nowNanos - session.getActivityNanos(), nowNanos - graceStartNanos);
+  }
+}
