@@ -118,7 +118,8 @@
     (is (false? (compare-and-set! state {:bytes (byte-array [2])} :new)))
     (is (false? (compare-and-set! state inc :new)))
     (is (true? (compare-and-set! state @state :new))))
-  (is (true? (compare-and-set! (create-atom (int 3)) 3 :new))))
+  (is (true? (compare-and-set! (create-atom (int 3)) 3 :new)))
+  (is (false? (compare-and-set! (create-atom 3) 3.0 :new))))
 
 (deftest a-transaction-can-build-a-validator-from-combinators
   (are [validator] (let [object-name (generate-name)

@@ -132,7 +132,9 @@ final class PlantedBugs {
             }"""),
         new PlantedBug(
             "a new leader grants takers no timeout",
-            "shard.leader.SessionExpiry", "long silenceNanos = measureSilence(session); if (silenceNanos <=", "long silenceNanos = session.client == null ? Long.MAX_VALUE : measureSilence(session); if (silenceNanos <="),
+            "shard.leader.SessionExpiry",
+            "long silenceNanos = measureSilence(session); if (silenceNanos <=",
+            "long silenceNanos = session.client == null ? Long.MAX_VALUE : measureSilence(session); if (silenceNanos <="),
         new PlantedBug(
             "a snapshot omits locks",
             "shard.transaction.ClaimTable",

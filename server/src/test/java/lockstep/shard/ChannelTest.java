@@ -1,7 +1,5 @@
 package lockstep.shard;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,8 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChannelTest {
   private static final Result DONE = new Result.Done();
@@ -139,47 +139,60 @@ class ChannelTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {2100, 3000, 4900})
-void frozenTakerExpiresThoughEveryLeaderLastsLessThanTheTimeout(int termMillis) {
-createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
-worker.demand(channel, 1);
-otherWorker.demand(channel, 1);
-worker.connection.freeze();
-for (int elapsedMillis = 50; elapsedMillis <= 8000; elapsedMillis += 50) {
-fixture.advanceTime(Duration.ofMillis(50));
-if (elapsedMillis % termMillis == 0) { fixture.failOver(0); otherWorker.attach(); }
-if (elapsedMillis == 7000) { assertThat(otherWorker.deliveries).isEmpty(); }
-}
-fixture.advanceTime(Duration.ofSeconds(1));
-assertThat(otherWorker.getDeliveredValues()).containsExactly("a"); worker.attach(); producer.attach(); }
+  @ValueSource(ints = {2100, 3000, 4900})
+  void frozenTakerExpiresThoughEveryLeaderLastsLessThanTheTimeout(int termMillis) {
+    createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
+    worker.demand(channel, 1);
+    otherWorker.demand(channel, 1);
+    worker.connection.freeze();
+    for (int elapsedMillis = 50; elapsedMillis <= 8000; elapsedMillis += 50) {
+      fixture.advanceTime(Duration.ofMillis(50));
+      if (elapsedMillis % termMillis == 0) {
+        fixture.failOver(0);
+        otherWorker.attach();
+      }
+      if (elapsedMillis == 7000) {
+        assertThat(otherWorker.deliveries).isEmpty();
+      }
+    }
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(otherWorker.getDeliveredValues()).containsExactly("a");
+    worker.attach();
+    producer.attach();
+  }
 
-@Test void takerThatIsHeardInEveryOtherTermKeepsItsValue() {
-createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
-worker.demand(channel, 1);
-for (int round = 0; round < 10; round++) {
-worker.connection.freeze();
-fixture.advanceTime(Duration.ofMillis(2500));
-fixture.failOver(0);
-fixture.advanceTime(Duration.ofMillis(4400));
-// The term ends before its next tick.
-worker.attach();
-fixture.settle();
-fixture.failOver(0); } worker.attach(); assertThat(shard.getStatistics().heldDeliveryCount()).isOne();
-}
+  @Test
+  void takerThatIsHeardInEveryOtherTermKeepsItsValue() {
+    createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
+    worker.demand(channel, 1);
+    for (int round = 0; round < 10; round++) {
+      worker.connection.freeze();
+      fixture.advanceTime(Duration.ofMillis(2500));
+      fixture.failOver(0);
+      fixture.advanceTime(Duration.ofMillis(4400));
+      // The term ends before its next tick.
+      worker.attach();
+      fixture.settle();
+      fixture.failOver(0);
+    }
+    worker.attach();
+    assertThat(shard.getStatistics().heldDeliveryCount()).isOne();
+  }
 
-@Test
-void termsTooShortToFindTheLeaderDoNotCountAsSilence() {
-createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
-worker.demand(channel, 1);
-for (int term = 0; term < 20; term++) {
-fixture.failOver(0);
-fixture.advanceTime(Duration.ofSeconds(2));
-}
-worker.attach();
-assertThat(shard.getStatistics().heldDeliveryCount()).isOne();
-}
+  @Test
+  void termsTooShortToFindTheLeaderDoNotCountAsSilence() {
+    createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
+    worker.demand(channel, 1);
+    for (int term = 0; term < 20; term++) {
+      fixture.failOver(0);
+      fixture.advanceTime(Duration.ofSeconds(2));
+    }
+    worker.attach();
+    assertThat(shard.getStatistics().heldDeliveryCount()).isOne();
+  }
 
-@Test void pauseOfTheServerExpiresNoTaker() {
+  @Test
+  void pauseOfTheServerExpiresNoTaker() {
     createChannel(ChannelBuffer.Kind.FIXED, 8, "a");
     worker.demand(channel, 1);
     worker.connection.freeze();
@@ -197,12 +210,13 @@ assertThat(shard.getStatistics().heldDeliveryCount()).isOne();
     long oldEpoch = worker.takerEpoch;
     long startBytes = shard.logBytes;
     worker.connection.freeze();
-    fixture.advanceTime(Duration.ofSeconds(2)); assertThat(shard.logBytes).isEqualTo(startBytes);
-fixture.advanceTime(Duration.ofSeconds(3));
-assertThat(worker.takerEpoch).isEqualTo(oldEpoch);
-assertThat(shard.logBytes - startBytes).as("six SetSilence commands").isEqualTo(6 * 4);
-startBytes = shard.logBytes;
-fixture.advanceTime(Duration.ofMillis(50));
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(shard.logBytes).isEqualTo(startBytes);
+    fixture.advanceTime(Duration.ofSeconds(3));
+    assertThat(worker.takerEpoch).isEqualTo(oldEpoch);
+    assertThat(shard.logBytes - startBytes).as("six SetSilence commands").isEqualTo(6 * 4);
+    startBytes = shard.logBytes;
+    fixture.advanceTime(Duration.ofMillis(50));
     assertThat(shard.logBytes - startBytes).isEqualTo(2);
     assertThat(worker.takerEpoch).isEqualTo(oldEpoch + 1);
     worker.call(new Operation.AddDemand(channel, oldEpoch, 1));

@@ -484,4 +484,31 @@ class TransactionTest {
     leader.handleTick();
     assertThat(leader.getEntryBytes()).isZero();
   }
+
+  @Test
+  void deposedCoordinatorIgnoresReportForItsSuccessorsAttempt() {
+    // The successor gives the same attempt id to a transaction on another key.
+    ShardFixture successor = new ShardFixture(fixture.shardCount);
+    ObjectName localKey = fixture.createName("local", 0);
+    successor.connect(0).append("s", localKey, fixture.createName("other", 1));
+    successor.settle();
+    ShardFixture.Envelope report =
+        successor.sentMessages.stream()
+            .filter(envelope -> envelope.message() instanceof LinkMessage.Status)
+            .findFirst()
+            .orElseThrow();
+
+    ObjectName remoteKey = fixture.createName("remote", 1);
+    TestClient sender = fixture.connect(0);
+    sender.append("d", localKey, remoteKey);
+    ShardLeader deposed = fixture.shards.get(0).leader;
+    int entryBytes = deposed.getEntryBytes();
+    fixture.deliverMessage(report);
+    assertThat(deposed.getEntryBytes()).isEqualTo(entryBytes);
+
+    fixture.failOver(0);
+    sender.reconnect();
+    fixture.settle();
+    assertThat(fixture.readValue(remoteKey)).isEqualTo("d");
+  }
 }

@@ -88,9 +88,19 @@ final class RecordingClient {
 
   RemoteChannel<Object> getChannel(int channel) {
     ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, CHANNEL_SIZE);
-    while (true) { try { return channels.computeIfAbsent( channel, index -> client.getChannels().openChannel(Keys.getChannelName(index), buffer)); } catch (LockstepException failure) {
-// Opening is idempotent, and a client with a short timeout can meet a fault in it.
-if (failure.getType() != ErrorType.UNAVAILABLE && failure.getType() != ErrorType.OUTCOME_UNKNOWN) { throw failure; } } } }
+    while (true) {
+      try {
+        return channels.computeIfAbsent(
+            channel, index -> client.getChannels().openChannel(Keys.getChannelName(index), buffer));
+      } catch (LockstepException failure) {
+        // Opening is idempotent, and a client with a short timeout can meet a fault in it.
+        if (failure.getType() != ErrorType.UNAVAILABLE
+            && failure.getType() != ErrorType.OUTCOME_UNKNOWN) {
+          throw failure;
+        }
+      }
+    }
+  }
 
   private Object getHandle(long key) {
     return GET_HANDLE.invoke(client, Keys.getObjectName(key), Keys.isRef(key));

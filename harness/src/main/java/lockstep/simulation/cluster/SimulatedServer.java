@@ -5,6 +5,7 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,6 +50,7 @@ public final class SimulatedServer {
   private long startTime;
   private long incarnation;
   private boolean isDamaged;
+  private @Nullable List<Runnable> heldBackgroundTasks;
 
   SimulatedServer(
       Scheduler scheduler,
@@ -117,6 +119,16 @@ public final class SimulatedServer {
     }
   }
 
+  /** Keeps new background tasks from starting, and returns what starts them. */
+  public Runnable holdBackgroundTasks() {
+    List<Runnable> tasks = new ArrayList<>();
+    heldBackgroundTasks = tasks;
+    return () -> {
+      heldBackgroundTasks = null;
+      tasks.forEach(Runnable::run);
+    };
+  }
+
   /** Allows the node to discard its data directory, which is otherwise a violation. */
   public void recordDamage() {
     isDamaged = true;
@@ -158,10 +170,18 @@ public final class SimulatedServer {
         new SimulatedProcess(scheduler, host.toString(), profile.maxWakeUpDelay());
     process = started;
     startTime = scheduler.getTime();
-    Executor background =
+    Executor pool =
         started.createThreadPool(
             () ->
                 disk.drawLatency() + scheduler.drawLogUniform(10 * MICROSECOND, 30 * MILLISECOND));
+    Executor background =
+        task -> {
+          if (heldBackgroundTasks == null) {
+            pool.execute(task);
+          } else {
+            heldBackgroundTasks.add(() -> pool.execute(task));
+          }
+        };
     List<EventLoop> shardLoops =
         Stream.<EventLoop>generate(started::createLoop)
             .limit(1 + scheduler.getRandom().nextInt(profile.maxLoopCount()))

@@ -161,8 +161,14 @@ public final class Workload {
   private void waitForOperations() {
     if (!scheduler.runUntil(this::areOperationsFinished, progressTimeout)) {
       StringBuilder message = new StringBuilder("progress: operations are still pending:");
-      for (SimulatedClient client : getActiveClients()) {
-        message.append("\n  ").append(client).append(' ').append(client.context.pendingOperations);
+      for (SimulatedClient client : clients) {
+        if (isBusy(client)) {
+          message
+              .append("\n  ")
+              .append(client)
+              .append(client.context.isClosing ? " is closing, " : " ")
+              .append(client.context.pendingOperations);
+        }
       }
       throw new SimulationFailure(message.toString());
     }
@@ -170,12 +176,16 @@ public final class Workload {
 
   private boolean areOperationsFinished() {
     for (SimulatedClient client : clients) {
-      // A closing client still sends its requests, so they can take effect until its process ends.
-      boolean isBusy = client.context.isClosing || !client.context.pendingOperations.isEmpty();
-      if (client.getProcess().isAlive() && isBusy) {
+      if (isBusy(client)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** A closing client still sends its requests, so they can take effect until its process ends. */
+  private static boolean isBusy(SimulatedClient client) {
+    return client.getProcess().isAlive()
+        && (client.context.isClosing || !client.context.pendingOperations.isEmpty());
   }
 }

@@ -4,6 +4,7 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lockstep.admin.AdminReply.NodeStatus;
@@ -109,6 +110,92 @@ class NodeRecoveryTest {
     holders.forEach(SimulatedServer::endOutage);
     assertThat(nodes.awaitResult(read)).isEqualTo(1);
     nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @Test
+  void replicaThatLostItsDiskDoesNotVoteTwiceInOneTerm() {
+    ScriptedNodes nodes = new ScriptedNodes(5, 1);
+    SimulatedServer oldLeader = nodes.getLeader(0);
+    List<SimulatedServer> peers = nodes.getPeers(oldLeader);
+    List<SimulatedServer> minority = List.of(oldLeader, peers.get(0));
+    List<SimulatedServer> majority = peers.subList(1, 4);
+    long oldTerm = nodes.getReplicaStatus(oldLeader, 0).term();
+    List<Runnable> reconnections = new ArrayList<>();
+    minority.forEach(
+        server -> reconnections.add(nodes.separate(server.getHost(), majority.subList(0, 2))));
+    SimulatedServer voter = majority.get(2);
+    Runnable reconnectVoter = nodes.separate(voter.getHost(), minority);
+    assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
+    nodes.scheduler.runFor(5 * SECOND);
+    assertThat(nodes.getReplicaStatus(voter, 0).term()).isEqualTo(oldTerm + 1);
+
+    // The voter forgets its vote and joins the minority, whose next election has the same term.
+    voter.startOutage(false);
+    voter.recordDamage();
+    voter.getDisk().erase();
+    reconnections.add(nodes.separate(voter.getHost(), majority.subList(0, 2)));
+    reconnectVoter.run();
+    voter.endOutage();
+    CompletableFuture<Long> increment = nodes.connectClient().increment(0);
+    nodes.assertUnanswered(increment);
+    for (SimulatedServer server : minority) {
+      assertThat(nodes.getReplicaStatus(server, 0).term()).isEqualTo(oldTerm);
+    }
+
+    reconnections.forEach(Runnable::run);
+    assertThat(nodes.awaitResult(increment)).isEqualTo(2);
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @Test
+  void reloadOfATruncatedReplicaLeavesTheOtherShardsOfItsLoopRunning() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 2);
+    Client isolatedClient = nodes.connectClient();
+    nodes.awaitResult(isolatedClient.increment(0));
+    SimulatedServer deposed = nodes.getLeader(0);
+    Runnable reconnect = nodes.separate(deposed.getHost(), nodes.getPeers(deposed));
+    nodes.separate(isolatedClient.host, nodes.getPeers(deposed));
+    var unused = isolatedClient.increment(0);
+    nodes.scheduler.runFor(5 * SECOND);
+    nodes.separate(isolatedClient.host, List.of(deposed));
+    Client client = nodes.connectClient();
+    assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(2);
+
+    Runnable startReload = deposed.holdBackgroundTasks();
+    reconnect.run();
+    nodes.scheduler.runFor(3 * SECOND);
+    // Every majority now includes the server that is reloading shard 0.
+    SimulatedServer stopped = nodes.getPeers(deposed).get(0);
+    stopped.startOutage(false);
+    assertThat(nodes.awaitResult(client.increment(1))).isEqualTo(1);
+    assertThat(nodes.getReplicaStatus(deposed, 0).statistics()).as("the state of shard 0").isNull();
+
+    startReload.run();
+    stopped.endOutage();
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @Test
+  void leaderStopsWhenAClientHasSeenAnIndexBeyondItsLog() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    nodes.scheduler.runFor(SECOND);
+    List<SimulatedDisk.Image> images =
+        servers.stream().map(server -> server.getDisk().captureImage()).toList();
+    Client client = nodes.connectClient();
+    for (int count = 0; count < 10; count++) {
+      nodes.awaitResult(client.increment(0));
+    }
+    // No witness survives, so only the client can expose the rollback.
+    servers.forEach(server -> server.startOutage(false));
+    for (int index = 0; index < servers.size(); index++) {
+      servers.get(index).getDisk().restoreImage(images.get(index), /* isInPlace= */ true);
+    }
+    servers.forEach(SimulatedServer::endOutage);
+
+    nodes.assertUnanswered(client.readCount(0));
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+    assertThat(servers).noneMatch(server -> server.isLeading(0));
   }
 
   @Test

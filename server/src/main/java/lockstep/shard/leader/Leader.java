@@ -27,7 +27,8 @@ public final class Leader implements ShardLeader {
   private final LeaderLog log;
   private final KeyLoadTracker loads;
   private final KeyScheduler scheduler;
-  private final SessionGateway gateway; private final SessionExpiry expiry;
+  private final SessionGateway gateway;
+  private final SessionExpiry expiry;
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
   private final ReadResponder reads;
@@ -47,7 +48,8 @@ public final class Leader implements ShardLeader {
     log = new LeaderLog(state, context);
     loads = new KeyLoadTracker(context);
     scheduler = new KeyScheduler(log, new SchedulerEvents());
-    gateway = new SessionGateway(log, loads); expiry = new SessionExpiry(log, gateway, options);
+    gateway = new SessionGateway(log, loads);
+    expiry = new SessionExpiry(log, gateway, options);
     bundles = new BundleManager(log, evaluator);
     releaseWaiters = new ReleaseWaiters(log);
     reads = new ReadResponder(log, releaseWaiters);
@@ -144,7 +146,8 @@ public final class Leader implements ShardLeader {
   public void handleTick() {
     startTerm();
     loads.handleTick();
-    expiry.handleTick(); gateway.handleTick();
+    expiry.handleTick();
+    gateway.handleTick();
     watches.handleTick();
     reads.handleTick();
     bundles.handleTick();

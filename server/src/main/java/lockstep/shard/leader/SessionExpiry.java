@@ -88,7 +88,8 @@ final class SessionExpiry {
     long silenceNanos = measureSilence(session);
     if (silenceNanos > sessionTimeoutNanos
         || (silenceNanos > Math.max(sessionStepNanos, MIN_SILENCE_NANOS)
-            && sumSilence(session, sessionStepNanos) > MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {
+            && sumSilence(session, sessionStepNanos)
+                > MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {
       gateway.closeSession(session);
     }
   }

@@ -1,18 +1,15 @@
 package lockstep.shard.leader;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SessionNonce;
@@ -20,8 +17,6 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.KeyLoad;
 import lockstep.shard.ClientEndpoint;
-import lockstep.shard.ShardOptions;
-import lockstep.shard.channel.Taker;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +29,9 @@ final class SessionGateway {
   /** The number of ticks in which every session is checked once. */
   private static final int SWEEP_TICK_COUNT = 32;
 
-  
-
   private final LeaderLog log;
   private final KeyLoadTracker loads;
-  
+
   private final Long2ObjectLinkedOpenHashMap<LeaderSession> sessions =
       new Long2ObjectLinkedOpenHashMap<>();
   private final IdentityHashMap<ClientEndpoint, LeaderSession> sessionsByClient =
@@ -48,12 +41,11 @@ final class SessionGateway {
   private final Set<ClientEndpoint> notifiedClients = new LinkedHashSet<>();
 
   private final Map<String, Integer> sessionCountsByHost = new HashMap<>();
-  
 
   SessionGateway(LeaderLog log, KeyLoadTracker loads) {
     this.loads = loads;
     this.log = log;
-    
+
     for (Session session : log.state.sessions.getSessions()) {
       sessions.put(session.getId(), new LeaderSession(session, log.context.nanoTime()));
     }
@@ -77,7 +69,11 @@ final class SessionGateway {
     if (session == null && notifiedClients.add(client)) {
       log.context.sendToClient(client, new ServerMessage.Detached(log.state.shard, 0, null));
     }
-    if (session == null || !session.isAttached) { return null; } clearSilence(session); return session;
+    if (session == null || !session.isAttached) {
+      return null;
+    }
+    clearSilence(session);
+    return session;
   }
 
   /** Returns the session that {@code attach} has bound, or null if it was refused. */
@@ -107,7 +103,8 @@ final class SessionGateway {
     sessionsByClient.put(client, session);
     session.client = client;
     session.attachId = attach.attachId();
-    session.isAttached = true; clearSilence(session);
+    session.isAttached = true;
+    clearSilence(session);
     long takerEpoch = log.state.channels.getTakerEpoch(session.getId());
     sendMessage(
         session, new ServerMessage.Attached(shard, attach.attachId(), session.getId(), takerEpoch));
@@ -199,14 +196,21 @@ final class SessionGateway {
   }
 
   /** Resets the logged silence of {@code session}, whose client has been heard. */
-void clearSilence(LeaderSession session) {
-if (session.session.getSilenceMillis() > 0) { log.appendCommand(new Command.SetSilence(session.getId(), 0)); } }
+  void clearSilence(LeaderSession session) {
+    if (session.session.getSilenceMillis() > 0) {
+      log.appendCommand(new Command.SetSilence(session.getId(), 0));
+    }
+  }
 
-/** Passes one tick's share of the sessions to {@code visitor}, which may close them. */
-void sweepSessions(Consumer<LeaderSession> visitor) {
-for (int count = countSweptPerTick(sessions.size()); count > 0; count--) { visitor.accept(sessions.getAndMoveToLast(sessions.firstLongKey())); } }
+  /** Passes one tick's share of the sessions to {@code visitor}, which may close them. */
+  void sweepSessions(Consumer<LeaderSession> visitor) {
+    for (int count = countSweptPerTick(sessions.size()); count > 0; count--) {
+      visitor.accept(sessions.getAndMoveToLast(sessions.firstLongKey()));
+    }
+  }
 
-void handleTick() { for (int count = countSweptPerTick(notifiedClients.size()); count > 0; count--) {
+  void handleTick() {
+    for (int count = countSweptPerTick(notifiedClients.size()); count > 0; count--) {
       ClientEndpoint client = notifiedClients.iterator().next();
       notifiedClients.remove(client);
       if (client.isOpen()) {
@@ -218,6 +222,4 @@ void handleTick() { for (int count = countSweptPerTick(notifiedClients.size()); 
   private static int countSweptPerTick(int size) {
     return (size + SWEEP_TICK_COUNT - 1) / SWEEP_TICK_COUNT;
   }
-
-  
 }
