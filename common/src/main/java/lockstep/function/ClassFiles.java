@@ -7,7 +7,10 @@ import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.management.ManagementFactory;
+import java.net.URL;
 import java.nio.file.Files;
+import java.util.Collections;
+import java.util.jar.JarFile;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.util.jar.Attributes;
@@ -140,11 +143,36 @@ final class ClassFiles {
     attributes.putValue("Agent-Class", Agent.class.getName());
     attributes.putValue("Can-Retransform-Classes", "true");
     Path jar = Files.createTempFile("lockstep-agent", ".jar");
-    jar.toFile().deleteOnExit();
-    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
-      output.putNextEntry(new JarEntry(getResourceName(Agent.class)));
-      output.write(readClassFile(Agent.class));
+    try {
+      try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
+        output.putNextEntry(new JarEntry(getResourceName(Agent.class)));
+        output.write(readClassFile(Agent.class));
+      }
+      String diagnostic = invokeAgentLoad(jar);
+      holdJarOpen(jar);
+      return diagnostic;
+    } finally {
+      // Windows cannot delete an open file.
+      if (!jar.toFile().delete()) {
+        jar.toFile().deleteOnExit();
+      }
     }
+  }
+
+  /**
+   * The JVM has appended {@code jar} to the class path, which opens its entries lazily. Opening it
+   * there and in the cache of {@code jar:} URLs keeps it readable after its deletion, and keeps a
+   * later file of the same name off the class path.
+   */
+  private static void holdJarOpen(Path jar) throws IOException {
+    for (URL url : Collections.list(ClassLoader.getSystemResources(JarFile.MANIFEST_NAME))) {
+      if (url.getPath().contains(jar.getFileName() + "!")) {
+        url.openStream().close();
+      }
+    }
+  }
+
+  private static String invokeAgentLoad(Path jar) throws JMException {
     return String.valueOf(
         ManagementFactory.getPlatformMBeanServer()
             .invoke(

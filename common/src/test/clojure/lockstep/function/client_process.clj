@@ -17,4 +17,8 @@
   (let [cases (for [[case-name f state & arguments] ((resolve 'lockstep.function.corpus/create-cases))
                     :let [^CapturedCall call (apply encode-call f (.encode client-codec state) arguments)]]
                 [case-name (.bundle call) (.payload (.call call)) (.encode client-codec (apply f state arguments))])]
-    (io/copy (.encode client-codec cases) (io/file output-file))))
+    (io/copy (.encode client-codec cases) (io/file output-file)))
+  ;; Libraries read every manifest on the class path, which now has the agent's deleted jar.
+  (run! slurp (enumeration-seq (ClassLoader/getSystemResources "META-INF/MANIFEST.MF")))
+  ;; Like SIGKILL, this runs no shutdown hook.
+  (.halt (Runtime/getRuntime) 0))

@@ -85,6 +85,8 @@ class ClientProcessTest {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+    Path temporaryDirectory = Files.createTempDirectory(directory, "temporary files");
+    command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.addAll(options);
     command.add("-cp");
     command.add(
@@ -97,6 +99,7 @@ class ClientProcessTest {
     try {
       assertThat(process.waitFor(2, TimeUnit.MINUTES)).isTrue();
       assertThat(process.exitValue()).as(Files.readString(log)).isZero();
+      assertThat(temporaryDirectory).isEmptyDirectory();
     } finally {
       process.destroyForcibly();
     }
