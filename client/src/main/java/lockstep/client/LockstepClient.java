@@ -105,6 +105,7 @@ public final class LockstepClient implements Store, Closeable {
     LockstepClient client = new LockstepClient(addresses, options);
     try {
       client.runtime.getCore().connect(client.runtime.getTimeoutNanos()).join();
+      Calls.ENCODER.awaitWarmUp();
       return client;
     } catch (CompletionException e) {
       client.close();

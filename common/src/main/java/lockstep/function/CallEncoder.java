@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
@@ -35,6 +37,8 @@ public final class CallEncoder {
   private static final int MAX_SCANNED_ROOT_COUNT = 16;
 
   private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
+  private static final CountDownLatch WARM_UP_END = new CountDownLatch(1);
+  private static final long WARM_UP_TIMEOUT_MILLIS = 1000;
 
   private final CodeVerifier verifier;
   private final CodeResolver codeResolver;
@@ -65,6 +69,18 @@ public final class CallEncoder {
     }
   }
 
+  /**
+   * Waits for {@link #startWarmUp} to finish. The wait is bounded, because the warm-up may need a
+   * class that the calling thread is initializing.
+   */
+  public void awaitWarmUp() {
+    try {
+      WARM_UP_END.await(WARM_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void warmUp() {
     try {
       Object closure = BuiltIns.getCoreVar("fnil").invoke(BuiltIns.getCoreVar("inc").deref(), 0L);
@@ -74,6 +90,8 @@ public final class CallEncoder {
       }
     } catch (UnencodableValueException expected) {
       // The first call that needs the agent reports why it is missing.
+    } finally {
+      WARM_UP_END.countDown();
     }
   }
 

@@ -75,8 +75,8 @@ public final class SandboxEvaluator implements Evaluator {
         // Clojure finds its namespaces through the context class loader.
         Thread.currentThread().setContextClassLoader(loader);
         Class<?> type = Class.forName(ISOLATED_EVALUATOR, true, loader);
-        EVALUATOR_CLASS.complete(type);
         type.getMethod("warmUp").invoke(null);
+        EVALUATOR_CLASS.complete(type);
         loader.initializeReferencedClasses();
       } catch (ReflectiveOperationException | RuntimeException | Error e) {
         EVALUATOR_CLASS.completeExceptionally(e);
