@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       OperationCommand.ZipfCommand.class,
       OperationCommand.TransferCommand.class,
       OperationCommand.ChannelCommand.class,
+      FeaturesCommand.class,
     })
 public final class BenchCommand {
   /** Throws the exception that {@link WorkloadCommand} reports as bad usage. */

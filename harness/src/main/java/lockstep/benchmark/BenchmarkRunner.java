@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.report.BenchmarkResult;
@@ -25,7 +24,6 @@ import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
 import lockstep.local.LocalCluster;
-import lockstep.transport.CredentialRole;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one machine through a run: cluster, data, load, faults and audit. */
@@ -97,7 +95,8 @@ final class BenchmarkRunner {
 
     RunClock clock =
         new RunClock(RunClock.readEpochMicros() + START_DELAY_MICROS + load.warmupMicros());
-    RunMonitor monitor = new RunMonitor(clock, load, workload, this::getServerProcesses);
+    RunMonitor monitor =
+        new RunMonitor(clock, load, workload, () -> ClusterOptions.getProcesses(cluster));
     FaultInjector injector = new FaultInjector(faults, cluster, workload, clock, log);
     runConcurrently(
         monitor,
@@ -134,17 +133,8 @@ final class BenchmarkRunner {
       String name, Map<String, String> settings, LoadSettings load, RunResources resources)
       throws Exception {
     Path directory = resources.createDirectory(run.workDirectory, run.keepsFiles);
-    ClusterAccess access;
-    if (clusterOptions.servers == null) {
-      log.printf("starting %d servers%n", clusterOptions.nodeCount);
-      cluster = resources.add(clusterOptions.startCluster(directory.resolve("cluster")));
-      access =
-          new ClusterAccess(
-              cluster.getServerList(),
-              Objects.toString(cluster.getCredentialFile(CredentialRole.CLIENT), null));
-    } else {
-      access = new ClusterAccess(clusterOptions.servers, clusterOptions.credentialFile);
-    }
+    cluster = clusterOptions.startClusterUnlessGiven(directory, resources, log);
+    ClusterAccess access = clusterOptions.getAccess(cluster);
     clusterOptions.pinClients();
     String runId =
         Objects.requireNonNullElse(run.runId, UUID.randomUUID().toString().substring(0, 8));
@@ -174,16 +164,5 @@ final class BenchmarkRunner {
     } finally {
       progress.interrupt();
     }
-  }
-
-  private List<ProcessHandle> getServerProcesses() {
-    LocalCluster startedCluster = cluster;
-    if (startedCluster == null) {
-      return List.of();
-    }
-    return IntStream.range(0, clusterOptions.nodeCount)
-        .mapToObj(node -> ProcessHandle.of(startedCluster.getProcessId(node)))
-        .flatMap(Optional::stream)
-        .toList();
   }
 }

@@ -3,14 +3,20 @@ package lockstep.benchmark;
 import static lockstep.benchmark.BenchCommand.requireOption;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.protocol.Limits;
+import lockstep.transport.CredentialRole;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -84,7 +90,35 @@ final class ClusterOptions {
         "--client-cores needs a list of cores, as in 12-23");
   }
 
-  LocalCluster startCluster(Path directory) throws IOException {
+  /** Returns null with {@code --servers}. */
+  @Nullable LocalCluster startClusterUnlessGiven(
+      Path directory, RunResources resources, PrintWriter log) throws IOException {
+    if (servers != null) {
+      return null;
+    }
+    log.printf("starting %d servers%n", nodeCount);
+    return resources.add(startCluster(directory.resolve("cluster")));
+  }
+
+  ClusterAccess getAccess(@Nullable LocalCluster startedCluster) {
+    return startedCluster == null
+        ? new ClusterAccess(Objects.requireNonNull(servers), credentialFile)
+        : new ClusterAccess(
+            startedCluster.getServerList(),
+            Objects.toString(startedCluster.getCredentialFile(CredentialRole.CLIENT), null));
+  }
+
+  static List<ProcessHandle> getProcesses(@Nullable LocalCluster startedCluster) {
+    if (startedCluster == null) {
+      return List.of();
+    }
+    return IntStream.range(0, startedCluster.getNodeCount())
+        .mapToObj(node -> ProcessHandle.of(startedCluster.getProcessId(node)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private LocalCluster startCluster(Path directory) throws IOException {
     LocalClusterOptions options =
         new LocalClusterOptions(directory).setNodeCount(nodeCount).setShardCount(shardCount);
     if (!serverCores.isEmpty()) {

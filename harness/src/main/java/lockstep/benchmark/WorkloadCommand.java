@@ -99,7 +99,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
     }
   }
 
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     Throwable cause = failure.getCause();
     boolean isWrapper = cause != null && cause.toString().equals(failure.getMessage());
     if (cause != null && isWrapper) {

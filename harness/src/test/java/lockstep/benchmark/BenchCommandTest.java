@@ -40,6 +40,19 @@ class BenchCommandTest {
         "--work-dir=" + directory);
   }
 
+  @Test
+  void everyFeaturePassesItsChecks() {
+    BenchRun run =
+        BenchRun.execute(
+            "features --jit-warmup-s 0 --warmup-s 0 --duration-s 0.1 --scale 0.01 --json"
+                + " --only ^(?!beside-(?!hot-atom/)|.*1MiB) --servers "
+                + cluster.getServerList(),
+            "--work-dir=" + directory);
+    assertThat(run.assertExitCode(0).output())
+        .contains("\"feature\":\"transaction-200\",\"api\":\"java\"", "neighbour_throughput");
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -24,7 +24,7 @@ public record BenchmarkResult(
     List<Event> events,
     Map<String, Number> figures,
     String audit) {
-  private static final Gson GSON =
+  public static final Gson GSON =
       new GsonBuilder()
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
           .disableHtmlEscaping()

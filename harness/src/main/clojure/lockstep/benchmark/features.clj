@@ -1,0 +1,137 @@
+(ns lockstep.benchmark.features
+  "The rows of `bench features`."
+  (:require [clojure.java.shell :as shell]
+            [clojure.string :as string]
+            [lockstep.benchmark.features.apis :as apis :refer [async blocking java]]
+            [lockstep.benchmark.features.channels :as channels]
+            [lockstep.benchmark.features.fixture :as fixture]
+            [lockstep.benchmark.features.objects :as objects])
+  (:import (lockstep.benchmark.feature Feature Trial Trial$Load)
+           (lockstep.benchmark.measurement LoadGenerator$Operation)
+           (lockstep.benchmark.workload ClusterAccess)))
+
+(set! *warn-on-reflection* true)
+
+(def ^:private all-apis [blocking async java])
+(def ^:private kibibyte 1024)
+(def ^:private mebibyte (* 1024 1024))
+
+(def ^:private rows
+  "Name, APIs, operations in flight unless the API blocks, and the function that prepares a fixture."
+  [["swap" all-apis 256 #(objects/prepare-swap % 100)]
+   ["swap-hot" [async java] 256 #(objects/prepare-hot-swap % 100)]
+   ["deref" all-apis 256 #(objects/prepare-deref % 100)]
+   ["reset" all-apis 256 #(objects/prepare-reset % 100)]
+   ["compare-and-set" all-apis 256 objects/prepare-compare-and-set]
+   ["create-and-delete" all-apis 256 objects/prepare-create-and-delete]
+   ["validator" all-apis 256 #(objects/prepare-swap % 100 :operation :create-validated)]
+   ["validator-refusal" all-apis 256 objects/prepare-refused-swap]
+   ["watch" all-apis 256 #(objects/prepare-watched-swap % 1)]
+   ["watch-16-clients" [blocking async] 64 #(objects/prepare-watched-swap % 16)]
+   ["add-and-remove-watch" [blocking] 1 objects/prepare-add-and-remove-watch]
+   ["swap-10KiB" all-apis 64 #(objects/prepare-swap % (* 10 kibibyte))]
+   ["swap-hot-10KiB" [async] 64 #(objects/prepare-hot-swap % (* 10 kibibyte))]
+   ["deref-10KiB" all-apis 64 #(objects/prepare-deref % (* 10 kibibyte))]
+   ["swap-1MiB" all-apis 4 #(objects/prepare-swap % mebibyte)]
+   ["update-1MiB" [blocking async] 4 #(objects/prepare-update % mebibyte)]
+   ["reset-1MiB" all-apis 4 #(objects/prepare-reset % mebibyte)]
+   ["deref-1MiB" all-apis 4 #(objects/prepare-deref % mebibyte)]
+   ["transaction-2" all-apis 256 #(objects/prepare-transaction % 2)]
+   ["transaction-20" all-apis 32 #(objects/prepare-transaction % 20)]
+   ["transaction-200" all-apis 4 #(objects/prepare-transaction % 200)]
+   ["transaction-200-read-only" all-apis 4 #(objects/prepare-read-only-transaction % 200)]
+   ["discovered-keys" all-apis 256 objects/prepare-discovered-keys]
+   ["captured-2000-refs" all-apis 64 objects/prepare-captured-collection]
+   ["300-functions" all-apis 16 objects/prepare-many-functions]
+   ["new-function" [blocking] 1 objects/prepare-new-function]
+   ["channel" all-apis 256 #(channels/prepare-round-trip % 0)]
+   ["channel-5000-idle" all-apis 256 channels/prepare-idle-channels]
+   ["channel-backlog-1M" all-apis 256 channels/prepare-backlog]
+   ["consume" [blocking async] 256 channels/prepare-consume]
+   ["alts-2" [blocking async] 16 #(channels/prepare-alts % 2)]
+   ["alts-32" [blocking async] 16 #(channels/prepare-alts % 32)]])
+
+(def ^:private neighbours
+  "Name, operations in flight and preparation of the load beside a quiet caller's blocking swaps, and
+  what the two share: `:shard`, or also the `:client`."
+  [["beside-hot-atom" 4096 #(objects/prepare-hot-swap % 100) #{:shard}]
+   ["beside-hot-atom-same-client" 4096 #(objects/prepare-hot-swap % 100) #{:shard :client}]
+   ["beside-busy-channel" 4096 #(channels/prepare-round-trip % 0) #{:shard}]
+   ["beside-busy-client" 4096 #(objects/prepare-swap % 100) #{}]
+   ["beside-1MiB-swaps" 16 #(objects/prepare-swap % mebibyte) #{:shard}]
+   ["beside-slow-functions" 256 objects/prepare-slow-swap #{:shard}]
+   ["beside-200-ref-transactions" 16 #(objects/prepare-transaction % 200) #{}]])
+
+(def ^:private commands
+  "Name, a function from the name of an atom to the arguments, and text that the output must have."
+  [["status" (constantly ["status"]) "nodes up"]
+   ["locate" #(vector "locate" % "--json") "\"leader\""]
+   ["inspect-value" #(vector "inspect" "value" %) ":stored"]
+   ["inspect-list" #(vector "inspect" "list" %) "features/"]])
+
+(defn- create-load [{:keys [api in-flight] :as fixture} prepare]
+  (let [operation (prepare fixture)
+        blocking? (= blocking api)]
+    (Trial$Load. (reify LoadGenerator$Operation
+                   (start [_ caller _]
+                     (let [result (apis/to-future (operation caller))]
+                       (when blocking? (.join result))
+                       result)))
+                 in-flight
+                 blocking?)))
+
+(defn- create-feature
+  "`create-loads` returns the measured load of a fixture, and optionally its neighbour."
+  [name api-name settings create-loads]
+  (Feature. name api-name
+            (fn []
+              (let [{:keys [audits cleanups] :as fixture} (fixture/create-fixture settings)
+                    tear-down (fn [] (run! #(%) @cleanups))
+                    [load neighbour] (try (create-loads fixture)
+                                          (catch Throwable failure (tear-down) (throw failure)))]
+                (Trial. load neighbour (fn [] (run! #(%) @audits)) tear-down)))))
+
+(defn- list-api-features [settings]
+  (for [[name row-apis in-flight prepare] rows
+        api row-apis]
+    (create-feature name (:name api)
+                    (assoc settings :api api :in-flight (if (= blocking api) 1 in-flight))
+                    #(vector (create-load % prepare)))))
+
+(defn- create-neighbour-loads [in-flight prepare shared fixture]
+  (let [prefix (cond->> (:prefix fixture) (:shard shared) (format "{%s}"))
+        busy-fixture (cond-> (assoc fixture :prefix (str prefix "busy/") :api async :in-flight in-flight)
+                       (not (:client shared)) fixture/connect!)]
+    [(create-load (assoc fixture :prefix (str prefix "quiet/")) #(objects/prepare-swap % 100))
+     (create-load busy-fixture prepare)]))
+
+(defn- prepare-command [launcher get-arguments expected-text {:keys [access prefix] :as fixture}]
+  (fixture/create-objects! fixture 1)
+  (let [command (concat [launcher] (get-arguments (str prefix 0))
+                        ["--servers" (.servers ^ClusterAccess access)])]
+    (fn [_]
+      (let [{:keys [out err]} (apply shell/sh command)]
+        (fixture/check-equal (str "whether the output has " expected-text ": " out err)
+                             true (string/includes? out expected-text))))))
+
+(defn list-features
+  "Returns every `Feature`. Commands need `launcher`, the path of bin/lockstep, and a cluster that
+  asks for no administrator credential."
+  [^ClusterAccess access scale launcher]
+  (let [settings {:access access :scale scale :api blocking :in-flight 1}]
+    (concat (list-api-features settings)
+            (for [[name in-flight prepare shared] neighbours]
+              (create-feature name "blocking" settings
+                              (partial create-neighbour-loads in-flight prepare shared)))
+            (for [[name get-arguments expected-text] commands
+                  :when (and launcher (nil? (.credentialFile access)))]
+              (create-feature
+               name "process" settings
+               #(vector (create-load % (partial prepare-command launcher get-arguments expected-text))))))))
+
+(defn list-warm-up-features
+  "Returns the features that take the JIT compilers through the common paths."
+  [access scale launcher]
+  (filter #(re-matches #"(swap|deref|transaction-2|transaction-20|channel|swap-10KiB)/async|swap/java"
+                       (.getLabel ^Feature %))
+          (list-features access scale launcher)))
