@@ -1,5 +1,6 @@
 package lockstep.raft;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.Set;
 import lockstep.raft.RaftMessage.VoteReply;
@@ -12,7 +13,11 @@ final class Candidate implements Role {
   private final long electionTerm;
   private final Set<Long> grantedBy = new HashSet<>();
 
-  Candidate(RaftState state, boolean isPreVote) {
+  
+/** The election that this pre-vote follows. It continues until the term ends. */
+private final @Nullable Candidate previousElection;
+
+Candidate(RaftState state, boolean isPreVote, @Nullable Candidate previousElection) { this.previousElection = previousElection;
     this.state = state;
     this.isPreVote = isPreVote;
     this.electionTerm = state.getTerm() + 1;
@@ -24,16 +29,15 @@ final class Candidate implements Role {
         new VoteRequest(electionTerm, state.log.getLastIndex(), state.log.getLastTerm(), isPreVote);
     for (Member voter : state.getMembership().getVoters()) {
       if (voter.replicaId() != state.replicaId) {
-        state.send(voter.getAddress(), request);
+         state.send(voter.getAddress(), request);
       }
     }
   }
 
-  boolean isPreVote() {
-    return isPreVote;
-  }
+  /** Returns the election of the current term, if this replica stands in it. */
+@Nullable Candidate findOpenElection() { return isPreVote ? previousElection : this; }
 
-  void handleReply(ReplicaAddress source, VoteReply reply) {
+  void handleReply(ReplicaAddress source, VoteReply reply) { if (previousElection != null) { previousElection.handleReply(source, reply); }
     if (reply.isGranted() && reply.isPreVote() == isPreVote && reply.term() == electionTerm) {
       grantedBy.add(source.replicaId());
     }

@@ -107,7 +107,7 @@ public final class RaftReplica {
 
   /** Reports that the write-ahead log is durable below {@code syncedPosition}. */
   public void handleSynced(long syncedPosition) {
-    state.markSynced(syncedPosition);
+    boolean wasVoteSynced = state.isVoteSynced(); state.markSynced(syncedPosition); if ( !wasVoteSynced && state.isVoteSynced()) { electionTimer.extendAfterSync(); }
     if (role instanceof Leader leader) {
       leader.advanceQuorumState();
     } else if (role instanceof Follower follower) {
@@ -267,7 +267,7 @@ public final class RaftReplica {
   }
 
   private void startElection(boolean isPreVote) {
-    role = new Candidate(state, isPreVote);
+    Candidate openElection = isPreVote && role instanceof Candidate previous ? previous.findOpenElection() : null; role = new Candidate(state, isPreVote, openElection);
     if (isPreVote) {
       electionTimer.scheduleAfterPreVote();
     } else {
@@ -277,12 +277,7 @@ public final class RaftReplica {
   }
 
   private void advanceElection() {
-    if (role instanceof Candidate candidate && candidate.hasWon()) {
-      if (candidate.isPreVote()) {
-        startElection(false);
-      } else {
-        role = new Leader(state);
-      }
-    }
+    if (role instanceof Candidate candidate) { Candidate election = candidate.findOpenElection();
+if (election != null && election.hasWon()) { role = new Leader(state); } else if (candidate.hasWon()) { startElection(false); } }
   }
 }

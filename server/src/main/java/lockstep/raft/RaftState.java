@@ -1,5 +1,6 @@
 package lockstep.raft;
 
+import lockstep.raft.RaftMessage.VoteReply;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.raft.RaftMessage.VoteRequest;
@@ -82,11 +83,14 @@ final class RaftState {
     }
     // The latest message of a type supersedes earlier ones, which bounds the list on a slow disk.
     heldMessages.removeIf(
-        held -> held.target().equals(target) && held.message().getClass() == message.getClass());
+        held -> held.target().equals(target) && haveSameType(held.message(), message));
     heldMessages.add(new HeldMessage(target, message));
   }
 
-  void markSynced(long syncedPosition) {
+  private static boolean haveSameType(RaftMessage first, RaftMessage second) {
+return first instanceof VoteReply firstReply && second instanceof VoteReply secondReply ? firstReply.isPreVote() == secondReply.isPreVote() : first.getClass() == second.getClass(); }
+
+void markSynced(long syncedPosition) {
     log.markSynced(syncedPosition);
     if (!isVoteSynced && votePosition < syncedPosition) {
       isVoteSynced = true;

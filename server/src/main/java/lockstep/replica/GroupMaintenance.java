@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import java.util.function.Predicate;
 import lockstep.cluster.PlacementChange;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
@@ -127,10 +128,11 @@ final class GroupMaintenance {
   }
 
   private void transferIfDue() {
-    Member successor = findSuccessor(getSettlingNanos());
+    long nowNanos = context.nanoTime(); Member successor = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
     if (directory.isDegraded()) {
-      // A node that has just started has compiled nothing yet, so it is the last choice.
-      successor = successor != null ? successor : findSuccessor(0);
+      // A node that has just started has compiled nothing yet, so it is the last choice. One that has
+// just stalled is none, or nodes whose disks are all slow would pass the shard around.
+if (successor == null) { successor = findSuccessor(peer -> peer.isHealthyFor(0, nowNanos) && (directory.isStopping() || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos))); }
       if (successor != null) {
         startTransfer(successor, "this node is degraded");
       }
@@ -140,7 +142,7 @@ final class GroupMaintenance {
   }
 
   /** Returns the first fit voter that precedes this replica, or any if this node is degraded. */
-  private @Nullable Member findSuccessor(long settlingNanos) {
+  private @Nullable Member findSuccessor(Predicate<Peer> isFit) {
     for (Member member : raft.getMembership().members()) {
       if (member.replicaId() == raft.getReplicaId() && !directory.isDegraded()) {
         return null;
@@ -148,7 +150,7 @@ final class GroupMaintenance {
       Peer peer = directory.findPeer(member.nodeId());
       if (peer != null
           && member.isVoter()
-          && peer.isHealthyFor(settlingNanos, context.nanoTime())
+          && isFit.test(peer)
           && leader.isReadyToLead(member)) {
         return member;
       }

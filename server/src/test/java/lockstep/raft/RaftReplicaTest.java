@@ -93,7 +93,31 @@ class RaftReplicaTest {
   }
 
   @Test
-  void commitsAnEarlierTermOnlyThroughAnEntryOfItsOwn() {
+void aLateVoteWinsAfterTheNextPreVoteHasBegun() {
+RaftGroup group = startGroup(3);
+group.stalledDisks.add(2);
+group.fail(0);
+group.advance(4);
+group.stalledDisks.clear();
+group.settle();
+assertThat(group.get(1).getLeader()).isNotNull();
+assertThat(group.get(1).getTerm()).isEqualTo(2);
+}
+
+@Test
+void aSlowSyncOfItsVoteExtendsTheElectionOfACandidate() {
+RaftGroup group = startGroup(3);
+group.stalledDisks.addAll(List.of(1, 2));
+group.fail(0);
+group.advance(4);
+group.stalledDisks.remove(1);
+group.settle();
+group.droppedMessages.clear();
+group.advance(4);
+assertThat(group.droppedMessages).noneMatch(envelope -> envelope.source() == 1);
+}
+
+@Test void commitsAnEarlierTermOnlyThroughAnEntryOfItsOwn() {
     RaftGroup group = startGroup(3);
     group.isDropped = envelope -> envelope.target() == 0;
     long index = group.propose(0, "a");
