@@ -15,7 +15,8 @@ public final class Peer {
   private volatile @Nullable Shortage shortage;
   private volatile long incarnation;
   private volatile long healthySinceNanos;
-  private volatile long connectionEpoch; private volatile @Nullable Long lastDegradedNanos;
+  private volatile long connectionEpoch;
+  private volatile @Nullable Long lastDegradedNanos;
   private @Nullable Long downSinceNanos;
 
   Peer(int nodeId, Address address) {
@@ -55,10 +56,16 @@ public final class Peer {
     return isAlive && !isDegraded && nowNanos - healthySinceNanos >= durationNanos;
   }
 
-  /** Returns whether the peer has reported a stalled disk or a stop in the last {@code durationNanos}. */
-public boolean wasDegradedWithin(long durationNanos, long nowNanos) { Long degradedNanos = lastDegradedNanos; return degradedNanos != null && nowNanos - degradedNanos < durationNanos; }
+  /**
+   * Returns whether the peer has reported a stalled disk or a stop in the last {@code
+   * durationNanos}.
+   */
+  public boolean wasDegradedWithin(long durationNanos, long nowNanos) {
+    Long degradedNanos = lastDegradedNanos;
+    return degradedNanos != null && nowNanos - degradedNanos < durationNanos;
+  }
 
-/** Returns whether the peer has been down for {@code durationNanos}. Control loop only. */
+  /** Returns whether the peer has been down for {@code durationNanos}. Control loop only. */
   public boolean isDownFor(long durationNanos, long nowNanos) {
     return !isAlive && downSinceNanos != null && nowNanos - downSinceNanos >= durationNanos;
   }
@@ -77,7 +84,10 @@ public boolean wasDegradedWithin(long durationNanos, long nowNanos) { Long degra
       healthySinceNanos = nowNanos;
     }
     incarnation = pong.incarnation();
-    isDegraded = pong.isDegraded(); if (pong.isDegraded()) { lastDegradedNanos = nowNanos; }
+    isDegraded = pong.isDegraded();
+    if (pong.isDegraded()) {
+      lastDegradedNanos = nowNanos;
+    }
     shortage = pong.shortage();
     hasAnswered = true;
     isAlive = true;

@@ -1,6 +1,7 @@
 package lockstep.raft;
 
 import org.jspecify.annotations.Nullable;
+
 /** Decides when a replica that has no leader starts its next pre-vote. */
 final class ElectionTimer {
   private static final int MAX_BACKOFF_SHIFT = 4;
@@ -9,8 +10,8 @@ final class ElectionTimer {
   private long deadlineNanos;
   private int unsuccessfulTermCount;
 
-/** When the wait for an election began, until the sync of its vote has extended that wait. */
-private @Nullable Long voteNanos;
+  /** When the wait for an election began, until the sync of its vote has extended that wait. */
+  private @Nullable Long voteNanos;
 
   ElectionTimer(RaftState state) {
     this.state = state;
@@ -21,7 +22,8 @@ private @Nullable Long voteNanos;
     return state.host.nanoTime() - deadlineNanos >= 0;
   }
 
-  void expire() { voteNanos = null;
+  void expire() {
+    voteNanos = null;
     deadlineNanos = state.host.nanoTime();
   }
 
@@ -34,7 +36,8 @@ private @Nullable Long voteNanos;
             .filter(voter -> state.host.isNodeAlive(voter.nodeId()))
             .count();
     deadlineNanos = state.host.nanoTime() + rank * state.timeouts.getStaggerNanos();
-    unsuccessfulTermCount = 0; voteNanos = null;
+    unsuccessfulTermCount = 0;
+    voteNanos = null;
   }
 
   /** Waits for the answers to a pre-vote, which need no disk write. */
@@ -45,10 +48,18 @@ private @Nullable Long voteNanos;
   /** Waits for an election to finish; longer each time, in case the disks are slow. */
   void scheduleAfterVote() {
     int shift = Math.min(unsuccessfulTermCount++, MAX_BACKOFF_SHIFT);
-    scheduleRandomly((state.timeouts.failureNanos() / 2) << shift); voteNanos = state.host.nanoTime(); }
+    scheduleRandomly((state.timeouts.failureNanos() / 2) << shift);
+    voteNanos = state.host.nanoTime();
+  }
 
-/** Adds the time that this replica's vote took to sync, and twice that for the other voters. */
-void extendAfterSync() { if (voteNanos != null) { long syncNanos = state.host.nanoTime() - voteNanos; deadlineNanos += syncNanos + Math.min(2 * syncNanos, state.timeouts.getElectionNanos()); voteNanos = null; } }
+  /** Adds the time that this replica's vote took to sync, and twice that for the other voters. */
+  void extendAfterSync() {
+    if (voteNanos != null) {
+      long syncNanos = state.host.nanoTime() - voteNanos;
+      deadlineNanos += syncNanos + Math.min(2 * syncNanos, state.timeouts.getElectionNanos());
+      voteNanos = null;
+    }
+  }
 
   private void scheduleRandomly(long minDelayNanos) {
     deadlineNanos = state.host.nanoTime() + minDelayNanos + state.host.nextRandom(minDelayNanos);

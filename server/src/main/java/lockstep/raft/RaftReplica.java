@@ -19,12 +19,18 @@ public final class RaftReplica {
 
   private record RefusedPreVote(ReplicaAddress source, VoteRequest request, long nanos) {}
 
-  private final RaftState state;
+  /** A vote for another replica, or for this one if {@code candidate} is null. */
+private record CastVote(@Nullable ReplicaAddress candidate, long nanos) {}
+
+private final RaftState state;
   private final RaftHost host;
   private final ElectionTimer electionTimer;
   private Role role;
   private String electionCause = NO_LEADER_CAUSE;
   private @Nullable RefusedPreVote refusedPreVote;
+
+/** This replica's vote in the current term, until the term has a leader. */
+private @Nullable CastVote undecidedVote;
 
   public RaftReplica(SavedState saved, RaftHost host, RaftTimeouts timeouts) {
     this.host = host;
@@ -107,7 +113,11 @@ public final class RaftReplica {
 
   /** Reports that the write-ahead log is durable below {@code syncedPosition}. */
   public void handleSynced(long syncedPosition) {
-    boolean wasVoteSynced = state.isVoteSynced(); state.markSynced(syncedPosition); if ( !wasVoteSynced && state.isVoteSynced()) { electionTimer.extendAfterSync(); }
+    boolean wasVoteSynced = state.isVoteSynced();
+    state.markSynced(syncedPosition);
+    if (!wasVoteSynced && state.isVoteSynced()) {
+      electionTimer.extendAfterSync();
+    }
     if (role instanceof Leader leader) {
       leader.advanceQuorumState();
     } else if (role instanceof Follower follower) {
@@ -158,8 +168,7 @@ public final class RaftReplica {
       leader.stop();
     }
     role = new Follower(state);
-    electionCause = NO_LEADER_CAUSE;
-    electionTimer.scheduleAfterVote();
+    electionCause = NO_LEADER_CAUSE; undecidedVote = null; electionTimer.scheduleAfterVote();
   }
 
   /**
@@ -198,7 +207,7 @@ public final class RaftReplica {
     }
     Follower follower = role instanceof Follower current ? current : new Follower(state);
     role = follower;
-    follower.recordContact(source);
+    undecidedVote = null; follower.recordContact(source);
     if (message instanceof Append append) {
       follower.handleAppend(source, append);
     } else if (message instanceof SnapshotRequired required) {
@@ -230,7 +239,7 @@ public final class RaftReplica {
         (getVotedFor() == 0 || getVotedFor() == source.replicaId())
             && state.isCandidateUpToDate(request);
     if (isGranted && getVotedFor() == 0) {
-      state.setVote(getTerm(), source.replicaId());
+      state.setVote(getTerm(), source.replicaId()); undecidedVote = new CastVote(source, host.nanoTime());
     }
     state.send(source, new VoteReply(getTerm(), false, isGranted));
   }
@@ -261,23 +270,31 @@ public final class RaftReplica {
 
   private void campaignIfDue() {
     boolean hasLeader = role instanceof Follower follower && follower.getLeader() != null;
-    if (!hasLeader && electionTimer.isExpired() && state.isVoteSynced() && canCampaign()) {
-      startElection(true);
-    }
-  }
+    if (!hasLeader && electionTimer.isExpired() && state.isVoteSynced() && canCampaign() && !isElectionInProgress()) { undecidedVote = null; startElection(true); } }
+
+/** A candidate that may still win gets as long as a silent leader, because busy loops are slow. */
+private boolean isElectionInProgress() { CastVote vote = undecidedVote;
+if (vote == null || host.nanoTime() - vote.nanos() > state.timeouts.getElectionNanos()) { return false; }
+return vote.candidate() != null ? host.isNodeAlive(vote.candidate().nodeId()) : (role instanceof Candidate candidate && candidate.canWin()); }
 
   private void startElection(boolean isPreVote) {
-    Candidate openElection = isPreVote && role instanceof Candidate previous ? previous.findOpenElection() : null; role = new Candidate(state, isPreVote, openElection);
+    Candidate openElection =
+        isPreVote && role instanceof Candidate previous ? previous.findOpenElection() : null;
+    role = new Candidate(state, isPreVote, openElection);
     if (isPreVote) {
       electionTimer.scheduleAfterPreVote();
-    } else {
-      electionTimer.scheduleAfterVote();
-    }
+    } else { undecidedVote = new CastVote(null, host.nanoTime()); electionTimer.scheduleAfterVote(); }
     advanceElection();
   }
 
   private void advanceElection() {
-    if (role instanceof Candidate candidate) { Candidate election = candidate.findOpenElection();
-if (election != null && election.hasWon()) { role = new Leader(state); } else if (candidate.hasWon()) { startElection(false); } }
+    if (role instanceof Candidate candidate) {
+      Candidate election = candidate.findOpenElection();
+      if (election != null && election.hasWon()) {
+        role = new Leader(state);
+      } else if (candidate.hasWon()) {
+        startElection(false);
+      }
+    }
   }
 }

@@ -1,8 +1,8 @@
 package lockstep.raft;
 
-import lockstep.raft.RaftMessage.VoteReply;
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.raft.RaftMessage.VoteReply;
 import lockstep.raft.RaftMessage.VoteRequest;
 
 /** What all roles of a replica share: the term, the vote, the log and the rules for saving them. */
@@ -88,9 +88,11 @@ final class RaftState {
   }
 
   private static boolean haveSameType(RaftMessage first, RaftMessage second) {
-return first instanceof VoteReply firstReply && second instanceof VoteReply secondReply ? firstReply.isPreVote() == secondReply.isPreVote() : first.getClass() == second.getClass(); }
+    return (first instanceof VoteReply firstReply && second instanceof VoteReply secondReply) ? firstReply.isPreVote() == secondReply.isPreVote()
+        : first.getClass() == second.getClass();
+  }
 
-void markSynced(long syncedPosition) {
+  void markSynced(long syncedPosition) {
     log.markSynced(syncedPosition);
     if (!isVoteSynced && votePosition < syncedPosition) {
       isVoteSynced = true;

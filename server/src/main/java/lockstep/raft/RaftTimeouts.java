@@ -24,7 +24,7 @@ public record RaftTimeouts(long failureNanos) {
     return 20 * failureNanos;
   }
 
-  /** Time for which a leader accepts no commands while it hands over. */
+  /** Time for which a leader accepts no commands while the target of a hand-over catches up. */
   public long getTransferNanos() {
     return failureNanos;
   }

@@ -128,11 +128,20 @@ final class GroupMaintenance {
   }
 
   private void transferIfDue() {
-    long nowNanos = context.nanoTime(); Member successor = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
+    long nowNanos = context.nanoTime();
+    Member successor = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
     if (directory.isDegraded()) {
-      // A node that has just started has compiled nothing yet, so it is the last choice. One that has
-// just stalled is none, or nodes whose disks are all slow would pass the shard around.
-if (successor == null) { successor = findSuccessor(peer -> peer.isHealthyFor(0, nowNanos) && (directory.isStopping() || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos))); }
+      // A node that has just started has compiled nothing yet, so it is the last choice. One that
+      // has
+      // just stalled is none, or nodes whose disks are all slow would pass the shard around.
+      if (successor == null) {
+        successor =
+            findSuccessor(
+                peer ->
+                    peer.isHealthyFor(0, nowNanos)
+                        && (directory.isStopping()
+                            || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos)));
+      }
       if (successor != null) {
         startTransfer(successor, "this node is degraded");
       }
@@ -148,10 +157,7 @@ if (successor == null) { successor = findSuccessor(peer -> peer.isHealthyFor(0, 
         return null;
       }
       Peer peer = directory.findPeer(member.nodeId());
-      if (peer != null
-          && member.isVoter()
-          && isFit.test(peer)
-          && leader.isReadyToLead(member)) {
+      if (peer != null && member.isVoter() && isFit.test(peer) && leader.isReadyToLead(member)) {
         return member;
       }
     }
