@@ -11,7 +11,8 @@ final class Candidate implements Role {
   private final RaftState state;
   private final boolean isPreVote;
   private final long electionTerm;
-  private final Set<Long> grantedBy = new HashSet<>(); private final Set<Long> refusedBy = new HashSet<>();
+  private final Set<Long> grantedBy = new HashSet<>();
+  private final Set<Long> refusedBy = new HashSet<>();
 
   /** The election that this pre-vote follows. It continues until the term ends. */
   private final @Nullable Candidate previousElection;
@@ -43,11 +44,22 @@ final class Candidate implements Role {
     if (previousElection != null) {
       previousElection.handleReply(source, reply);
     }
-    if (reply.isPreVote() == isPreVote && reply.term() == electionTerm) { (reply.isGranted() ? grantedBy : refusedBy).add(source.replicaId()); } }
+    if (reply.isPreVote() == isPreVote && reply.term() == electionTerm) {
+      (reply.isGranted() ? grantedBy : refusedBy).add(source.replicaId());
+    }
+  }
 
-/** Returns whether the live voters that have not refused form a majority. */
-boolean canWin() { Membership membership = state.getMembership();
-return membership.getVoters().stream().filter(voter -> !refusedBy.contains(voter.replicaId()) && state.host.isNodeAlive(voter.nodeId())).count() >= membership.getQuorumSize(); }
+  /** Returns whether the live voters that have not refused form a majority. */
+  boolean canWin() {
+    Membership membership = state.getMembership();
+    return membership.getVoters().stream()
+            .filter(
+                voter ->
+                    !refusedBy.contains(voter.replicaId())
+                        && state.host.isNodeAlive(voter.nodeId()))
+            .count()
+        >= membership.getQuorumSize();
+  }
 
   boolean hasWon() {
     Membership membership = state.getMembership();

@@ -23,7 +23,8 @@ public final class Leader implements Role {
   private long readRound;
   private long confirmedReadRound;
   private @Nullable Replicator transferTarget;
-  private long transferStartNanos; private long transferReadRound;
+  private long transferStartNanos;
+  private long transferReadRound;
   private boolean hasSentTimeoutNow;
 
   Leader(RaftState state) {
@@ -90,8 +91,9 @@ public final class Leader implements Role {
     transferTarget = findReplicator(target.replicaId());
     transferStartNanos = state.host.nanoTime();
     hasSentTimeoutNow = false;
-// A target too busy to answer would start its election after this leader has moved on.
-transferReadRound = readRound + 1; startReadRound();
+    // A target too busy to answer would start its election after this leader has moved on.
+    transferReadRound = readRound + 1;
+    startReadRound();
   }
 
   public boolean isTransferring() {
@@ -135,10 +137,20 @@ transferReadRound = readRound + 1; startReadRound();
 
   void handleTick() {
     replicators.forEach(Replicator::handleTick);
-    if (transferTarget != null && state.host.nanoTime() - transferStartNanos > getTransferTimeoutNanos(transferTarget)) { transferTarget = null; } }
+    if (transferTarget != null
+        && state.host.nanoTime() - transferStartNanos > getTransferTimeoutNanos(transferTarget)) {
+      transferTarget = null;
+    }
+  }
 
-/** A target that was told to stand deposes this leader, and can win only if the log has not grown. */
-private long getTransferTimeoutNanos(Replicator target) { return hasSentTimeoutNow && state.host.isNodeAlive(target.getTarget().nodeId()) ? state.timeouts.getElectionNanos() : state.timeouts.getTransferNanos(); }
+  /**
+   * A target that was told to stand deposes this leader, and can win only if the log has not grown.
+   */
+  private long getTransferTimeoutNanos(Replicator target) {
+    return hasSentTimeoutNow && state.host.isNodeAlive(target.getTarget().nodeId())
+        ? state.timeouts.getElectionNanos()
+        : state.timeouts.getTransferNanos();
+  }
 
   /** Detects at once what was lost while {@code nodeId} was disconnected. */
   void handleNodeConnected(int nodeId) {
@@ -181,7 +193,10 @@ private long getTransferTimeoutNanos(Replicator target) { return hasSentTimeoutN
 
   private void continueTransfer() {
     if (transferTarget != null
-        && !hasSentTimeoutNow && transferTarget.isReadyToLead() && transferTarget.getReadRound() >= transferReadRound && Math.min(transferTarget.getSyncedIndex(), state.getCommitIndex())
+        && !hasSentTimeoutNow
+        && transferTarget.isReadyToLead()
+        && transferTarget.getReadRound() >= transferReadRound
+        && Math.min(transferTarget.getSyncedIndex(), state.getCommitIndex())
             == log.getLastIndex()) {
       hasSentTimeoutNow = true;
       state.send(transferTarget.getTarget(), new TimeoutNow(state.getTerm()));

@@ -20,17 +20,17 @@ public final class RaftReplica {
   private record RefusedPreVote(ReplicaAddress source, VoteRequest request, long nanos) {}
 
   /** A vote for another replica, or for this one if {@code candidate} is null. */
-private record CastVote(@Nullable ReplicaAddress candidate, long nanos) {}
+  private record CastVote(@Nullable ReplicaAddress candidate, long nanos) {}
 
-private final RaftState state;
+  private final RaftState state;
   private final RaftHost host;
   private final ElectionTimer electionTimer;
   private Role role;
   private String electionCause = NO_LEADER_CAUSE;
   private @Nullable RefusedPreVote refusedPreVote;
 
-/** This replica's vote in the current term, until the term has a leader. */
-private @Nullable CastVote undecidedVote;
+  /** This replica's vote in the current term, until the term has a leader. */
+  private @Nullable CastVote undecidedVote;
 
   public RaftReplica(SavedState saved, RaftHost host, RaftTimeouts timeouts) {
     this.host = host;
@@ -168,7 +168,9 @@ private @Nullable CastVote undecidedVote;
       leader.stop();
     }
     role = new Follower(state);
-    electionCause = NO_LEADER_CAUSE; undecidedVote = null; electionTimer.scheduleAfterVote();
+    electionCause = NO_LEADER_CAUSE;
+    undecidedVote = null;
+    electionTimer.scheduleAfterVote();
   }
 
   /**
@@ -207,7 +209,8 @@ private @Nullable CastVote undecidedVote;
     }
     Follower follower = role instanceof Follower current ? current : new Follower(state);
     role = follower;
-    undecidedVote = null; follower.recordContact(source);
+    undecidedVote = null;
+    follower.recordContact(source);
     if (message instanceof Append append) {
       follower.handleAppend(source, append);
     } else if (message instanceof SnapshotRequired required) {
@@ -239,7 +242,8 @@ private @Nullable CastVote undecidedVote;
         (getVotedFor() == 0 || getVotedFor() == source.replicaId())
             && state.isCandidateUpToDate(request);
     if (isGranted && getVotedFor() == 0) {
-      state.setVote(getTerm(), source.replicaId()); undecidedVote = new CastVote(source, host.nanoTime());
+      state.setVote(getTerm(), source.replicaId());
+      undecidedVote = new CastVote(source, host.nanoTime());
     }
     state.send(source, new VoteReply(getTerm(), false, isGranted));
   }
@@ -270,12 +274,28 @@ private @Nullable CastVote undecidedVote;
 
   private void campaignIfDue() {
     boolean hasLeader = role instanceof Follower follower && follower.getLeader() != null;
-    if (!hasLeader && electionTimer.isExpired() && state.isVoteSynced() && canCampaign() && !isElectionInProgress()) { undecidedVote = null; startElection(true); } }
+    if (!hasLeader
+        && electionTimer.isExpired()
+        && state.isVoteSynced()
+        && canCampaign()
+        && !isElectionInProgress()) {
+      undecidedVote = null;
+      startElection(true);
+    }
+  }
 
-/** A candidate that may still win gets as long as a silent leader, because busy loops are slow. */
-private boolean isElectionInProgress() { CastVote vote = undecidedVote;
-if (vote == null || host.nanoTime() - vote.nanos() > state.timeouts.getElectionNanos()) { return false; }
-return vote.candidate() != null ? host.isNodeAlive(vote.candidate().nodeId()) : (role instanceof Candidate candidate && candidate.canWin()); }
+  /**
+   * A candidate that may still win gets as long as a silent leader, because busy loops are slow.
+   */
+  private boolean isElectionInProgress() {
+    CastVote vote = undecidedVote;
+    if (vote == null || host.nanoTime() - vote.nanos() > state.timeouts.getElectionNanos()) {
+      return false;
+    }
+    return vote.candidate() != null
+        ? host.isNodeAlive(vote.candidate().nodeId())
+        : (role instanceof Candidate candidate && candidate.canWin());
+  }
 
   private void startElection(boolean isPreVote) {
     Candidate openElection =
@@ -283,7 +303,10 @@ return vote.candidate() != null ? host.isNodeAlive(vote.candidate().nodeId()) : 
     role = new Candidate(state, isPreVote, openElection);
     if (isPreVote) {
       electionTimer.scheduleAfterPreVote();
-    } else { undecidedVote = new CastVote(null, host.nanoTime()); electionTimer.scheduleAfterVote(); }
+    } else {
+      undecidedVote = new CastVote(null, host.nanoTime());
+      electionTimer.scheduleAfterVote();
+    }
     advanceElection();
   }
 

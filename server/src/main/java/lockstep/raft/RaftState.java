@@ -88,7 +88,8 @@ final class RaftState {
   }
 
   private static boolean haveSameType(RaftMessage first, RaftMessage second) {
-    return (first instanceof VoteReply firstReply && second instanceof VoteReply secondReply) ? firstReply.isPreVote() == secondReply.isPreVote()
+    return (first instanceof VoteReply firstReply && second instanceof VoteReply secondReply)
+        ? firstReply.isPreVote() == secondReply.isPreVote()
         : first.getClass() == second.getClass();
   }
 

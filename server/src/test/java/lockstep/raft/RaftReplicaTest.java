@@ -1,9 +1,9 @@
 package lockstep.raft;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import lockstep.raft.RaftGroup.Envelope;
 import lockstep.raft.RaftMessage.Append;
 import lockstep.raft.RaftMessage.AppendAccepted;
@@ -17,9 +17,12 @@ class RaftReplicaTest {
     return group;
   }
 
-  private static void startTransfer(RaftGroup group, int target) { group.get(0).getLeader().startTransfer(group.get(0).getMembership().findMemberOnNode(target)); }
+  private static void startTransfer(RaftGroup group, int target) {
+    group.get(0).getLeader().startTransfer(group.get(0).getMembership().findMemberOnNode(target));
+  }
 
-@Test void electsTheNextVoterWithoutWaitingForATimer() {
+  @Test
+  void electsTheNextVoterWithoutWaitingForATimer() {
     RaftGroup group = startGroup(3);
     group.fail(0);
     assertThat(group.get(1).getLeader()).isNotNull();
@@ -98,7 +101,8 @@ class RaftReplicaTest {
   void aLateVoteWinsAfterTheNextPreVoteHasBegun() {
     RaftGroup group = startGroup(3);
     group.stalledDisks.add(2);
-    group.fail(0); group.advance(12);
+    group.fail(0);
+    group.advance(12);
     group.stalledDisks.clear();
     group.settle();
     assertThat(group.get(1).getLeader()).isNotNull();
@@ -109,7 +113,8 @@ class RaftReplicaTest {
   void aSlowSyncOfItsVoteExtendsTheElectionOfACandidate() {
     RaftGroup group = startGroup(3);
     group.stalledDisks.addAll(List.of(1, 2));
-    group.fail(0); group.advance(12);
+    group.fail(0);
+    group.advance(12);
     group.stalledDisks.remove(1);
     group.settle();
     group.droppedMessages.clear();
@@ -226,43 +231,48 @@ class RaftReplicaTest {
   }
 
   @Test
-void aTargetThatAnswersLateDoesNotDeposeTheLeader() {
-RaftGroup group = startGroup(3);
-group.isolate(2);
-startTransfer(group, 2);
-group.advance(2);
-group.propose(0, "a");
-group.heal();
-List.copyOf(group.droppedMessages).forEach(group::deliver);
-group.settle();
-assertThat(group.getLeaders()).containsExactly(0);
-}
+  void aTargetThatAnswersLateDoesNotDeposeTheLeader() {
+    RaftGroup group = startGroup(3);
+    group.isolate(2);
+    startTransfer(group, 2);
+    group.advance(2);
+    group.propose(0, "a");
+    group.heal();
+    List.copyOf(group.droppedMessages).forEach(group::deliver);
+    group.settle();
+    assertThat(group.getLeaders()).containsExactly(0);
+  }
 
-@Test
-void aLeaderWaitsForALiveTargetThatItHasToldToStand() {
-RaftGroup group = startGroup(3);
-group.isDropped = envelope -> envelope.message() instanceof RaftMessage.TimeoutNow;
-startTransfer(group, 2);
-group.advance(4);
-assertThat(group.get(0).getLeader().isTransferring()).isTrue();
-group.suspectedNodes.add(2);
-group.advance(1);
-assertThat(group.get(0).getLeader().isTransferring()).isFalse();
-}
+  @Test
+  void aLeaderWaitsForALiveTargetThatItHasToldToStand() {
+    RaftGroup group = startGroup(3);
+    group.isDropped = envelope -> envelope.message() instanceof RaftMessage.TimeoutNow;
+    startTransfer(group, 2);
+    group.advance(4);
+    assertThat(group.get(0).getLeader().isTransferring()).isTrue();
+    group.suspectedNodes.add(2);
+    group.advance(1);
+    assertThat(group.get(0).getLeader().isTransferring()).isFalse();
+  }
 
-@Test
-void aVoterWaitsForItsCandidateOnlyWhileThatIsAlive() {
-RaftGroup group = startGroup(5);
-group.isDropped = envelope -> envelope.source() == 0 || envelope.target() == 0 || (envelope.source() == 1 && envelope.message() instanceof Append);
-IntStream.of(4, 3, 2, 1).forEach(node -> group.get(node).handleNodeFailure(0));
-group.advance(6);
-assertThat(group.get(2).getTerm()).isEqualTo(2);
-group.suspectedNodes.add(1);
-group.advance(2);
-assertThat(group.get(2).getTerm()).isGreaterThan(2);
-}
+  @Test
+  void aVoterWaitsForItsCandidateOnlyWhileThatIsAlive() {
+    RaftGroup group = startGroup(5);
+    group.isDropped =
+        envelope ->
+            envelope.source() == 0
+                || envelope.target() == 0
+                || (envelope.source() == 1 && envelope.message() instanceof Append);
+    IntStream.of(4, 3, 2, 1).forEach(node -> group.get(node).handleNodeFailure(0));
+    group.advance(6);
+    assertThat(group.get(2).getTerm()).isEqualTo(2);
+    group.suspectedNodes.add(1);
+    group.advance(2);
+    assertThat(group.get(2).getTerm()).isGreaterThan(2);
+  }
 
-@Test void catchesAFollowerUpFromEntriesThatAreNoLongerCached() {
+  @Test
+  void catchesAFollowerUpFromEntriesThatAreNoLongerCached() {
     RaftGroup group = startGroup(3);
     group.isolate(2);
     group.propose(0, "a");

@@ -225,7 +225,7 @@ final class Session {
       id = attached.sessionId();
       takers.handleSessionOpened(attached.takerEpoch(), window.listUnsent());
     } else {
-      takers.advanceEpoch(attached.takerEpoch());
+      takers.handleReattached(attached.takerEpoch());
     }
     sendAdmissible();
   }

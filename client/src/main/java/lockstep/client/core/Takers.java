@@ -22,7 +22,7 @@ final class Takers {
   /** Stands for the first epoch in demand that is submitted before the session is open. */
   private static final long UNKNOWN_EPOCH = -1;
 
-  /** The most that a shard accepts for a promise channel. */
+  /** Bounds the deliveries that one log command makes. */
   private static final int MAX_DEMAND_PER_REQUEST = 4096;
 
   private final Session session;
@@ -108,6 +108,7 @@ final class Takers {
     Taker taker = takers.get(delivery.id().channel());
     if (taker != null) {
       taker.demand = Math.max(0, taker.demand - 1);
+      taker.mayBePromise = isPromised(delivery);
     }
     handOver(delivery, deliveryEpoch);
   }
@@ -179,6 +180,17 @@ final class Takers {
     }
   }
 
+  /** The shard does not resend a promised value, so demand that one may have used is renewed. */
+  void handleReattached(long epochNumber) {
+    advanceEpoch(epochNumber);
+    for (Taker taker : takers.values()) {
+      if (taker.mayBePromise && taker.demand > 0) {
+        taker.hasStaleDemand = true;
+        markChanged(taker);
+      }
+    }
+  }
+
   void handleSessionEnded() {
     lastDeliveryNumber = 0;
     replaceEpoch(UNKNOWN_EPOCH);
@@ -203,6 +215,9 @@ final class Takers {
 
     /** Whether the shard may have demand for takes that have ended. */
     boolean hasStaleDemand;
+
+    /** False once a delivery has shown that the shard holds this channel's deliveries. */
+    boolean mayBePromise = true;
 
     boolean isCancelling;
     boolean isChanged;
@@ -232,6 +247,7 @@ final class Takers {
         takes.remove().complete(handlerCall);
       }
       hasStaleDemand = true;
+      mayBePromise = true;
       markChanged(this);
     }
 

@@ -66,6 +66,18 @@ class TakersTest {
   }
 
   @Test
+  void renewsDemandThatALostCopyOfAPromisedValueMayHaveUsed() {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    follower.announceLeadership(2);
+    follower.acceptAttach();
+    assertThat(follower.drainOperations()).containsExactly(CANCEL_DEMAND);
+    follower.reply(2, DONE);
+    assertThat(follower.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  @Test
   void givesBackAValueThatArrivesForACancelledTake() {
     Cancellable take = client.take(CHANNEL, handler);
     leader.acceptAttach();

@@ -259,19 +259,22 @@ class NodeRecoveryTest {
   }
 
   @Test
-void serversWhoseDisksAreAllSlowDoNotPassAShardAround() {
-ScriptedNodes nodes = new ScriptedNodes(3, 1);
-Client client = nodes.connectClient();
-nodes.scheduler.runFor(10 * SECOND);
-SimulatedServer leader = nodes.getLeader(0);
-long term = nodes.getReplicaStatus(leader, 0).term();
-nodes.cluster.getServers().forEach(server -> server.getDisk().setExtraDelay(SECOND));
-for (long count = 1; count <= 100; count++) { assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(count); }
-// Each server can be healthy when the first stalls are noticed.
-assertThat(nodes.getReplicaStatus(leader, 0).term()).isLessThanOrEqualTo(term + 2);
-}
+  void serversWhoseDisksAreAllSlowDoNotPassAShardAround() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    Client client = nodes.connectClient();
+    nodes.scheduler.runFor(10 * SECOND);
+    SimulatedServer leader = nodes.getLeader(0);
+    long term = nodes.getReplicaStatus(leader, 0).term();
+    nodes.cluster.getServers().forEach(server -> server.getDisk().setExtraDelay(SECOND));
+    for (long count = 1; count <= 100; count++) {
+      assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(count);
+    }
+    // Each server can be healthy when the first stalls are noticed.
+    assertThat(nodes.getReplicaStatus(leader, 0).term()).isLessThanOrEqualTo(term + 2);
+  }
 
-@Test void neitherAnIdleShardNorADeadFollowerPinsTheWal() {
+  @Test
+  void neitherAnIdleShardNorADeadFollowerPinsTheWal() {
     ScriptedNodes nodes = new ScriptedNodes(3, 2);
     Client client = nodes.connectClient();
     nodes.awaitResult(client.increment(1));
