@@ -4,7 +4,8 @@
   A value that is taken stays in the cluster until it is acknowledged with ack!. If the client
   fails first, another taker gets it. consume and auto-ack acknowledge by themselves."
   (:require [clojure.core.async :as a]
-            [lockstep.async.adapter :as adapter])
+            [lockstep.async.adapter :as adapter]
+            [lockstep.core.arguments :refer [check-argument check-client-and-name]])
   (:import [clojure.lang Var]
            [java.time Duration]
            [java.util.concurrent CompletionStage]
@@ -15,7 +16,11 @@
 
 (set! *warn-on-reflection* true)
 
+(defn- check-channel [channel]
+  (check-argument (instance? ChannelHandle channel) "a channel from lsa/chan" channel))
+
 (defn- open-channel [^LockstepClient client name buffer xform ex-handler]
+  (check-client-and-name client name)
   (cond-> (.openChannel (.getChannels client) name buffer)
     xform (.withTransducer xform ex-handler)))
 
@@ -48,39 +53,46 @@
   the oldest equal one. Inside ls/dosync it is part of the transaction. Returns nil. Throws
   :lockstep/delivery-revoked if the client no longer holds the value."
   [^ChannelHandle channel value]
+  (check-channel channel)
   (.acknowledge channel value))
 
 (defn ack-async!
   "Like ack!, but returns a CompletableFuture at once. Not available inside ls/dosync."
   [^RemoteChannel channel value]
+  (check-channel channel)
   (.acknowledgeAsync channel value))
 
 (defn nack!
   "Gives back the delivery that ack! would finish. The value returns to its position in the channel,
   and its delivery count rises. Not available inside ls/dosync."
   [^RemoteChannel channel value]
+  (check-channel channel)
   (.reject channel value))
 
 (defn put!
   "Inside ls/dosync, puts value when the transaction commits. Elsewhere it puts at once, blocking
   while the buffer is full. Returns true, or false if the channel is closed."
   [^ChannelHandle channel value]
+  (check-channel channel)
   (.putInTransaction channel value))
 
 (defn delivery-count
   "Returns how many times the held value has been delivered, starting at 1."
   [^RemoteChannel channel value]
+  (check-channel channel)
   (long (.getDeliveryCount (.getDelivery channel value))))
 
 (defn delete!
   "Removes channel with all its values. It then behaves as a closed channel until it is created again."
   [^RemoteChannel channel]
+  (check-channel channel)
   (.delete channel))
 
 (defn auto-ack
   "Returns a port for the same channel that acknowledges each value as it is taken, for pipe, mult,
   into and the like. A crash can lose a value that was taken this way."
   [^RemoteChannel channel]
+  (check-channel channel)
   (.withAutoAck channel))
 
 (defn- wrap-handler
@@ -130,13 +142,14 @@
     :dead-letter     a channel; the move to a Lockstep channel is atomic
     :retry-delay-ms  the first delay (default 100); it grows to 30 s
     :on-error        called with each exception (default: the uncaught exception handler)"
-  (^ChannelConsumer [channel handler] (consume channel handler nil))
-  (^ChannelConsumer [^RemoteChannel channel handler options]
-   (let [given (into {} (remove (comp nil? val)) options)
-         defaults (if (:dead-letter given) {:max-attempts 5} {})]
-     (.consume channel
-               (wrap-handler handler)
-               (reduce-kv set-option ConsumerOptions/DEFAULTS (merge defaults given))))))
+  ^ChannelConsumer [^RemoteChannel channel handler & {:as options}]
+  (check-channel channel)
+  (check-argument (ifn? handler) "a function as the handler" handler)
+  (let [given (into {} (remove (comp nil? val)) options)
+        defaults (if (:dead-letter given) {:max-attempts 5} {})]
+    (.consume channel
+              (wrap-handler handler)
+              (reduce-kv set-option ConsumerOptions/DEFAULTS (merge defaults given)))))
 
 (defmethod print-method RemoteChannel [^RemoteChannel channel ^java.io.Writer writer]
   (.write writer (str "#lockstep/channel " (pr-str (str (.getName channel))))))

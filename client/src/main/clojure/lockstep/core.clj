@@ -10,6 +10,7 @@
   (:refer-clojure :exclude [atom dosync ref])
   (:require [clojure.pprint :as pprint]
             [clojure.string :as string]
+            [lockstep.core.arguments :refer [check-argument check-client-and-name]]
             [lockstep.core.prediction :as prediction])
   (:import (java.io Writer)
            (java.time Duration)
@@ -31,14 +32,6 @@
     (throw (IllegalArgumentException.
             (str "unknown options " (vec unknown-keys) "; the options are " allowed-keys)))))
 
-(defn- check-argument [valid? expected actual]
-  (when-not valid?
-    (throw (IllegalArgumentException.
-            (str "expected " expected ", but got "
-                 (cond (nil? actual) "nil"
-                       (or (keyword? actual) (number? actual)) actual
-                       :else (class actual)))))))
-
 (defn connect
   "Returns a thread-safe, `Closeable` client. `servers` is a string of HOST:PORT addresses separated
   by commas, or a collection of addresses; one live server is enough. Throws `:lockstep/unavailable`
@@ -47,25 +40,20 @@
   Options:
     :timeout-ms  how long connecting, and each operation, waits for the cluster (default 30000)
     :tls         the path of a client credential from `lockstep certificates`, for mutual TLS"
-  (^LockstepClient [servers] (connect servers nil))
-  (^LockstepClient [servers {:keys [timeout-ms tls] :as options}]
-   (check-option-keys options [:timeout-ms :tls])
-   (check-argument (or (string? servers) (coll? servers) (instance? java.util.Collection servers))
-                   "a string or a collection of HOST:PORT addresses" servers)
-   (check-argument (or (nil? timeout-ms) (pos-int? timeout-ms))
-                   "a positive integer for :timeout-ms" timeout-ms)
-   (check-argument (or (nil? tls) (string? tls) (instance? java.io.File tls)
-                       (instance? java.nio.file.Path tls))
-                   "the path of a credential file for :tls" tls)
-   (LockstepClient/connect
-    (if (string? servers) servers (string/join "," servers))
-    (cond-> ClientOptions/DEFAULTS
-      timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))
-      tls (.withTls (.toPath (java.io.File. (str tls))))))))
-
-(defn- check-client-and-name [client name]
-  (check-argument (instance? Store client) "a client from ls/connect" client)
-  (check-argument (string? name) "a string as the object's name" name))
+  ^LockstepClient [servers & {:keys [timeout-ms tls] :as options}]
+  (check-option-keys options [:timeout-ms :tls])
+  (check-argument (or (string? servers) (instance? java.util.Collection servers))
+                  "a string or a collection of HOST:PORT addresses" servers)
+  (check-argument (or (nil? timeout-ms) (pos-int? timeout-ms))
+                  "a positive integer for :timeout-ms" timeout-ms)
+  (check-argument (or (nil? tls) (string? tls) (instance? java.io.File tls)
+                      (instance? java.nio.file.Path tls))
+                  "the path of a credential file for :tls" tls)
+  (LockstepClient/connect
+   (if (string? servers) servers (string/join "," servers))
+   (cond-> ClientOptions/DEFAULTS
+     timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))
+     tls (.withTls (.toPath (java.io.File. (str tls)))))))
 
 (defn- check-handle [handle]
   (check-argument (instance? ReferenceHandle handle) "a Lockstep atom or ref" handle))
