@@ -49,4 +49,25 @@ public record Bundle(
   /** An encoded object with identity: a multimethod, a protocol method or a sentinel. */
   @Tag(2)
   public record ObjectDefinition(byte[] value) implements Definition {}
+
+  /** An encoded collection that many calls have captured. Only their payloads refer to it. */
+  @Tag(3)
+  public record CollectionDefinition(byte[] value) implements Definition {}
+
+  /** Returns the size of the {@link CollectionDefinition}s. */
+  int countCollectionBytes() {
+    return definitions.stream()
+        .mapToInt(entry -> entry instanceof CollectionDefinition data ? data.value.length : 0)
+        .sum();
+  }
+
+  /** Returns what a stored comparator embeds: this bundle with sentinels for its collections. */
+  Bundle removeCollections() {
+    Definition sentinel = new ObjectDefinition(new byte[] {CodeTags.SENTINEL});
+    List<Definition> kept =
+        definitions.stream()
+            .map(entry -> entry instanceof CollectionDefinition ? sentinel : entry)
+            .toList();
+    return new Bundle(classes, kept, constants, builtInVars);
+  }
 }

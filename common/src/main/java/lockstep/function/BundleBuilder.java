@@ -86,8 +86,12 @@ final class BundleBuilder implements Reachability.Listener {
     byte[] bytes = Bundle.CODEC.encode(bundle);
     checkBundleSize(bytes.length);
     verifier.verifyBundle(bundle);
+    BundleId id = BundleId.compute(bytes);
     return new CapturedBundle(
-        BundleId.compute(bytes),
+        id,
+        bundle.countCollectionBytes() == 0
+            ? id
+            : BundleId.compute(Bundle.CODEC.encode(bundle.removeCollections())),
         bytes,
         roots.keySet().toArray(new Var[0]),
         roots.values().toArray(),
@@ -135,11 +139,18 @@ final class BundleBuilder implements Reachability.Listener {
       return new Bundle.ClassDefinition(reachability.reachClass(type).name);
     } else if (definition instanceof Var var) {
       return captureVar(var);
+    } else if (definition instanceof CapturedCollection captured) {
+      return new Bundle.CollectionDefinition(
+          encodeData(writer -> writer.writeValue(captured.collection())));
     }
     return new Bundle.ObjectDefinition(encodeData(writer -> writer.writeObject(definition)));
   }
 
   private Bundle.VarDefinition captureVar(Var var) {
+    if (var.ns != null && var.ns.name.getName().equals("clojure.core.async.impl.protocols")) {
+      throw new UnencodableValueException(
+          "core.async operations run only in a client; inside ls/dosync, put with lsa/put!");
+    }
     Object root = recordRoot(var);
     if (var.isDynamic()) {
       dynamicVars.add(var);

@@ -1,5 +1,10 @@
 package lockstep.function;
 
+import clojure.lang.APersistentMap;
+import clojure.lang.APersistentVector;
+import clojure.lang.APersistentSet;
+import clojure.lang.IPersistentCollection;
+import clojure.lang.RT;
 import clojure.lang.DynamicClassLoader;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
@@ -36,6 +41,12 @@ public final class CallEncoder {
   /** Up to this many roots, a linear search is faster than a hash table. */
   private static final int MAX_SCANNED_ROOT_COUNT = 16;
 
+  /** A captured collection with fewer elements always travels in the payload. */
+  private static final int MIN_PROMOTED_ELEMENT_COUNT = 64;
+
+  /** A value of a call is compared with this many captured locals. */
+  private static final int MAX_SCANNED_CAPTURE_COUNT = 64;
+
   private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
   private static final CountDownLatch WARM_UP_END = new CountDownLatch(1);
   private static final long WARM_UP_TIMEOUT_MILLIS = 1000;
@@ -49,6 +60,7 @@ public final class CallEncoder {
   /** The key lists the classes, Vars and other definitions that a payload names, in order. */
   private final Map<List<Object>, CapturedBundle> bundles = new ConcurrentHashMap<>();
 
+  private final PromotionPolicy promotionPolicy = new PromotionPolicy();
   private long cachedBundleBytes;
   private volatile @Nullable ExtensionTables extensionTables;
 
@@ -116,12 +128,40 @@ public final class CallEncoder {
    * @throws ValueLimitException if the call or its bundle is too large
    */
   public CapturedCall encode(@Nullable Object... values) {
-    return encodeCall(values, true);
+    List<Object> roots;
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+      // This pass does not enter large captured collections. Most calls have none.
+      PayloadWriter writer = new PayloadWriter(output, /* promotesCollections= */ true);
+      writer.writeCallValues(values);
+      if (!writer.hasLargeCollection) {
+        return writer.finishCall(true);
+      }
+      roots = List.copyOf(writer.roots);
+      if (promotionPolicy.isPromoted(roots)) {
+        try {
+          return writer.finishCall(true);
+        } catch (ValueLimitException bundleTooLarge) {
+          promotionPolicy.cancelPromotion(roots);
+        }
+      }
+    }
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+      PayloadWriter writer = new PayloadWriter(output, /* promotesCollections= */ false);
+      writer.writeCallValues(values);
+      if (writer.areLargeCollectionsPlain) {
+        promotionPolicy.recordCall(roots, writer.largeCollectionBytes);
+      }
+      return writer.finishCall(true);
+    }
   }
 
   /** Encodes a function that runs within another call, and so with that call's extensions. */
   CapturedCall encodeNestedFunction(Object function) {
-    return encodeCall(new Object[] {function}, false);
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+      PayloadWriter writer = new PayloadWriter(output, /* promotesCollections= */ false);
+      writer.writeCallValues(new Object[] {function});
+      return writer.finishCall(false);
+    }
   }
 
   private ExtensionTables getExtensionTables() {
@@ -133,28 +173,9 @@ public final class CallEncoder {
     return tables;
   }
 
-  private CapturedCall encodeCall(@Nullable Object[] values, boolean includesExtensions) {
-    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
-      PayloadWriter writer = new PayloadWriter(output);
-      writer.writeCallValues(values);
-      CapturedBundle bundle = writer.writeBindings(includesExtensions);
-      if (bundle != null) {
-        writer.handles.addAll(bundle.handles());
-        writer.unlistedHandles.addAll(bundle.unlistedHandles());
-      }
-      return new CapturedCall(
-          new Call(bundle == null ? null : bundle.id(), output.toByteArray()),
-          bundle == null ? null : bundle.bytes(),
-          writer.handles,
-          writer.unlistedHandles,
-          writer.store != null || bundle == null ? writer.store : bundle.store(),
-          writer.capturedValues);
-    }
-  }
-
   /** Returns whether this process built the bundle {@code id} from its own code. */
   boolean hasBuiltBundle(BundleId id) {
-    return bundles.values().stream().anyMatch(bundle -> bundle.id().equals(id));
+    return bundles.values().stream().anyMatch(bundle -> bundle.codeId().equals(id));
   }
 
   private CapturedBundle getBundle(List<Object> roots) {
@@ -177,14 +198,92 @@ public final class CallEncoder {
 
   private final class PayloadWriter extends CaptureWriter {
     final List<Object> capturedValues = new ArrayList<>();
-    private final List<Object> roots = new ArrayList<>();
+    final List<Object> roots = new ArrayList<>();
     private @Nullable IdentityHashMap<Object, Integer> rootIndexes;
     private final List<Var> boundVars = new ArrayList<>();
     private boolean hasBuiltInFunction;
     private boolean namesPrintingFunction;
 
-    PayloadWriter(ValueOutput output) {
+    private boolean promotesCollections;
+    private boolean isInLargeCollection;
+    boolean hasLargeCollection;
+    int largeCollectionBytes;
+
+    /** Whether they hold no code and nothing mutable, so that calls can share one copy. */
+    boolean areLargeCollectionsPlain = true;
+
+    PayloadWriter(ValueOutput output, boolean promotesCollections) {
       super(output, codeResolver);
+      this.promotesCollections = promotesCollections;
+    }
+
+    CapturedCall finishCall(boolean includesExtensions) {
+      promotesCollections = false;
+      CapturedBundle bundle = writeBindings(includesExtensions);
+      if (bundle != null) {
+        handles.addAll(bundle.handles());
+        unlistedHandles.addAll(bundle.unlistedHandles());
+      }
+      return new CapturedCall(
+          new Call(bundle == null ? null : bundle.id(), output.toByteArray()),
+          bundle == null ? null : bundle.bytes(),
+          handles,
+          unlistedHandles,
+          store != null || bundle == null ? store : bundle.store(),
+          capturedValues);
+    }
+
+    /** A transaction's delivered values are usually locals of its body too. */
+    @Override
+    void writeCallValue(@Nullable Object value) {
+      if (value instanceof IPersistentCollection) {
+        for (int index = 0;
+            index < Math.min(capturedValues.size(), MAX_SCANNED_CAPTURE_COUNT);
+            index++) {
+          if (capturedValues.get(index) == value) {
+            output.writeHeader(CodeTags.CAPTURED_VALUE, index);
+            return;
+          }
+        }
+      }
+      writeValue(value);
+    }
+
+    @Override
+    protected void writeComposite(Object value) {
+      if (!isInInstance() || isInLargeCollection || !isLargeCollection(value)) {
+        super.writeComposite(value);
+        return;
+      }
+      hasLargeCollection = true;
+      if (promotesCollections) {
+        writeDefinition(getDefinitionIndex(new CapturedCollection(value)));
+        return;
+      }
+      int startOffset = output.getSize();
+      isInLargeCollection = true;
+      super.writeComposite(value);
+      isInLargeCollection = false;
+      largeCollectionBytes += output.getSize() - startOffset;
+    }
+
+    private static boolean isLargeCollection(Object value) {
+      boolean isImmutable =
+          value instanceof APersistentMap
+              || value instanceof APersistentVector
+              || value instanceof APersistentSet
+              || isImmutableJavaCollection(value);
+      return isImmutable && RT.count(value) >= MIN_PROMOTED_ELEMENT_COUNT;
+    }
+
+    @Override
+    void onExtension() {
+      areLargeCollectionsPlain &= !isInLargeCollection;
+    }
+
+    @Override
+    protected void onMutableValue(Object value) {
+      areLargeCollectionsPlain &= !isInLargeCollection;
     }
 
     @Override
@@ -225,7 +324,7 @@ public final class CallEncoder {
     }
 
     /** Ends the payload with the bindings that its code can see, and returns its bundle. */
-    @Nullable CapturedBundle writeBindings(boolean includesExtensions) {
+    private @Nullable CapturedBundle writeBindings(boolean includesExtensions) {
       CapturedBundle bundle = null;
       if (hasBuiltInFunction || !roots.isEmpty()) {
         writeSettings();

@@ -61,7 +61,8 @@ abstract class CaptureWriter extends FunctionWriter {
       writeBuiltInFunction(function);
     } else if (function != null || hasIdentity(value)) {
       writeDefinition(getDefinitionIndex(value));
-    } else if (BuiltIns.isBuiltInClass(type) && !type.isHidden()) {
+    } else if ((BuiltIns.isBuiltInClass(type) && !type.isHidden())
+        || Refusals.isLocalChannel(value)) {
       throw Refusals.refuseValue(value);
     } else {
       Optional<String> refusal = REFUSALS.get(type);
@@ -129,7 +130,7 @@ abstract class CaptureWriter extends FunctionWriter {
   }
 
   @Override
-  protected final void writeComposite(Object value) {
+  protected void writeComposite(Object value) {
     int start = handles.size();
     super.writeComposite(value);
     if (handles.size() - start > MAX_LISTED_HANDLES_PER_COLLECTION

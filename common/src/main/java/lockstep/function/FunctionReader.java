@@ -27,6 +27,7 @@ final class FunctionReader extends ValueReader {
   private final boolean isBundleData;
   private final List<Object> instances = new ArrayList<>();
 
+  private final List<Object> capturedValues = new ArrayList<>();
   private MutableData capturedData = MutableData.NONE;
 
   FunctionReader(byte[] bytes, LinkedCode code, boolean isBundleData) {
@@ -67,6 +68,7 @@ final class FunctionReader extends ValueReader {
       case CodeTags.INSTANCE -> readInstance();
       case CodeTags.DEFINITION -> code.getDefinition(input.readVarInt());
       case CodeTags.BACK_REFERENCE -> getElement(instances, input.readVarInt());
+      case CodeTags.CAPTURED_VALUE -> getElement(capturedValues, input.readVarInt());
       case CodeTags.BUILT_IN_FUNCTION -> code.resolveVar(readValue(Keyword.class)).getRawRoot();
       case CodeTags.BUILT_IN_VAR -> code.resolveVar(readValue(Keyword.class));
       case CodeTags.BUILT_IN_CLASS -> code.policy.resolveClass(readString());
@@ -105,6 +107,14 @@ final class FunctionReader extends ValueReader {
     } else {
       capturedData = capturedData.add(value);
     }
+  }
+
+  @Nullable Object readFieldValue() {
+    Object value = readValue();
+    if (value != null) {
+      capturedValues.add(value);
+    }
+    return value;
   }
 
   private Object readInstance() {

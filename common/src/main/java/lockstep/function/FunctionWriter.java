@@ -34,6 +34,8 @@ abstract class FunctionWriter extends ValueWriter {
   /** The instances with fields written so far, with their back reference numbers. */
   private @Nullable IdentityHashMap<Object, Integer> instanceNumbers;
 
+  private int instanceDepth;
+
   FunctionWriter(ValueOutput output, CodeResolver codeResolver) {
     super(output, codeResolver);
   }
@@ -43,10 +45,20 @@ abstract class FunctionWriter extends ValueWriter {
 
   void onStore(StoreMarker store) {}
 
+  /** Receives each non-null field of an instance, once it is written. */
   void onCapturedValue(Object value) {}
+
+  /** Is called for each value that only a call can hold. */
+  void onExtension() {}
+
+  /** Returns whether the current value is reached through a field, such as a captured local. */
+  final boolean isInInstance() {
+    return instanceDepth > 0;
+  }
 
   @Override
   protected final void writeExtension(Object value) {
+    onExtension();
     if (value.getClass() == METADATA_WRAPPER) {
       IPersistentMap metadata = ((IObj) value).meta();
       writeMetadata(metadata);
@@ -113,24 +125,30 @@ abstract class FunctionWriter extends ValueWriter {
   }
 
   final void writeFields(Object instance, ClassLayout layout) {
+    instanceDepth++;
     for (Field field : layout.fields) {
       Object value = Reflection.getValue(field, instance);
-      if (value != null) {
-        onCapturedValue(value);
-      }
       try {
         writeValue(value);
       } catch (UnencodableValueException e) {
         throw e.prependPath(layout.describeField(field));
       }
+      if (value != null) {
+        onCapturedValue(value);
+      }
     }
+    instanceDepth--;
   }
 
   /** Writes the values of a call. Its dynamic bindings follow, and nil ends them. */
   final void writeCallValues(@Nullable Object[] values) {
     output.writeVarLong(values.length);
     for (Object value : values) {
-      writeValue(value);
+      writeCallValue(value);
     }
+  }
+
+  void writeCallValue(@Nullable Object value) {
+    writeValue(value);
   }
 }

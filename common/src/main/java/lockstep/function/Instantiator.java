@@ -76,9 +76,9 @@ final class Instantiator {
     return new MalformedDataException("cannot instantiate " + type.getName(), exception);
   }
 
-  void readFields(ValueReader reader, Object instance) {
+  void readFields(FunctionReader reader, Object instance) {
     for (Field field : fields) {
-      setField(field, instance, reader.readValue());
+      setField(field, instance, reader.readFieldValue());
     }
   }
 

@@ -55,6 +55,11 @@ public final class LinkedBundle {
     return hasRecordClasses;
   }
 
+  /** Returns the size of the captured collections that are in this bundle and not in its calls. */
+  public int getCollectionBytes() {
+    return code.collectionBytes;
+  }
+
   /** Decodes the payload of a call, or throws {@link MalformedDataException}. */
   public DecodedCall decodeCall(byte[] payload) {
     return new FunctionReader(payload, code, false).readCall();

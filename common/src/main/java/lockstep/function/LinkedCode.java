@@ -36,6 +36,7 @@ final class LinkedCode implements CodeResolver {
 
   final LinkPolicy policy;
   final HandleResolver handleResolver;
+  final int collectionBytes;
   MutableData mutableData = MutableData.NONE;
 
   private final byte @Nullable [] encodedBundle;
@@ -54,7 +55,9 @@ final class LinkedCode implements CodeResolver {
       ClassLoader loader,
       LinkPolicy policy,
       HandleResolver handleResolver) {
-    this.encodedBundle = encodedBundle;
+    collectionBytes = bundle.countCollectionBytes();
+    this.encodedBundle =
+        collectionBytes == 0 ? encodedBundle : Bundle.CODEC.encode(bundle.removeCollections());
     this.policy = policy;
     this.handleResolver = handleResolver;
     definitions = bundle.definitions();
@@ -147,6 +150,8 @@ final class LinkedCode implements CodeResolver {
       return classes.get(type.name());
     } else if (definition instanceof Bundle.VarDefinition var) {
       return createVar(var.name()).setDynamic(var.isDynamic());
+    } else if (definition instanceof Bundle.CollectionDefinition collection) {
+      return decodeData(collection.value());
     }
     return decodeData(((Bundle.ObjectDefinition) definition).value());
   }

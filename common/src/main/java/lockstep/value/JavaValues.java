@@ -170,7 +170,9 @@ final class JavaValues {
   }
 
   static void writeCollection(ValueWriter writer, Object collection) {
-    writer.onMutableValue(collection);
+    if (!ValueWriter.isImmutableJavaCollection(collection)) {
+      writer.onMutableValue(collection);
+    }
     writer.output.writeHeader(Tags.JAVA_COLLECTION, getCollectionKind(collection).ordinal());
     if (collection instanceof SortedMap<?, ?> map) {
       writer.writeComparator(map.comparator());

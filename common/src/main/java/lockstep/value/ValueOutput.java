@@ -48,6 +48,10 @@ public final class ValueOutput implements AutoCloseable {
     }
   }
 
+  public int getSize() {
+    return size;
+  }
+
   public byte[] toByteArray() {
     if (size > maxSize) {
       throw createLimitException();

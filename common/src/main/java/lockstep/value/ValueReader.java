@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * allocating memory at most proportional to its size. Not thread-safe.
  */
 public class ValueReader {
-  /** The first of the 16 tags that {@link #readExtension} receives. */
+  /** The first of the 17 tags that {@link #readExtension} receives. */
   public static final int FIRST_EXTENSION_TAG = Tags.FIRST_EXTENSION;
 
   private static final ObjectKind[] OBJECT_KINDS = ObjectKind.values();

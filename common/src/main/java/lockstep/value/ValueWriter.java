@@ -1,5 +1,7 @@
 package lockstep.value;
 
+import java.util.AbstractCollection;
+import java.util.AbstractMap;
 import clojure.lang.AFn;
 import clojure.lang.Counted;
 import clojure.lang.Cycle;
@@ -117,8 +119,14 @@ public class ValueWriter {
   /** Receives the class of each record and enum constant, which is written by name. */
   protected void onNamedType(Class<?> type) {}
 
-  /** Receives each array, date and Java collection. */
+  /** Receives each array, date and mutable Java collection. */
   protected void onMutableValue(Object value) {}
+
+  /** Returns whether {@code value} comes from {@code List.of}, {@code Map.copyOf} or the like. */
+  protected static boolean isImmutableJavaCollection(Object value) {
+    return (value instanceof AbstractCollection || value instanceof AbstractMap)
+        && value.getClass().getName().startsWith("java.util.ImmutableCollections$");
+  }
 
   private void writeByKind(Object value) {
     switch (ValueKind.of(value.getClass())) {

@@ -153,3 +153,23 @@
     (a/close! output)
     (is (false? (ls/dosync (lsa/put! output 4))))
     (is (= [1 2 3] (a/<!! (a/into [] (lsa/auto-ack output)))))))
+
+(deftest repeatedly-captured-refs-keep-working-once-promoted
+  (let [refs (mapv #(ls/ref client (str (generate-name) (apply str (repeat 200 "x")) %)) (range 100))
+        increment! (fn [context index] (alter (get-in context [:refs index]) inc))
+        context {:refs refs}]
+    (ls/dosync (run! #(ls/create! % 0) refs))
+    (run! deref (mapv (fn [index] (ls/dosync-async (increment! context (mod index 100)))) (range 300)))
+    (is (= (repeat 100 3) (ls/dosync (mapv deref refs))))))
+
+(deftest channel-mistakes-name-the-fix
+  (let [tasks (lsa/chan client (generate-name) 4)
+        local (a/chan 1)
+        counter (create-atom 0)]
+    (is (thrown-with-msg? Exception #"put with lsa/put!" (ls/dosync (a/>!! tasks @counter))))
+    (is (thrown-with-msg? Exception #"use one from lsa/chan" (ls/dosync (lsa/put! local @counter))))
+    (is (thrown-with-msg? Exception #"use one from lsa/chan" (a/>!! tasks {:reply local})))
+    (is (thrown-with-msg? Exception #"a string as the object's name" (lsa/chan client :tasks)))
+    (is (thrown-with-msg? Exception #"a client from ls/connect" (lsa/chan "tasks" 4)))
+    (is (thrown-with-msg? Exception #"a channel from lsa/chan" (lsa/consume local identity)))
+    (is (thrown-with-msg? Exception #"unknown option :size" (lsa/consume tasks identity :size 1)))))

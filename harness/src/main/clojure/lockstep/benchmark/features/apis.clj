@@ -5,7 +5,7 @@
             [lockstep.async :as lsa]
             [lockstep.benchmark.operations :as operations]
             [lockstep.core :as ls])
-  (:import (java.util ArrayList Collection HashMap Map)
+  (:import (java.util HashMap List Map)
            (java.util.concurrent CompletableFuture)
            (java.util.function BiFunction Function)
            (lockstep.benchmark.feature JavaOperations)
@@ -122,7 +122,7 @@
 (def java
   {:name "java"
    :convert-value #(HashMap. ^Map %)
-   :convert-list #(ArrayList. ^Collection %)
+   :convert-list #(List/copyOf %)
    :read #(.getValueAsync ^ReferenceHandle %)
    :create #(.createAsync ^ReferenceHandle %1 %2 nil)
    :create-validated #(JavaOperations/createValidated %1 %2)

@@ -183,7 +183,8 @@
 (defn prepare-captured-collection
   "The transaction captures a vector of many refs, from which a helper function selects two."
   [{:keys [client api] :as fixture}]
-  (let [{:keys [handles] :as refs} (create-refs! fixture (fixture/scale-count fixture 2000 2))]
+  (let [{:keys [handles] :as refs} (create-refs! fixture (fixture/scale-count fixture 2000 2))
+        captured ((:convert-list api) handles)]
     (fn [_]
       (let [[i j :as indexes] (draw-indexes 2 (count handles))]
-        (increment-refs refs indexes #((:increment-selected api) client handles i j))))))
+        (increment-refs refs indexes #((:increment-selected api) client captured i j))))))

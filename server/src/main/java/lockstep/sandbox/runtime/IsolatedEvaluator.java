@@ -203,8 +203,9 @@ public final class IsolatedEvaluator implements Evaluator {
 
     @Override
     public DecodedCall decodeCall(Call decoded) {
-      meter.addInputBytes(decoded.payload().length);
-      DecodedCall result = findBundle(decoded.bundleId()).decodeCall(decoded.payload());
+      LinkedBundle bundle = findBundle(decoded.bundleId());
+      meter.addInputBytes(decoded.payload().length + bundle.getCollectionBytes());
+      DecodedCall result = bundle.decodeCall(decoded.payload());
       capturedData = capturedData.concat(result.capturedData());
       return result;
     }

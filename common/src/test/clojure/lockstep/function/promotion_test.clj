@@ -1,0 +1,53 @@
+(ns lockstep.function.promotion-test
+  (:require [clojure.test :refer [deftest is testing]]
+            [lockstep.function.support :refer [client-codec encode-call run-shipped swap-bytes]])
+  (:import (lockstep.function CapturedCall TestServer)))
+
+(set! *warn-on-reflection* true)
+
+(defn- create-table []
+  (into {} (for [index (range 2000)] [index (str "row " index " " (random-uuid))])))
+
+(defn- get-payload-size [& values]
+  (alength (.payload (.call ^CapturedCall (apply encode-call values)))))
+
+(defn- promoted?
+  "Encodes `values` often, and returns whether their payload has become small."
+  [& values]
+  (< (last (repeatedly 100 #(apply get-payload-size values))) 100))
+
+(defn- create-lookup [context] #(get (:table context) %))
+
+(deftest repeatedly-captured-collection-moves-to-the-bundle
+  (doseq [table [(create-table) (java.util.Map/copyOf (create-table))]
+          :let [lookup (create-lookup {:table table})]]
+    (is (> (get-payload-size lookup) 50000))
+    (is (promoted? lookup))
+    (is (= (get table 7) (run-shipped lookup 7)))
+    (testing "and another collection is not mistaken for it"
+      (let [other-table (create-table)]
+        (is (= (other-table 7) (run-shipped (create-lookup {:table other-table}) 7)))))))
+
+(deftest other-collections-stay-in-the-payload
+  (let [table (create-table)]
+    (is (not (promoted? identity table)) "an argument")
+    (is (not (promoted? (create-lookup {:table (java.util.HashMap. ^java.util.Map table)}))))
+    (is (not (promoted? (create-lookup {:table (assoc table :bytes (byte-array 1))}))))
+    (is (not (promoted? (create-lookup {:table (assoc table :function inc)}))))))
+
+(deftest stored-comparator-does-not-embed-a-promoted-collection
+  (let [table (create-table)
+        sort-rows (fn [indexes]
+                    (into (sorted-set-by (fn [a b] (.compareTo ^String b ^String a)))
+                          (map table indexes)))]
+    (is (promoted? sort-rows))
+    (is (< (alength (swap-bytes (.encode client-codec [1 2]) sort-rows)) 20000))
+    (is (= [(table 2) (table 1) "a"] (seq (conj (run-shipped sort-rows [1 2]) "a"))))))
+
+(deftest argument-that-is-also-captured-is-sent-once
+  (let [task {:text (apply str (repeat 1000 "x"))}
+        same-task? (fn [_ argument] (identical? task argument))]
+    (is (< (get-payload-size same-task? task) 1100))
+    (let [call (encode-call same-task? task)
+          [f argument] (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))]
+      (is (true? (f nil argument))))))
