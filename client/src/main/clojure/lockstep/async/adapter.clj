@@ -22,6 +22,7 @@
 (defn- wrap-handler ^PortHandler [handler]
   (reify PortHandler
     (getLock [_] handler)
+    (getCallId [_] (long (impl/lock-id handler)))
     (isActive [_] (boolean (impl/active? handler)))
     (commit [_] (wrap-callback (impl/commit handler)))))
 

@@ -149,6 +149,13 @@ public sealed interface Operation {
     }
   }
 
+  /**
+   * Takes nothing and does not wait. Result: {@link Result.WouldBlock} or {@link Result.Closed} as
+   * for a {@link Poll}, and otherwise {@link Result.Done}.
+   */
+  @Tag(24)
+  record Peek(ObjectName channel) implements ChannelOperation {}
+
   /** Finishes a delivery. Result: {@link Result.Done}, or failure {@code DELIVERY_REVOKED}. */
   @Tag(22)
   record Ack(DeliveryId delivery) implements ChannelOperation {

@@ -231,3 +231,17 @@
       (is (= [nil] (take-value take)))
       (is (= [nil channel] (take-value clause)))
       (is (= :lockstep/unavailable (catch-type (a/poll! channel)))))))
+
+(deftest alts-over-many-channels-sees-every-completed-put-in-priority-order
+  (let [names (repeatedly 12 create-name)
+        channels (mapv #(lsa/auto-ack (lsa/chan *client* % 4)) names)
+        writers (mapv #(lsa/chan *other-client* % 4) names)
+        select #(first (a/alts!! channels :priority true :default :none))
+        random (java.util.Random. 1)]
+    (dotimes [_ 30]
+      (let [indexes (distinct (repeatedly 2 #(.nextInt random 12)))]
+        (doseq [index indexes]
+          (a/>!! (writers index) index))
+        (is (= (concat (sort indexes) [:none]) (repeatedly (inc (count indexes)) select)))))
+    (a/close! (writers 9))
+    (is (= [nil (channels 9)] (a/alts!! channels :default :none)))))

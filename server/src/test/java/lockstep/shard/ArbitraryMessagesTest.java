@@ -160,7 +160,7 @@ class ArbitraryMessagesTest {
         case 10 -> new Operation.CancelReservation(name, generateNumber());
         case 11, 12 -> new Operation.AddDemand(name, random.nextInt(3), (int) generateNumber());
         case 13 -> new Operation.CancelDemand(name);
-        case 14 -> new Operation.Poll(name);
+        case 14 -> random.nextBoolean() ? new Operation.Poll(name) : new Operation.Peek(name);
         case 15 -> new Operation.AwaitValue(name);
         case 16 -> new Operation.Ack(generateDelivery());
         case 17, 18 -> new Operation.Nack(generateDelivery(), random.nextBoolean());

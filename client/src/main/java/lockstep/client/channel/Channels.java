@@ -21,6 +21,7 @@ public final class Channels {
   final ParkedClauses parkedClauses;
   final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
+  final Object token = new Object();
   private final HeldDeliveries heldDeliveries = new HeldDeliveries();
   private final List<Executor> orderedExecutors = new ArrayList<>();
 

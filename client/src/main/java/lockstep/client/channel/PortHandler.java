@@ -9,6 +9,9 @@ public interface PortHandler {
   /** Returns the lock that all clauses of one {@code alts!} share. */
   Lock getLock();
 
+  /** Returns a number that all clauses of one {@code alts!} share, and no other call has. */
+  long getCallId();
+
   /** Returns false once this or another clause has been committed. Needs no lock. */
   boolean isActive();
 

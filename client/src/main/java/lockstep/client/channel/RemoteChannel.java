@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteChannel<T> implements ChannelHandle {
   final Channels channels;
   final ChannelWriter writer;
+  volatile ClauseLookahead.@Nullable Group clauseGroup;
   private final ObjectName name;
   private final boolean isAutoAck;
   private volatile boolean isPromise;

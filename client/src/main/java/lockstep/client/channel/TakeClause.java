@@ -15,6 +15,9 @@ final class TakeClause {
   /** Longest time for which other clauses, and the threads that complete them, are held up. */
   private static final long MAX_LOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** After this time a clause ignores its peek, and polls. */
+  private static final long MAX_PEEK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final RemoteChannel<?> channel;
   final PortHandler handler;
 
@@ -28,7 +31,11 @@ final class TakeClause {
 
   ChannelPort.@Nullable Completed start() {
     Channels channels = channel.channels;
-    Selection selection = channels.probes.isUnresponsive(channel.getName()) ? null : poll();
+    boolean skipsPoll =
+        channels.probes.isUnresponsive(channel.getName())
+            || !handler.isActive()
+            || ClauseLookahead.wasEmpty(channel, handler.getCallId(), MAX_PEEK_WAIT_NANOS);
+    Selection selection = skipsPoll ? null : poll();
     if (selection == null) {
       if (handler.isActive()) {
         channels.parkedClauses.addTake(channel.getName(), this);

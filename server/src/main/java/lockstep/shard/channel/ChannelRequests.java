@@ -64,6 +64,8 @@ public final class ChannelRequests {
       return cancelDemand(session, channel.name);
     } else if (operation instanceof Operation.Poll) {
       return pollValue(channel, session);
+    } else if (operation instanceof Operation.Peek) {
+      return channel.hasValue() ? DONE : describeEmptyChannel(channel, session);
     } else if (operation instanceof Operation.AwaitValue) {
       return parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.Offer offer) {
@@ -181,6 +183,10 @@ public final class ChannelRequests {
           ? createHeldLimitFailure(channel)
           : new Result.Taken(table.matcher.pollValue(channel, taker));
     }
+    return describeEmptyChannel(channel, session);
+  }
+
+  private static Result describeEmptyChannel(Channel channel, Session session) {
     Subscription subscription = channel.subscriptions.get(session.getId());
     int ownIdleCount = subscription != null && subscription.isIdleHolder() ? 1 : 0;
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;
