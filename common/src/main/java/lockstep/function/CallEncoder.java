@@ -1,13 +1,13 @@
 package lockstep.function;
 
 import clojure.lang.APersistentMap;
-import clojure.lang.APersistentVector;
 import clojure.lang.APersistentSet;
-import clojure.lang.IPersistentCollection;
-import clojure.lang.RT;
+import clojure.lang.APersistentVector;
 import clojure.lang.DynamicClassLoader;
+import clojure.lang.IPersistentCollection;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
+import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
 import java.util.ArrayList;

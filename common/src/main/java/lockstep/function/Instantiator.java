@@ -4,7 +4,6 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import lockstep.value.ValueReader;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 

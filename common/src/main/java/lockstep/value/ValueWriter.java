@@ -1,7 +1,5 @@
 package lockstep.value;
 
-import java.util.AbstractCollection;
-import java.util.AbstractMap;
 import clojure.lang.AFn;
 import clojure.lang.Counted;
 import clojure.lang.Cycle;
@@ -24,6 +22,8 @@ import clojure.lang.Reflector;
 import clojure.lang.Repeat;
 import clojure.lang.Symbol;
 import java.lang.reflect.Field;
+import java.util.AbstractCollection;
+import java.util.AbstractMap;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.Optional;

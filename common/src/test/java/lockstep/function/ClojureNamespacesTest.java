@@ -8,7 +8,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("fuzz")
 class ClojureNamespacesTest {
   @ParameterizedTest
-  @ValueSource(strings = {"lockstep.function.shipping-test", "lockstep.function.promotion-test", "lockstep.value.codec-test"})
+  @ValueSource(
+      strings = {
+        "lockstep.function.shipping-test",
+        "lockstep.function.promotion-test",
+        "lockstep.value.codec-test"
+      })
   void passesClojureTests(String namespace) {
     ClojureTests.runNamespace(namespace);
   }

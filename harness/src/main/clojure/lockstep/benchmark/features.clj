@@ -20,6 +20,7 @@
   "Name, APIs, operations in flight unless the API blocks, and the function that prepares a fixture."
   [["swap" all-apis 256 #(objects/prepare-swap % 100)]
    ["swap-hot" [async java] 256 #(objects/prepare-hot-swap % 100)]
+   ["swap-100000-atoms" [async] 256 #(objects/prepare-uniform-swap % 100000 100)]
    ["deref" all-apis 256 #(objects/prepare-deref % 100)]
    ["reset" all-apis 256 #(objects/prepare-reset % 100)]
    ["compare-and-set" all-apis 256 objects/prepare-compare-and-set]
@@ -31,6 +32,7 @@
    ["add-and-remove-watch" [blocking] 1 objects/prepare-add-and-remove-watch]
    ["swap-10KiB" all-apis 64 #(objects/prepare-swap % (* 10 kibibyte))]
    ["swap-hot-10KiB" [async] 64 #(objects/prepare-hot-swap % (* 10 kibibyte))]
+   ["swap-10KiB-5000-atoms" [async] 64 #(objects/prepare-uniform-swap % 5000 (* 10 kibibyte))]
    ["deref-10KiB" all-apis 64 #(objects/prepare-deref % (* 10 kibibyte))]
    ["swap-1MiB" all-apis 4 #(objects/prepare-swap % mebibyte)]
    ["update-1MiB" [blocking async] 4 #(objects/prepare-update % mebibyte)]

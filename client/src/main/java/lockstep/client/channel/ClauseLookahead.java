@@ -41,7 +41,9 @@ final class ClauseLookahead {
     this.clientToken = clientToken;
   }
 
-  /** Returns whether {@code channel} has been empty at some time since call {@code callId} began. */
+  /**
+   * Returns whether {@code channel} has been empty at some time since call {@code callId} began.
+   */
   static boolean wasEmpty(RemoteChannel<?> channel, long callId, long timeoutNanos) {
     ClauseLookahead lookahead = CURRENT.get();
     if (lookahead == null || lookahead.callId != callId) {
@@ -110,7 +112,10 @@ final class ClauseLookahead {
     private synchronized List<ObjectName> startCall() {
       callNumber++;
       lastUses.values().removeIf(use -> callNumber - use.callNumber > MAX_IDLE_CALL_COUNT);
-      return lastUses.entrySet().stream().filter(entry -> entry.getValue().isRepeated).map(Map.Entry::getKey).toList();
+      return lastUses.entrySet().stream()
+          .filter(entry -> entry.getValue().isRepeated)
+          .map(Map.Entry::getKey)
+          .toList();
     }
 
     private synchronized void recordUse(ObjectName name) {

@@ -26,12 +26,17 @@
 (defn prepare-swap [{{:keys [add]} :api :as fixture} byte-count & options]
   (increment-own-atom (apply create-caller-atoms! fixture byte-count options) #(add % 1)))
 
-(defn prepare-hot-swap [{{:keys [add]} :api :as fixture} byte-count]
-  (let [{[handle] :handles :as atoms}
-        (fixture/create-objects! fixture 1 :value (fixture/create-value fixture byte-count))]
+(defn prepare-uniform-swap [{{:keys [add]} :api :as fixture} atom-count byte-count]
+  (let [{:keys [handles] :as atoms}
+        (fixture/create-objects! fixture (min atom-count (fixture/scale-count fixture atom-count 1))
+                                 :value (fixture/create-value fixture byte-count))]
     (fn [_]
-      (record-increment! atoms 0)
-      (add handle 1))))
+      (let [index (draw-index (count handles))]
+        (record-increment! atoms index)
+        (add (handles index) 1)))))
+
+(defn prepare-hot-swap [fixture byte-count]
+  (prepare-uniform-swap fixture 1 byte-count))
 
 (defn prepare-update
   "Changes one field of a value, and returns only that field."
@@ -111,7 +116,7 @@
       (remove-watch handle ::key))))
 
 (defn prepare-many-functions
-  "Draws from functions that have each run once, and from the atoms of one shard per caller."
+  "Draws from functions that have each run once."
   [{{:keys [create-increment]} :api :as fixture}]
   (let [increments (mapv create-increment (range (fixture/scale-count fixture 300 3)))
         atoms (create-caller-atoms! fixture 100)]

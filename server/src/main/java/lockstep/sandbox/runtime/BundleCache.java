@@ -26,6 +26,9 @@ final class BundleCache {
     /** Racy: a lost update only changes which bundle is evicted. */
     private boolean wasUsed = true;
 
+    /** Racy: a lost update only changes how many keys a run may guess. */
+    int latestKeyCount;
+
     Entry(
         BundleId id,
         int encodedLength,

@@ -33,6 +33,8 @@ public final class IsolatedEvaluator implements Evaluator {
   /** Loading blocks no event loop, and its verdict is cached, so it gets more time than a call. */
   private static final int LOAD_TIME_FACTOR = 10;
 
+  private static final int MIN_RECORDED_KEY_COUNT = 10;
+
   private static final ClojureRuntime CLOJURE = new ClojureRuntime();
   private static final Object NO_THREAD_BINDINGS = Var.getThreadBindingFrame();
 
@@ -253,6 +255,20 @@ public final class IsolatedEvaluator implements Evaluator {
       return bundle == ownBundle || !bundle.hasRecordClasses()
           ? value
           : bundle.getValueCodec().decode(encodeValue(value));
+    }
+
+    @Override
+    public int getLatestKeyCount() {
+      return ownEntry == null ? 0 : ownEntry.latestKeyCount;
+    }
+
+    @Override
+    public void recordKeyCount(int keyCount) {
+      // All event loops read the entry, so the small counts of most calls do not write it.
+      int recordedCount = keyCount < MIN_RECORDED_KEY_COUNT ? 0 : keyCount;
+      if (ownEntry != null && ownEntry.latestKeyCount != recordedCount) {
+        ownEntry.latestKeyCount = recordedCount;
+      }
     }
 
     @Override

@@ -27,6 +27,11 @@ public interface CallRuntime {
    */
   @Nullable Object convertValue(@Nullable Object value, Call validator);
 
+  /** Returns how many keys the latest complete run of this code used, or 0. It is only a hint. */
+  int getLatestKeyCount();
+
+  void recordKeyCount(int keyCount);
+
   /** Returns the failure for anything that a run throws, the sandbox's own errors included. */
   Result.Failed describeFailure(Throwable thrown);
 }

@@ -65,6 +65,7 @@ final class Transaction {
     if (outcome != null) {
       return outcome;
     }
+    runtime.recordKeyCount(workingSet.getStates().size());
     // Encoding realizes lazy values, which may use further keys.
     Evaluation completed = encodeEffects(result);
     outcome = findOverridingOutcome();

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A run that misses a key has no effect, but it continues speculatively, so that one round trip
  * acquires the keys of a whole loop. A missing object reads as the latest available one, because
  * the elements of a loop usually have one shape. The guesses of a run are limited to a multiple of
- * its available keys: n keys take O(log n) rounds, and few are acquired in vain.
+ * its available keys: n keys take O(log n) rounds, and few are acquired in vain. Code whose latest
+ * run used n keys may guess them all at once.
  */
 final class WorkingSet {
   private static final int MAX_LINEAR_SEARCH_SIZE = 8;
@@ -135,7 +136,11 @@ final class WorkingSet {
     if (missingKeys == null) {
       missingKeys = new LinkedHashSet<>();
     }
-    if (missingKeys.size() >= Math.max(minGuessCount, GUESSES_PER_AVAILABLE_KEY * states.size())) {
+    int maxGuessCount =
+        Math.max(
+            Math.max(minGuessCount, runtime.getLatestKeyCount() - states.size()),
+            GUESSES_PER_AVAILABLE_KEY * states.size());
+    if (missingKeys.size() >= maxGuessCount) {
       throw new SpeculationEnd();
     }
     missingKeys.add(name);
