@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class Leadership implements LeaderContext {
 
   /** Size of the node's unsynced log above which inputs wait. */
   private static final long MAX_UNSYNCED_BYTES = 256L << 20;
+
+  /** Time without a handled input after which link messages are dropped; senders repeat them. */
+  private static final long MAX_LINK_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final int OUTPUT_OVERHEAD_BYTES = 64;
 
@@ -80,6 +84,7 @@ public final class Leadership implements LeaderContext {
   private @Nullable Route route;
   private boolean isFlushScheduled;
   private boolean isStopped;
+  private long lastInputNanos;
 
   /** The round whose confirmation proves that this leader lacks committed entries, or 0. */
   private long staleLogRound;
@@ -128,11 +133,11 @@ public final class Leadership implements LeaderContext {
   }
 
   void handleLinkMessage(int sourceShard, LinkMessage message) {
-    if (mustWait()) {
-      waitingInputs.add(() -> shardLeader.handleLinkMessage(sourceShard, message));
-    } else {
+    if (!mustWait()) {
       shardLeader.handleLinkMessage(sourceShard, message);
       finishInput();
+    } else if (nanoTime() - lastInputNanos < MAX_LINK_WAIT_NANOS) {
+      waitingInputs.add(() -> shardLeader.handleLinkMessage(sourceShard, message));
     }
   }
 
@@ -354,6 +359,7 @@ public final class Leadership implements LeaderContext {
   }
 
   private void finishInput() {
+    lastInputNanos = nanoTime();
     int entryBytes = shardLeader.getEntryBytes();
     if (entryBytes >= TARGET_ENTRY_BYTES) {
       closeEntry();
