@@ -155,6 +155,24 @@ class RoutingTest {
     assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(1);
   }
 
+  @Test
+  void transactionWithoutKeysAvoidsAShardWhoseLeaderIsDown() {
+    ScriptedCluster sharded = ScriptedCluster.connect(2);
+    sharded.servers.get(1).isDown = true;
+    ScriptedCluster.Server server = sharded.servers.get(0);
+    Operation transact =
+        new Operation.Transact(new Call(null, new byte[0]), List.of(), List.of(), List.of());
+    for (int shard = 0; shard < 2; shard++) {
+      int term = 2 + shard;
+      server.send(
+          new ServerMessage.RouteChanged(new ShardRoute(shard, term, 0, NODE_IDS)),
+          new ServerMessage.RouteChanged(new ShardRoute(1 - shard, term, 1, NODE_IDS)));
+      sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+      assertThat(server.acceptAttach().shard()).isEqualTo(shard);
+      server.drain();
+    }
+  }
+
   private static ObjectName findNameOnShard(int shard) {
     return IntStream.range(0, 100)
         .mapToObj(index -> ObjectName.of("key" + index))
