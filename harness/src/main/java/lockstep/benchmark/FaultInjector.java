@@ -109,12 +109,12 @@ final class FaultInjector {
   private void freezeWorker() throws Exception {
     ProcessHandle worker = unusedWorkers.next();
     addEvent("froze a worker process");
-    SystemCommands.run("sh", "-c", "kill -STOP " + worker.pid());
+    SystemCommands.sendSignal("STOP", worker.pid());
     frozenWorkers.add(worker);
     addRecovery(
         "resumed a worker process",
         () -> {
-          SystemCommands.run("sh", "-c", "kill -CONT " + worker.pid());
+          SystemCommands.sendSignal("CONT", worker.pid());
           frozenWorkers.remove(worker);
         });
   }

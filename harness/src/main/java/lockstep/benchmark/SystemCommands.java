@@ -8,6 +8,12 @@ import java.io.IOException;
 public final class SystemCommands {
   private SystemCommands() {}
 
+  /** Sends {@code signal} with the shell's built-in, because minimal systems have no executable. */
+  public static void sendSignal(String signal, long processId)
+      throws IOException, InterruptedException {
+    run("sh", "-c", "kill -" + signal + " " + processId);
+  }
+
   /** Waits for {@code command}, and throws with its error output if it fails. */
   public static void run(String... command) throws IOException, InterruptedException {
     Process process =

@@ -131,9 +131,8 @@ final class GroupMaintenance {
     long nowNanos = context.nanoTime();
     Member successor = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
     if (directory.isDegraded()) {
-      // A node that has just started has compiled nothing yet, so it is the last choice. One that
-      // has
-      // just stalled is none, or nodes whose disks are all slow would pass the shard around.
+      // A node that has just started has compiled nothing yet, so it is the last choice. A node
+      // that has just stalled is excluded, or slow nodes would hand the shard over in a cycle.
       if (successor == null) {
         successor =
             findSuccessor(

@@ -31,8 +31,6 @@ public interface Disk {
   /** Returns a token that survives writes, renames and reboots, and differs in a copy. */
   String getFileIdentity(String name) throws IOException;
 
-  long getFreeBytes() throws IOException;
-
   /** An open file. */
   interface File extends Closeable {
     long getSize() throws IOException;

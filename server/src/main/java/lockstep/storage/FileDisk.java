@@ -168,11 +168,6 @@ public final class FileDisk implements Disk, Closeable {
     return inode + FileIdentities.OPTIONAL_PART_SEPARATOR + created.toMillis();
   }
 
-  @Override
-  public long getFreeBytes() throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
-  }
-
   /** Releases the lock. Open files stay open. */
   @Override
   public synchronized void close() throws IOException {

@@ -33,11 +33,6 @@ record UncheckedDisk(Disk disk) implements Disk {
   }
 
   @Override
-  public long getFreeBytes() throws IOException {
-    return disk.getFreeBytes();
-  }
-
-  @Override
   public File createFile(String name) {
     throw createReadOnlyException();
   }

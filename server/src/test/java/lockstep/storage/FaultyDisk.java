@@ -146,11 +146,6 @@ final class FaultyDisk implements Disk {
     return "inode-" + openFile(name).number;
   }
 
-  @Override
-  public long getFreeBytes() {
-    return Long.MAX_VALUE;
-  }
-
   final class Inode implements File {
     private final int number;
     private final BitSet dirtySectors = new BitSet();

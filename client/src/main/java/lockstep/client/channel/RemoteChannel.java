@@ -237,7 +237,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     DeliveredValue delivered = taken.delivered();
     T value = Handles.castValue(channels.runtime.decodeValue(delivered.value()));
     Delivery<T> delivery = new Delivery<>(this, delivered, taken.epoch(), value);
-    if (delivered.id().attempt() == 0) {
+    if (delivered.id().isPromised()) {
       isPromise = true;
       delivery.isSettled = true;
     } else if (isAutoAck) {

@@ -108,7 +108,7 @@ final class Takers {
     Taker taker = takers.get(delivery.id().channel());
     if (taker != null) {
       taker.demand = Math.max(0, taker.demand - 1);
-      taker.mayBePromise = isPromised(delivery);
+      taker.mayBePromise = delivery.id().isPromised();
     }
     handOver(delivery, deliveryEpoch);
   }
@@ -123,14 +123,10 @@ final class Takers {
     // One copy of a promised value serves every take.
     do {
       taker.takes.remove().complete(handler -> handler.handleDelivery(delivery, deliveryEpoch));
-    } while (isPromised(delivery) && !taker.takes.isEmpty());
+    } while (delivery.id().isPromised() && !taker.takes.isEmpty());
     if (taker.takes.isEmpty() || taker.takes.size() != taker.demand) {
       markChanged(taker);
     }
-  }
-
-  private static boolean isPromised(DeliveredValue delivery) {
-    return delivery.id().attempt() == 0;
   }
 
   /** Returns the epoch of {@code delivery}, or null if the delivery is already revoked. */
@@ -141,7 +137,7 @@ final class Takers {
 
   /** Returns a value that the application has not seen to its position in the channel. */
   void giveBack(DeliveredValue delivery) {
-    if (!isPromised(delivery)) {
+    if (!delivery.id().isPromised()) {
       session.submitInternal(
           new Operation.Nack(delivery.id(), false), Scheduler.NEVER, Session.IGNORING_HANDLER);
     }

@@ -144,12 +144,12 @@ public final class ClientProcess implements AutoCloseable {
 
   public void freeze() throws IOException, InterruptedException {
     freezeTime = System.nanoTime();
-    SystemCommands.run("sh", "-c", "kill -STOP " + process.pid());
+    SystemCommands.sendSignal("STOP", process.pid());
   }
 
   /** Ends a pause that was too short for the servers to consider the clients failed. */
   public void resume() throws IOException, InterruptedException {
-    SystemCommands.run("sh", "-c", "kill -CONT " + process.pid());
+    SystemCommands.sendSignal("CONT", process.pid());
   }
 
   /** Ends a freeze, and records that the clients had failed until they can have reconnected. */

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A data directory in memory that makes no promise beyond those of {@link Disk}. */
 public final class SimulatedDisk {
-  private static final long FREE_BYTES = 1L << 40;
 
   /** The files of a disk at one moment. */
   public static final class Image {
@@ -296,11 +295,6 @@ public final class SimulatedDisk {
     @Override
     public String getFileIdentity(String name) throws IOException {
       return "inode-" + getInode(name).identity;
-    }
-
-    @Override
-    public long getFreeBytes() {
-      return isFull ? 0 : FREE_BYTES;
     }
   }
 

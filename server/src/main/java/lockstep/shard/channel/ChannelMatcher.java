@@ -130,7 +130,7 @@ final class ChannelMatcher {
 
   private static DeliveredValue copyPromisedValue(Channel channel, Taker taker) {
     BufferedValue value = channel.values.getFirst();
-    DeliveryId id = new DeliveryId(channel.name, value.id(), ChannelTable.PROMISE_ATTEMPT);
+    DeliveryId id = new DeliveryId(channel.name, value.id(), DeliveryId.PROMISE_ATTEMPT);
     return new DeliveredValue(id, taker.epoch, 1, value.value());
   }
 }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** The channels and takers of a shard, and the part that they play in transactions. */
 public final class ChannelTable {
   static final long FIRST_TAKER_EPOCH = 1;
-  static final int PROMISE_ATTEMPT = 0;
 
   final SessionTable sessions;
   final ChannelMatcher matcher = new ChannelMatcher(this);
@@ -136,13 +135,13 @@ public final class ChannelTable {
   /** Returns whether a taker holds delivery {@code id}. */
   public boolean isDeliveryValid(DeliveryId id) {
     HeldDelivery held = findDelivery(id);
-    return id.attempt() == PROMISE_ATTEMPT || (held != null && held.holder != null);
+    return id.isPromised() || (held != null && held.holder != null);
   }
 
   /** Returns whether delivery {@code id} was valid when {@link #lockDelivery} was called. */
   public boolean isDeliveryLocked(DeliveryId id) {
     HeldDelivery held = findDelivery(id);
-    return id.attempt() == PROMISE_ATTEMPT || (held != null && held.isLocked);
+    return id.isPromised() || (held != null && held.isLocked);
   }
 
   /** Keeps a valid delivery from returning to its channel until {@link #unlockDelivery}. */
