@@ -148,7 +148,7 @@ final class PlantedBugs {
         new PlantedBug(
             "a backup does not wait for the commit",
             "replica.Leadership",
-            "outputs.add(new Output(null, confirmation, 0), OUTPUT_OVERHEAD_BYTES);",
+            "outputs.addCompletion(confirmation);",
             "confirmation.run();"),
         new PlantedBug(
             "transactions wait in their queues for a dead shard",

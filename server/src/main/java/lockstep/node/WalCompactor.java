@@ -2,7 +2,7 @@ package lockstep.node;
 
 import java.util.List;
 import lockstep.replica.ShardHost;
-import lockstep.replica.ShardHost.Usage;
+import lockstep.replica.ShardUsage;
 import lockstep.storage.WriteAheadLog;
 
 /**
@@ -55,7 +55,7 @@ final class WalCompactor {
     ShardHost oldest = null;
     ShardHost busiest = null;
     for (ShardHost host : loops.getHosts()) {
-      Usage usage = host.getUsage();
+      ShardUsage usage = host.getUsage();
       pinnedPosition = Math.min(pinnedPosition, usage.pinnedPosition());
       followerPosition = Math.min(followerPosition, usage.followerPosition());
       stateBytes += usage.stateBytes();
@@ -124,7 +124,7 @@ final class WalCompactor {
     return false;
   }
 
-  private boolean isDue(Usage usage, long budgetBytes, int activeCount) {
+  private boolean isDue(ShardUsage usage, long budgetBytes, int activeCount) {
     long endPosition = wal.getEndPosition();
     long pinnedBytes = endPosition - usage.pinnedPosition();
     boolean isTurn =

@@ -41,41 +41,13 @@ public final class Leadership implements LeaderContext {
   /** Time without a handled input after which link messages are dropped; senders repeat them. */
   private static final long MAX_LINK_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final int OUTPUT_OVERHEAD_BYTES = 64;
-
-  /** Size from which a value counts against its client while it is held. */
-  private static final int MIN_COUNTED_VALUE_BYTES = 1024;
-
-  /**
-   * A message for {@code client} or, if that is null, for another shard or a {@link Completion}.
-   */
-  private record Output(@Nullable ClientEndpoint client, Object message, int countedBytes) {
-    void endHold() {
-      if (client != null && countedBytes > 0) {
-        client.addHeldBytes(-countedBytes);
-      }
-    }
-  }
-
-  /**
-   * Runs in its turn among the inputs or the outputs; {@code onDropped} runs if the term ends
-   * first.
-   */
-  private record Completion(Runnable onReached, Runnable onDropped) implements Runnable {
-    @Override
-    public void run() {
-      onReached.run();
-    }
-  }
-
   private final int shard;
   private final RaftReplica raft;
   private final Leader leader;
   private final ReplicaState state;
   private final ReplicaContext context;
   private final ShardLeader shardLeader;
-  private final OutputQueue<Output> outputs;
-  private final Consumer<Output> outputSink = this::deliver;
+  private final LeaderOutputs outputs;
   private final ArrayDeque<Runnable> waitingInputs = new ArrayDeque<>();
 
   private final long term;
@@ -102,7 +74,7 @@ public final class Leadership implements LeaderContext {
     this.state = state;
     this.context = context;
     term = raft.getTerm();
-    outputs = new OutputQueue<>(context::nanoTime, context.getActivity().getCommitLatencies());
+    outputs = new LeaderOutputs(context);
     context.getActivity().countTerm();
     state.applyThrough(getLastIndex(), Long.MAX_VALUE);
     shardLeader = machine.startLeading(this);
@@ -162,7 +134,7 @@ public final class Leadership implements LeaderContext {
       StateMachine.Snapshot snapshot = machine.captureSnapshot();
       Completion confirmation =
           new Completion(() -> pause.complete(snapshot), () -> pause.fail(describeLeaderChange()));
-      outputs.add(new Output(null, confirmation, 0), OUTPUT_OVERHEAD_BYTES);
+      outputs.addCompletion(confirmation);
       backupPause = null;
       finishInput();
       advance();
@@ -213,14 +185,14 @@ public final class Leadership implements LeaderContext {
                 context.runInBackground(
                     report::get, (ShardReport result) -> onReport.accept(result)),
             () -> onReport.accept(null));
-    outputs.add(new Output(null, completion, 0), OUTPUT_OVERHEAD_BYTES);
+    outputs.addCompletion(completion);
     finishInput();
   }
 
   /** Releases the outputs that Raft's progress allows, and resumes the inputs that waited. */
   void advance() {
     announceRoute();
-    outputs.release(raft.getCommitIndex(), leader.getConfirmedReadRound(), outputSink);
+    outputs.release(raft.getCommitIndex(), leader.getConfirmedReadRound());
     while (!waitingInputs.isEmpty() && !isBlocked()) {
       waitingInputs.remove().run();
       finishInput();
@@ -260,13 +232,13 @@ public final class Leadership implements LeaderContext {
   void stop() {
     isStopped = true;
     shardLeader.stop();
-    waitingInputs.forEach(Leadership::dropCompletion);
+    for (Runnable input : waitingInputs) {
+      if (input instanceof Completion completion) {
+        completion.onDropped().run();
+      }
+    }
     waitingInputs.clear();
-    outputs.forEachHeld(
-        output -> {
-          output.endHold();
-          dropCompletion(output.message());
-        });
+    outputs.discard();
     if (backupPause != null) {
       backupPause.fail(describeLeaderChange());
       backupPause = null;
@@ -298,14 +270,7 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void sendToClient(ClientEndpoint client, ServerMessage message) {
-    int valueBytes = message.countValueBytes();
-    int countedBytes = valueBytes < MIN_COUNTED_VALUE_BYTES ? 0 : valueBytes;
-    if (countedBytes > 0) {
-      client.addHeldBytes(countedBytes);
-    }
-    // Only the reply to a read has a copy of its own.
-    int copiedBytes = message instanceof ServerMessage.ReadReply ? valueBytes : 0;
-    outputs.add(new Output(client, message, countedBytes), OUTPUT_OVERHEAD_BYTES + copiedBytes);
+    outputs.addClientMessage(client, message);
   }
 
   @Override
@@ -315,9 +280,7 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void sendToShard(int targetShard, LinkMessage message) {
-    outputs.add(
-        new Output(null, new ReplicaMessage.Link(targetShard, shard, message), 0),
-        OUTPUT_OVERHEAD_BYTES);
+    outputs.addLinkMessage(new ReplicaMessage.Link(targetShard, shard, message));
   }
 
   @Override
@@ -338,12 +301,6 @@ public final class Leadership implements LeaderContext {
   @Override
   public void execute(Runnable task) {
     context.executeAfterIo(() -> handleInput(task));
-  }
-
-  private static void dropCompletion(Object element) {
-    if (element instanceof Completion completion) {
-      completion.onDropped().run();
-    }
   }
 
   private void handleInput(Runnable input) {
@@ -383,23 +340,6 @@ public final class Leadership implements LeaderContext {
         || outputs.getHeldBytes() > MAX_HELD_BYTES
         || context.isGrowthPaused()
         || context.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
-  }
-
-  private void deliver(Output output) {
-    if (output.client() != null) {
-      context.sendToClient(output.client(), (ServerMessage) output.message());
-      output.endHold();
-      return;
-    } else if (output.message() instanceof Completion completion) {
-      completion.run();
-      return;
-    }
-
-    ReplicaMessage.Link link = (ReplicaMessage.Link) output.message();
-    Integer targetNodeId = context.getServices().routes().getRoute(link.shard()).leader();
-    if (targetNodeId != null) {
-      context.sendToNode(targetNodeId, link);
-    }
   }
 
   @SuppressWarnings("ReferenceEquality") // The log returns one instance per membership entry.

@@ -5,7 +5,9 @@ import java.util.Objects;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.Survivor;
 import lockstep.cluster.Route;
+import lockstep.peer.PeerDirectory;
 import lockstep.raft.Leader;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
@@ -195,12 +197,16 @@ final class Replica {
     isHalted = true;
   }
 
-  boolean isHalted() {
-    return isHalted;
-  }
-
-  RaftLog getLog() {
-    return log;
+  Survivor describeSurvivor() {
+    PeerDirectory directory = context.getServices().directory();
+    return new Survivor(
+        shard,
+        directory.getOwnNodeId(),
+        directory.getOwnIncarnation(),
+        isHalted ? Survivor.Condition.HALTED : Survivor.Condition.RUNNING,
+        log.getLastTerm(),
+        log.getLastIndex(),
+        log.getMembership(log.getLastIndex()));
   }
 
   /** Returns the state after every entry, committed or not. {@link #stop} must follow. */

@@ -21,7 +21,6 @@ import lockstep.replica.WalRecord.Identity;
 import lockstep.replica.WalRecord.Tombstone;
 import lockstep.replica.WalRecord.Vote;
 import lockstep.shard.ClientEndpoint;
-import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.SnapshotStore;
@@ -35,40 +34,13 @@ import org.slf4j.LoggerFactory;
  * Confined to the shard's event loop, except for {@link #getUsage}.
  */
 public final class ShardHost {
-  /** The estimate visits every session and link, so it is not repeated on each tick. */
-  private static final int TICKS_PER_SIZE_ESTIMATE = 20;
-
-  /**
-   * Growth of the log after which the size is estimated early, so that a shortage is seen in time.
-   */
-  private static final long LOG_BYTES_PER_SIZE_ESTIMATE = 128 << 10;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
-
-  /**
-   * What a shard costs the node.
-   *
-   * @param pinnedPosition the lowest write-ahead log position that it needs
-   * @param followerPosition the lowest position that its live followers need
-   * @param heapBytes estimated memory of its state and its cached entries
-   * @param logBytes size of its entries since its last snapshot
-   * @param inputCount messages that it has handled as leader since the node started
-   * @param isSettled whether it has no replica, or one that serves as a voter
-   */
-  public record Usage(
-      long pinnedPosition,
-      long followerPosition,
-      long stateBytes,
-      long heapBytes,
-      long logBytes,
-      long inputCount,
-      boolean isCheckpointing,
-      boolean isSettled) {}
 
   private final int shard;
   private final ReplicaContext context;
   private final PeerDirectory directory;
   private final SnapshotSender snapshotSender;
+  private final StateSizeEstimate size = new StateSizeEstimate();
 
   private @Nullable Replica replica;
   private @Nullable Identity identity;
@@ -76,10 +48,6 @@ public final class ShardHost {
   private long pinnedPosition;
   private long logBytes;
   private long inputCount;
-  private long stateBytes;
-  private long heapBytes;
-  private long logBytesAtEstimate;
-  private long tickCount;
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
   private boolean hasStaleSnapshot;
@@ -89,7 +57,7 @@ public final class ShardHost {
   /** While true there is no replica, and the log of the previous one stays pinned. */
   private boolean isStartingEpoch;
 
-  private volatile Usage usage = new Usage(0, 0, 0, 0, 0, 0, false, false);
+  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, false, false);
 
   public ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -103,7 +71,7 @@ public final class ShardHost {
   }
 
   /** Returns the usage at the last tick. Thread-safe. */
-  public Usage getUsage() {
+  public ShardUsage getUsage() {
     return usage;
   }
 
@@ -249,18 +217,7 @@ public final class ShardHost {
 
   /** Returns null if the node has no replica. */
   public @Nullable Survivor describeSurvivor() {
-    if (replica == null) {
-      return null;
-    }
-    RaftLog log = replica.getLog();
-    return new Survivor(
-        shard,
-        directory.getOwnNodeId(),
-        directory.getOwnIncarnation(),
-        replica.isHalted() ? Survivor.Condition.HALTED : Survivor.Condition.RUNNING,
-        log.getLastTerm(),
-        log.getLastIndex(),
-        log.getMembership(log.getLastIndex()));
+    return replica == null ? null : replica.describeSurvivor();
   }
 
   /** Returns the shard's epoch, as far as this node knows. */
@@ -271,7 +228,7 @@ public final class ShardHost {
 
   /** Returns the highest epoch that this host has seen, in its own shard or on a link. */
   public int findHighestEpoch() {
-    StateMachine machine = replica == null ? null : replica.getMachine();
+    StateMachine machine = findMachine();
     return Math.max(getEpoch(), machine == null ? 0 : machine.findHighestEpoch());
   }
 
@@ -339,6 +296,10 @@ public final class ShardHost {
   /** Returns null unless this node leads the shard. */
   public @Nullable Leadership getLeadership() {
     return replica == null ? null : replica.getLeadership();
+  }
+
+  private @Nullable StateMachine findMachine() {
+    return replica == null ? null : replica.getMachine();
   }
 
   private Route getRoute() {
@@ -439,20 +400,13 @@ public final class ShardHost {
         && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
       pinnedPosition = Math.min(identityPosition, entryPosition);
     }
-    if (tickCount++ % TICKS_PER_SIZE_ESTIMATE == 0
-        || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_SIZE_ESTIMATE) {
-      StateMachine machine = replica == null ? null : replica.getMachine();
-      ShardStatistics statistics = machine == null ? null : machine.getStatistics();
-      stateBytes = statistics == null ? 0 : statistics.stateBytes();
-      heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();
-      logBytesAtEstimate = logBytes;
-    }
+    size.handleTick(findMachine(), logBytes);
     usage =
-        new Usage(
+        new ShardUsage(
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
-            stateBytes,
-            heapBytes + (replica == null ? 0 : replica.getLogCacheBytes()),
+            size.getStateBytes(),
+            size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
             logBytes,
             inputCount,
             (identity != null && identityPosition >= syncedPosition)

@@ -3,12 +3,6 @@ package lockstep.shard.leader;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntIterator;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,28 +26,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives the transactions that this shard coordinates, and runs their calls. */
 final class CoordinatorLeader {
-  /** Attempts with one participant at which further transactions for it are parked. */
-  static final int MAX_ATTEMPTS_PER_LINK = 16_384;
-
-  private static final long QUERY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final LeaderLog log;
   private final ShardState state;
   private final Evaluator evaluator;
   private final BundleManager bundles;
-  private final LinkTransport transport;
+
   private final WithheldResults withheldResults;
   private final KeyScheduler scheduler;
   private final KeyLoadTracker loads;
   private final RemoteWrites remoteWrites;
+  private final RunningAttempts attempts;
   private final ParkedTransactions parked;
   private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
 
-  /** By attempt id, ordered by the time of the last check. */
-  private final Long2ObjectLinkedOpenHashMap<RunningTransaction> attempts =
-      new Long2ObjectLinkedOpenHashMap<>();
-
-  private final int[] attemptCountsByShard;
   private long lastTransactionId;
 
   CoordinatorLeader(
@@ -68,14 +54,16 @@ final class CoordinatorLeader {
     this.log = log;
     this.evaluator = evaluator;
     this.bundles = bundles;
-    this.transport = transport;
+
     this.withheldResults = withheldResults;
     this.scheduler = scheduler;
     this.loads = loads;
     state = log.state;
     remoteWrites = new RemoteWrites(state);
-    attemptCountsByShard = new int[state.shardCount];
-    parked = new ParkedTransactions(log, probeResponder, this::canBegin);
+    attempts =
+        new RunningAttempts(
+            log, transport, remoteWrites, stalled -> parkTransaction(stalled, null));
+    parked = new ParkedTransactions(log, probeResponder, attempts::canBegin);
   }
 
   /** Cancels the attempts of earlier terms, whose calls were not logged. */
@@ -141,33 +129,9 @@ final class CoordinatorLeader {
     return violation == null ? evaluation : new Evaluation.Failed(violation);
   }
 
-  private boolean canBegin(RunningTransaction transaction) {
-    for (IntIterator shards = transaction.getFootprintsByShard().keySet().iterator();
-        shards.hasNext(); ) {
-      int shard = shards.nextInt();
-      if (shard != state.shard
-          && (!log.context.isShardReachable(shard)
-              || attemptCountsByShard[shard] >= MAX_ATTEMPTS_PER_LINK
-              || transport.isCongested(shard))) {
-        return false;
-      }
-    }
-    return !needsStuckKey(transaction);
-  }
-
-  /**
-   * A transaction on one key stays in that key's queue, which keeps a session's writes in order.
-   */
-  private boolean needsStuckKey(RunningTransaction transaction) {
-    Footprint local = transaction.getFootprintsByShard().get(state.shard);
-    return local != null
-        && !transaction.hasSingleKey()
-        && ParticipantLeader.hasStuckKey(log, local);
-  }
-
   private void beginAttempt(RunningTransaction transaction) {
     LeaderSession session = transaction.session;
-    if (!canBegin(transaction)) {
+    if (!attempts.canBegin(transaction)) {
       if (transaction.sequence == session.session.getNextSequence()) {
         log.appendCommand(new Command.Defer(session.getId(), transaction.sequence));
       }
@@ -182,14 +146,11 @@ final class CoordinatorLeader {
             transaction.getFootprint(),
             transaction.canOverflow));
     Claim claim = state.coordinator.getLastClaim();
-    transaction.claim = claim;
-    trackKeys(transaction);
-    transaction.lastCheckNanos = log.context.nanoTime();
+    attempts.addAttempt(transaction, claim);
     transaction.clearBusyKeys();
     loads.countCoordination(claim.getFootprint().keys());
     transaction.addBusyKeys(loads.findBusyKeys(claim.getFootprint().keys()));
-    attempts.put(claim.getAttemptId(), transaction);
-    awaitReports(transaction, transaction.getFootprintsByShard().keySet());
+
     if (!transaction.parts.isEmpty()) {
       if (transaction.hasRun) {
         scheduler.waitLocally(claim, false);
@@ -202,35 +163,8 @@ final class CoordinatorLeader {
     }
   }
 
-  private void trackKeys(RunningTransaction transaction) {
-    List<ObjectName> keys = transaction.getFootprint().keys();
-    remoteWrites.addKeys(keys.subList(transaction.trackedKeys.size(), keys.size()));
-    transaction.trackedKeys = keys;
-  }
-
-  /** Discards what {@code shards} reported before the command that each was just sent. */
-  private void awaitReports(RunningTransaction transaction, IntSet shards) {
-    for (IntIterator iterator = shards.iterator(); iterator.hasNext(); ) {
-      int shard = iterator.nextInt();
-      if (shard == state.shard) {
-        continue;
-      }
-      RunningTransaction.Part part = transaction.parts.get(shard);
-      if (part == null) {
-        part = new RunningTransaction.Part();
-        transaction.parts.put(shard, part);
-        attemptCountsByShard[shard]++;
-      }
-      part.commandCount = state.links.getLink(shard).getSentCount();
-      part.entryIndex = log.getStateIndex();
-      part.values = null;
-      part.isBlocked = false;
-      part.isRecalled = false;
-    }
-  }
-
   void handleReport(int source, LinkMessage.Report report) {
-    RunningTransaction transaction = attempts.get(report.attemptId());
+    RunningTransaction transaction = attempts.findTransaction(report.attemptId());
     RunningTransaction.Part part = transaction == null ? null : transaction.parts.get(source);
     if (transaction == null
         || part == null
@@ -254,7 +188,7 @@ final class CoordinatorLeader {
       part.isBlocked = status.values() == null;
       advanceAttempt(transaction);
     } else if (report instanceof LinkMessage.Oversized) {
-      rejectTransaction(transaction, createReadLimitFailure());
+      rejectTransaction(transaction, Outcomes.createReadLimitFailure());
     } else {
       parkTransaction(transaction, null);
     }
@@ -268,7 +202,7 @@ final class CoordinatorLeader {
   }
 
   void handleRunnable(Claim claim) {
-    advanceAttempt(requireNonNull(attempts.get(claim.getAttemptId())));
+    advanceAttempt(requireNonNull(attempts.findTransaction(claim.getAttemptId())));
   }
 
   private void scheduleAttempt(RunningTransaction transaction) {
@@ -295,37 +229,14 @@ final class CoordinatorLeader {
     }
     // An attempt that waits only for reports in transit keeps its recalled keys.
     boolean hasYielded =
-        (remoteValues != null || transaction.isBlockedRemotely()) && yieldKeys(transaction, claim);
+        (remoteValues != null || transaction.isBlockedRemotely())
+            && attempts.yieldKeys(transaction, claim);
     boolean isReady = remoteValues != null && !hasYielded;
     if (isReady || transaction.hasRun) {
       scheduler.waitLocally(claim, isReady);
     } else {
       scheduler.removeWaiter(claim);
     }
-  }
-
-  /** Gives back the keys that were recalled, and returns whether there were any. */
-  private boolean yieldKeys(RunningTransaction transaction, Claim claim) {
-    boolean hasYielded = false;
-    for (int shard : transaction.parts.keySet().toIntArray()) {
-      if (transaction.parts.get(shard).isRecalled) {
-        log.appendCommand(new Command.Yield(claim.getAttemptId(), shard));
-        awaitReports(transaction, IntSet.of(shard));
-        hasYielded = true;
-      }
-    }
-    return hasYielded;
-  }
-
-  private Map<ObjectName, LinkMessage.KeyState> collectRemoteObjects(
-      RunningTransaction transaction) {
-    Map<ObjectName, LinkMessage.KeyState> objects = new HashMap<>();
-    for (RunningTransaction.Part part : transaction.parts.values()) {
-      for (LinkMessage.KeyState key : requireNonNull(part.values).objects()) {
-        objects.put(key.name(), remoteWrites.getCurrentState(key, part.valuesReceivedCount));
-      }
-    }
-    return objects;
   }
 
   private void runCall(
@@ -335,7 +246,7 @@ final class CoordinatorLeader {
       remoteBytes += values.countBytes();
     }
     if (remoteBytes > Limits.MAX_TRANSACTION_BYTES) {
-      rejectTransaction(transaction, createReadLimitFailure());
+      rejectTransaction(transaction, Outcomes.createReadLimitFailure());
       return;
     }
     TransactionView view =
@@ -345,7 +256,7 @@ final class CoordinatorLeader {
             transaction.operation.deliveries(),
             claim,
             remoteValues,
-            collectRemoteObjects(transaction));
+            attempts.collectRemoteObjects(transaction));
     transaction.hasRun = true;
     Evaluation evaluation = evaluateCall(transaction.operation.call(), view);
     if (evaluation instanceof Evaluation.Completed completed) {
@@ -353,7 +264,7 @@ final class CoordinatorLeader {
       if (outcome.validatorBundle() != null) {
         bundles.installBundle(outcome.validatorBundle(), requireNonNull(transaction.bundle));
       }
-      forgetAttempt(transaction);
+      attempts.forgetAttempt(transaction);
       log.appendCommand(new Command.Execute(claim.getAttemptId(), outcome));
       remoteWrites.recordWrites(completed.writes());
       withheldResults.trackAttempt(claim.getAttemptId());
@@ -379,22 +290,14 @@ final class CoordinatorLeader {
     Footprint addition = transaction.growFootprint(needs);
     Int2ObjectMap<Footprint> additionsByShard = addition.splitByShard(state.shardCount);
     if (addition.isEmpty()) {
-      rejectTransaction(
-          transaction,
-          new Result.Failed(
-              FailureKind.LIMIT_EXCEEDED,
-              "the transaction uses more than "
-                  + Limits.MAX_TRANSACTION_KEYS
-                  + " keys or "
-                  + Limits.MAX_TRANSACTION_PUTS
-                  + " channels; split it into smaller parts"));
-    } else if (!canBegin(transaction)) {
+      rejectTransaction(transaction, Outcomes.createKeyLimitFailure());
+    } else if (!attempts.canBegin(transaction)) {
       parkTransaction(transaction, null);
     } else {
       log.appendCommand(new Command.Extend(claim.getAttemptId(), addition));
-      trackKeys(transaction);
+      attempts.trackKeys(transaction);
       scheduler.waitLocally(claim, false);
-      awaitReports(transaction, additionsByShard.keySet());
+      attempts.awaitReports(transaction, additionsByShard.keySet());
       scheduleAttempt(transaction);
     }
   }
@@ -433,7 +336,7 @@ final class CoordinatorLeader {
 
   private void cancelAttempt(RunningTransaction transaction) {
     long attemptId = requireNonNull(transaction.claim).getAttemptId();
-    forgetAttempt(transaction);
+    attempts.forgetAttempt(transaction);
     log.appendCommand(new Command.Cancel(attemptId));
   }
 
@@ -442,33 +345,14 @@ final class CoordinatorLeader {
         new Command.Reject(transaction.session.getId(), transaction.sequence, failure));
   }
 
-  private static Result.Failed createReadLimitFailure() {
-    return new Result.Failed(
-        FailureKind.LIMIT_EXCEEDED,
-        "the objects of the transaction exceed "
-            + Limits.MAX_TRANSACTION_BYTES
-            + " bytes; split it into smaller parts");
-  }
-
   private void forgetTransaction(RunningTransaction transaction) {
-    forgetAttempt(transaction);
+    attempts.forgetAttempt(transaction);
     parked.removeTransaction(transaction);
-  }
-
-  private void forgetAttempt(RunningTransaction transaction) {
-    if (transaction.claim != null) {
-      attempts.remove(transaction.claim.getAttemptId());
-      for (IntIterator shards = transaction.parts.keySet().iterator(); shards.hasNext(); ) {
-        attemptCountsByShard[shards.nextInt()]--;
-      }
-      remoteWrites.removeKeys(transaction.trackedKeys);
-      transaction.resetAttempt();
-    }
   }
 
   /** Cancels the attempts in which {@code shard} participates. They begin again after a probe. */
   void parkAttempts(int shard) {
-    for (RunningTransaction transaction : List.copyOf(attempts.values())) {
+    for (RunningTransaction transaction : attempts.copyTransactions()) {
       if (transaction.parts.containsKey(shard)) {
         parkTransaction(transaction, null);
       }
@@ -477,50 +361,11 @@ final class CoordinatorLeader {
 
   void handleReset(int shard) {
     parked.expediteProbes();
-    if (attemptCountsByShard[shard] == 0) {
-      return;
-    }
-    for (RunningTransaction transaction : attempts.values()) {
-      RunningTransaction.Part part = transaction.parts.get(shard);
-      if (part != null && part.values == null) {
-        sendQuery(transaction, shard);
-      }
-    }
+    attempts.handleReset(shard);
   }
 
   void handleTick() {
-    long nowNanos = log.context.nanoTime();
-    while (!attempts.isEmpty()
-        && nowNanos - attempts.get(attempts.firstLongKey()).lastCheckNanos
-            >= QUERY_INTERVAL_NANOS) {
-      RunningTransaction transaction = attempts.getAndMoveToLast(attempts.firstLongKey());
-      transaction.lastCheckNanos = nowNanos;
-      checkAttempt(transaction);
-    }
+    attempts.handleTick();
     parked.handleTick();
-  }
-
-  /** Parks an attempt that waits for an unreachable shard, and otherwise asks again. */
-  private void checkAttempt(RunningTransaction transaction) {
-    int[] awaitedShards =
-        transaction
-            .parts
-            .keySet()
-            .intStream()
-            .filter(shard -> transaction.parts.get(shard).values == null)
-            .toArray();
-    if (needsStuckKey(transaction)
-        || !Arrays.stream(awaitedShards).allMatch(log.context::isShardReachable)) {
-      parkTransaction(transaction, null);
-      return;
-    }
-    for (int shard : awaitedShards) {
-      sendQuery(transaction, shard);
-    }
-  }
-
-  private void sendQuery(RunningTransaction transaction, int shard) {
-    log.context.sendToShard(
-        shard, new LinkMessage.Query(requireNonNull(transaction.claim).getAttemptId()));
   }
 }

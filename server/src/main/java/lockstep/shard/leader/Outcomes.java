@@ -152,4 +152,22 @@ final class Outcomes {
     }
     return puts;
   }
+
+  static Result.Failed createReadLimitFailure() {
+    return new Result.Failed(
+        FailureKind.LIMIT_EXCEEDED,
+        "the objects of the transaction exceed "
+            + Limits.MAX_TRANSACTION_BYTES
+            + " bytes; split it into smaller parts");
+  }
+
+  static Result.Failed createKeyLimitFailure() {
+    return new Result.Failed(
+        FailureKind.LIMIT_EXCEEDED,
+        "the transaction uses more than "
+            + Limits.MAX_TRANSACTION_KEYS
+            + " keys or "
+            + Limits.MAX_TRANSACTION_PUTS
+            + " channels; split it into smaller parts");
+  }
 }

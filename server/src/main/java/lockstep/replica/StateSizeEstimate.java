@@ -1,0 +1,40 @@
+package lockstep.replica;
+
+import lockstep.shard.ShardStatistics;
+import lockstep.shard.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/** The size of a replica's state, which is recomputed only periodically. */
+final class StateSizeEstimate {
+  /** The estimate visits every session and link, so it is not repeated on each tick. */
+  private static final int TICKS_PER_ESTIMATE = 20;
+
+  /**
+   * Growth of the log after which the size is estimated early, so that a shortage is seen in time.
+   */
+  private static final long LOG_BYTES_PER_ESTIMATE = 128 << 10;
+
+  private long stateBytes;
+  private long heapBytes;
+  private long logBytesAtEstimate;
+  private long tickCount;
+
+  long getStateBytes() {
+    return stateBytes;
+  }
+
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** {@code logBytes} is the size of the shard's entries since its last snapshot. */
+  void handleTick(@Nullable StateMachine machine, long logBytes) {
+    if (tickCount++ % TICKS_PER_ESTIMATE == 0
+        || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
+      ShardStatistics statistics = machine == null ? null : machine.getStatistics();
+      stateBytes = statistics == null ? 0 : statistics.stateBytes();
+      heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();
+      logBytesAtEstimate = logBytes;
+    }
+  }
+}
