@@ -60,8 +60,8 @@ the simulator waits for expiry only after its faults end.
 The sum expires a session at twice the timeout, so one failover still grants a full period. Steps are about 6 s, so a
 shard on which every term is shorter than that still expires nothing.
 
-Takers have the same rule with a timeout of 5 s, and it remains. One small run took 10.6 s to redeliver a frozen
-worker's tasks, which fits a leader change of the channel's shard; its logs were not kept.
+Takers had the same rule with a timeout of 5 s; [design-review.md](design-review.md) has their fix. One small run took
+10.6 s to redeliver a frozen worker's tasks, which fits a leader change of the channel's shard; its logs were not kept.
 
 ## Failures that were the audit's own
 
@@ -72,7 +72,7 @@ worker's tasks, which fits a leader change of the channel's shard; its logs were
 | A test that 256 idle shards cause at most 10% more events than 4 | A wrong guess: 66% more, because heartbeats spread over more ticks. It now compares the events with the number of heartbeats |
 
 That `kill-all` run also showed slow recovery on a starved machine: with cold JVMs and 2,000 operations/s on 1,000
-keys, transactions took seconds, and up to 3 of 64 shards lacked a leader for 20 s. This was not diagnosed.
+keys, transactions took seconds, and up to 3 of 64 shards lacked a leader for 20 s. See [design-review.md](design-review.md).
 
 ## The checks can fail
 
@@ -98,6 +98,4 @@ first version missed the last one, because the deposed leader fetched a newer sn
 | Replay that runs a function; interrupts that close files | `ReplayTest` |
 | A replica that lost its disk; a late witness; power loss on all; speculative reads, results and snapshots; a stalled disk; a pinned WAL; logged or per-shard heartbeats | `NodeRecoveryTest` |
 
-No test shows that reloading a truncated replica leaves the other shards of its loop unaffected, or that a leader stops
-when a client has seen an index that it lacks. The lost-disk test shows that the replica cannot complete a majority of
-five; it does not script two votes in one term.
+[design-review.md](design-review.md) lists the tests that were added later.
