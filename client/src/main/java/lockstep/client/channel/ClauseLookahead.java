@@ -102,16 +102,28 @@ final class ClauseLookahead {
     /** A channel is forgotten after this many calls that did not reach it. */
     private static final int MAX_IDLE_CALL_COUNT = 16;
 
+    /** If calls end sooner, because many channels are ready, peeks cost more than they save. */
+    private static final double MIN_REACHED_FRACTION = 0.4;
+
     /** A channel that only one call has used, such as one for a reply, gets no peek. */
     private record Use(long callNumber, boolean isRepeated) {}
 
     private final Map<ObjectName, Use> lastUses = new HashMap<>();
     private long callNumber;
+    private int useCountSinceCall;
+
+    /** A moving average of the clauses that a call reaches before one wins. */
+    private double meanClauseCount;
 
     /** Returns the channels that the call will probably reach. */
     private synchronized List<ObjectName> startCall() {
       callNumber++;
       lastUses.values().removeIf(use -> callNumber - use.callNumber > MAX_IDLE_CALL_COUNT);
+      meanClauseCount += (useCountSinceCall - meanClauseCount) / MAX_IDLE_CALL_COUNT;
+      useCountSinceCall = 0;
+      if (meanClauseCount < MIN_REACHED_FRACTION * lastUses.size()) {
+        return List.of();
+      }
       return lastUses.entrySet().stream()
           .filter(entry -> entry.getValue().isRepeated)
           .map(Map.Entry::getKey)
@@ -119,6 +131,7 @@ final class ClauseLookahead {
     }
 
     private synchronized void recordUse(ObjectName name) {
+      useCountSinceCall++;
       lastUses.put(name, new Use(callNumber, lastUses.containsKey(name)));
     }
   }
