@@ -25,9 +25,15 @@ public final class ValueCodec {
    * @throws ValueLimitException if it is too large or too deeply nested
    */
   public byte[] encode(@Nullable Object value) {
+    return encodeAndClassify(value).bytes();
+  }
+
+  /** As {@link #encode}. */
+  public CodedValue encodeAndClassify(@Nullable Object value) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      new ValueWriter(output, codeResolver).writeValue(value);
-      return output.toByteArray();
+      ValueWriter writer = new ValueWriter(output, codeResolver);
+      writer.writeValue(value);
+      return new CodedValue(value, output.toByteArray(), writer.isPlain);
     }
   }
 
@@ -64,6 +70,13 @@ public final class ValueCodec {
       writer.writeValue(null);
       return output.toByteArray();
     }
+  }
+
+  /** As {@link #decode}. */
+  public CodedValue decodeAndClassify(byte[] bytes) {
+    ValueReader reader = new ValueReader(bytes, handleResolver, codeResolver);
+    Object value = reader.readLastValue();
+    return new CodedValue(value, bytes, reader.isPlain);
   }
 
   /** Decodes the result of {@link #encode}, or throws {@link MalformedDataException}. */

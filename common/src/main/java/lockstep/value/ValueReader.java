@@ -46,6 +46,10 @@ public class ValueReader {
   protected final WireReader input;
   protected final HandleResolver handleResolver;
   final CodeResolver codeResolver;
+
+  /** See {@link CodedValue#isPlain}. */
+  boolean isPlain = true;
+
   private int depth;
   private int largeObjectCount;
   private String lastClassName = "";
@@ -153,6 +157,8 @@ public class ValueReader {
   }
 
   private @Nullable Object readComposite(int tag) {
+    isPlain &=
+        tag < Tags.RECORD && tag != Tags.SORTED_MAP && tag != Tags.SORTED_SET;
     return switch (tag) {
       case Tags.ARRAY_MAP -> new PersistentArrayMap(readValues(readCount(2)));
       case Tags.HASH_MAP -> readHashMap();
@@ -195,6 +201,7 @@ public class ValueReader {
   }
 
   private Object reportMutable(Object value) {
+    isPlain = false;
     onMutableValue(value);
     return value;
   }

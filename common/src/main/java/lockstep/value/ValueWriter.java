@@ -42,6 +42,10 @@ public class ValueWriter {
 
   protected final ValueOutput output;
   private final CodeResolver codeResolver;
+
+  /** See {@link CodedValue#isPlain}. */
+  boolean isPlain = true;
+
   private int depth;
   private int largeObjectCount;
 
@@ -129,7 +133,13 @@ public class ValueWriter {
   }
 
   private void writeByKind(Object value) {
-    switch (ValueKind.of(value.getClass())) {
+    ValueKind kind = ValueKind.of(value.getClass());
+    isPlain &=
+        kind == ValueKind.HANDLE
+            || kind == ValueKind.HASH_SET
+            || kind == ValueKind.SYMBOL
+            || (kind == ValueKind.SCALAR && !(value instanceof Date));
+    switch (kind) {
       case HANDLE -> writeHandle((Handle) value);
       case SCALAR -> {
         if (value instanceof Date) {

@@ -2,6 +2,8 @@ package lockstep.sandbox.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import lockstep.value.CodedValue;
+import lockstep.protocol.ObjectName;
 import clojure.lang.Var;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ public final class IsolatedEvaluator implements Evaluator {
   private final BundleLinker linker;
   private final BundleCache cache;
   private final LinkedBundle emptyBundle;
+  private final DecodedValueCache valueCache = new DecodedValueCache();
 
   /** The callbacks that wait for each load in progress. Guarded by itself. */
   private final Map<BundleId, List<Runnable>> pendingLoads = new HashMap<>();
@@ -242,6 +245,30 @@ public final class IsolatedEvaluator implements Evaluator {
     public @Nullable Object decodeValue(byte[] bytes) {
       meter.addInputBytes(bytes.length);
       return ownBundle.getValueCodec().decode(bytes);
+    }
+
+    @Override
+    public @Nullable Object decodeState(ObjectName name, byte[] bytes) {
+      if (bytes.length < DecodedValueCache.MIN_VALUE_BYTES) {
+        return decodeValue(bytes);
+      }
+      meter.addInputBytes(bytes.length);
+      CodedValue coded = valueCache.find(name, bytes);
+      if (coded == null) {
+        coded = ownBundle.getValueCodec().decodeAndClassify(bytes);
+        valueCache.add(name, coded);
+      }
+      return coded.value();
+    }
+
+    @Override
+    public CodedValue encodeAndClassify(@Nullable Object value) {
+      return ownBundle.getValueCodec().encodeAndClassify(value);
+    }
+
+    @Override
+    public void cacheState(ObjectName name, CodedValue value) {
+      valueCache.add(name, value);
     }
 
     @Override

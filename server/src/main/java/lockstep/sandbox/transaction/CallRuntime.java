@@ -1,5 +1,7 @@
 package lockstep.sandbox.transaction;
 
+import lockstep.value.CodedValue;
+import lockstep.protocol.ObjectName;
 import lockstep.function.DecodedCall;
 import lockstep.protocol.Call;
 import lockstep.protocol.Result;
@@ -20,6 +22,14 @@ public interface CallRuntime {
   @Nullable Object decodeValue(byte[] bytes);
 
   byte[] encodeValue(@Nullable Object value);
+
+  /** As {@link #decodeValue}, for the value of {@code name}, which may be cached. */
+  @Nullable Object decodeState(ObjectName name, byte[] bytes);
+
+  CodedValue encodeAndClassify(@Nullable Object value);
+
+  /** Offers the new value of {@code name} to the cache. */
+  void cacheState(ObjectName name, CodedValue value);
 
   /**
    * Returns {@code value} as the bundle of {@code validator} sees it. Each bundle has its own

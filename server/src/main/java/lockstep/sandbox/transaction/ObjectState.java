@@ -1,5 +1,6 @@
 package lockstep.sandbox.transaction;
 
+import lockstep.value.CodedValue;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.RT;
@@ -69,7 +70,7 @@ final class ObjectState {
 
   @Nullable Object getValue() {
     if (!isValueDecoded && encodedValue != null) {
-      value = runtime.decodeValue(encodedValue);
+      value = runtime.decodeState(name, encodedValue);
       isValueDecoded = true;
     }
     return value;
@@ -169,14 +170,16 @@ final class ObjectState {
 
   /**
    * Returns the new stored state, or null for a deletion. If the value is {@code result}, it shares
-   * {@code encodedResult}.
+   * its bytes.
    */
-  @Nullable StoredObject encode(@Nullable Object result, byte[] encodedResult) {
+  @Nullable StoredObject encode(CodedValue result) {
     if (kind == null) {
       return null;
     }
     if (encodedValue == null) {
-      encodedValue = isSame(value, result) ? encodedResult : runtime.encodeValue(value);
+      CodedValue coded = isSame(value, result.value()) ? result : runtime.encodeAndClassify(value);
+      runtime.cacheState(name, coded);
+      encodedValue = coded.bytes();
     }
     if (encodedValidator == null && validator != null) {
       encodedValidator = runtime.encodeCall(new Object[] {validator});

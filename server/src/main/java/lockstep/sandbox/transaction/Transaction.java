@@ -1,5 +1,6 @@
 package lockstep.sandbox.transaction;
 
+import lockstep.value.CodedValue;
 import clojure.lang.ArraySeq;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
@@ -310,7 +311,7 @@ final class Transaction {
   }
 
   private Evaluation encodeEffects(@Nullable Object result) {
-    byte[] encodedResult = runtime.encodeValue(result);
+    CodedValue encodedResult = runtime.encodeAndClassify(result);
     isEncodingWrites = true;
     List<ObjectState> states = workingSet.getStates();
     List<Evaluation.Write> writes = new ArrayList<>(states.size());
@@ -318,7 +319,7 @@ final class Transaction {
     for (int index = 0; index < states.size(); index++) {
       ObjectState state = states.get(index);
       if (state.needsWrite()) {
-        StoredObject object = state.encode(result, encodedResult);
+        StoredObject object = state.encode(encodedResult);
         writes.add(new Evaluation.Write(state.name, object, state.isValueChanged()));
         byteCount += object == null ? 0 : object.value().length;
       }
@@ -340,6 +341,6 @@ final class Transaction {
         writes,
         channelEffects == null ? List.of() : channelEffects.acknowledgedDeliveries,
         puts,
-        encodedResult);
+        encodedResult.bytes());
   }
 }
