@@ -188,3 +188,23 @@
                         :lockstep/not-applied
                         (ls/resolve-outcome e))]
           (is (#{[2 2] [:lockstep/not-applied 1]} [outcome @stored])))))))
+
+(deftest large-busy-values-behave-as-fresh-copies
+  (let [padding (vec (range 5000))
+        swap-often! (fn [handle] (dotimes [_ 8] (swap! handle update :count inc)))]
+    (testing "after a write of the same size that decodes nothing"
+      (let [handle (create-atom {:count 0 :padding padding})]
+        (swap-often! handle)
+        (reset! handle {:count 20 :padding padding})
+        (is (= 21 (:count (swap! handle update :count inc))))))
+    (testing "after a function changes an array in place and fails"
+      (let [handle (create-atom {:count 0 :padding padding :array (long-array 1)})]
+        (swap-often! handle)
+        (is (thrown? ArithmeticException
+                     (swap! handle #(do (aset ^longs (:array %) 0 7) (/ 1 (- (:count %) 8))))))
+        (is (= [0] (vec (:array (swap! handle identity)))))))
+    (testing "after a validator refuses a value"
+      (let [handle (create-atom {:count 0 :padding padding} :validator #(< (:count %) 10))]
+        (swap-often! handle)
+        (is (thrown? IllegalStateException (swap! handle assoc :count 10)))
+        (is (= 9 (:count (swap! handle update :count inc))))))))

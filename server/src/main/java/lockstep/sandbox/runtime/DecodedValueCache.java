@@ -1,53 +1,75 @@
 package lockstep.sandbox.runtime;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import lockstep.protocol.ObjectName;
 import lockstep.value.CodedValue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decoded values of recently used atoms and refs. An entry counts only if its bytes equal the
+ * The decoded values of large, busy atoms and refs. A value counts only if its bytes equal the
  * stored ones, so nothing has to invalidate it. Thread-safe.
+ *
+ * <p>Caching a value that is not used again costs the collector more than decoding does. So the
+ * cache tracks the recently used names, and keeps a value only for those that have stayed among
+ * them for several uses. See journal/state-form.md.
  */
 final class DecodedValueCache {
-  private static final int SLOT_COUNT = 4096;
+  /** A smaller value decodes in a few microseconds. */
+  static final int MIN_VALUE_BYTES = 2048;
+
+  private static final int MIN_USE_COUNT = 4;
 
   /** Encoded bytes; the decoded objects take several times as much. */
-  private static final long MAX_TOTAL_BYTES = 8 << 20;
+  private static final long MAX_TOTAL_BYTES =
+      Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 512);
 
-  static final int MIN_VALUE_BYTES = Integer.getInteger("lockstep.cache.minBytes", 0);
-
-  private final AtomicReferenceArray<@Nullable CodedValue> slots =
-      new AtomicReferenceArray<>(SLOT_COUNT);
-  private final AtomicLong totalBytes = new AtomicLong();
-  private final AtomicInteger evictionIndex = new AtomicInteger();
-
-  @Nullable CodedValue find(ObjectName name, byte[] bytes) {
-    CodedValue entry = slots.get(name.hashCode() & (SLOT_COUNT - 1));
-    return entry != null && Arrays.equals(entry.bytes(), bytes) ? entry : null;
+  private static final class Entry {
+    int useCount;
+    int byteCount;
+    @Nullable CodedValue value;
   }
 
-  void add(ObjectName name, CodedValue value) {
+  private final Map<ObjectName, Entry> entries =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private long totalBytes;
+
+  /** Counts a use of {@code name}, and returns its cached value if that has these {@code bytes}. */
+  @Nullable CodedValue find(ObjectName name, byte[] bytes) {
+    CodedValue cached = recordUse(name, bytes.length);
+    return cached != null && Arrays.equals(cached.bytes(), bytes) ? cached : null;
+  }
+
+  private synchronized @Nullable CodedValue recordUse(ObjectName name, int byteCount) {
+    Entry entry = entries.computeIfAbsent(name, unused -> new Entry());
+    entry.useCount = Math.min(entry.useCount + 1, MIN_USE_COUNT);
+    if (entry.byteCount != byteCount) {
+      replaceValue(entry, null, byteCount);
+    }
+    return entry.value;
+  }
+
+  /** Keeps {@code value} if it qualifies. */
+  void offer(ObjectName name, CodedValue value) {
     if (value.isPlain() && value.bytes().length >= MIN_VALUE_BYTES) {
-      replaceSlot(name.hashCode(), value);
-      while (totalBytes.get() > MAX_TOTAL_BYTES) {
-        replaceSlot(evictionIndex.getAndIncrement(), null);
+      synchronized (this) {
+        Entry entry = entries.get(name);
+        if (entry != null && entry.useCount == MIN_USE_COUNT) {
+          replaceValue(entry, value, value.bytes().length);
+        }
       }
     }
   }
 
-  private void replaceSlot(int hash, @Nullable CodedValue value) {
-    CodedValue previous = slots.getAndSet(hash & (SLOT_COUNT - 1), value);
-    int addedBytes = countBytes(value) - countBytes(previous);
-    if (addedBytes != 0) {
-      totalBytes.addAndGet(addedBytes);
+  private void replaceValue(Entry entry, @Nullable CodedValue value, int byteCount) {
+    totalBytes += byteCount - entry.byteCount;
+    entry.value = value;
+    entry.byteCount = byteCount;
+    for (Iterator<Entry> oldest = entries.values().iterator(); totalBytes > MAX_TOTAL_BYTES; ) {
+      totalBytes -= oldest.next().byteCount;
+      oldest.remove();
     }
-  }
-
-  private static int countBytes(@Nullable CodedValue value) {
-    return value == null ? 0 : value.bytes().length;
   }
 }

@@ -256,7 +256,7 @@ public final class IsolatedEvaluator implements Evaluator {
       CodedValue coded = valueCache.find(name, bytes);
       if (coded == null) {
         coded = ownBundle.getValueCodec().decodeAndClassify(bytes);
-        valueCache.add(name, coded);
+        valueCache.offer(name, coded);
       }
       return coded.value();
     }
@@ -268,7 +268,7 @@ public final class IsolatedEvaluator implements Evaluator {
 
     @Override
     public void cacheState(ObjectName name, CodedValue value) {
-      valueCache.add(name, value);
+      valueCache.offer(name, value);
     }
 
     @Override
