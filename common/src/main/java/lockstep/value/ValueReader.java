@@ -157,8 +157,7 @@ public class ValueReader {
   }
 
   private @Nullable Object readComposite(int tag) {
-    isPlain &=
-        tag < Tags.RECORD && tag != Tags.SORTED_MAP && tag != Tags.SORTED_SET;
+    isPlain &= tag < Tags.RECORD;
     return switch (tag) {
       case Tags.ARRAY_MAP -> new PersistentArrayMap(readValues(readCount(2)));
       case Tags.HASH_MAP -> readHashMap();
@@ -323,7 +322,9 @@ public class ValueReader {
     int tag = input.readByte();
     if (tag == Tags.NIL) {
       return null;
-    } else if (tag == Tags.COMPARATOR) {
+    }
+    isPlain = false;
+    if (tag == Tags.COMPARATOR) {
       return createStoredComparator(input.readBytes(), codeResolver, handleResolver);
     }
     Comparator<?> comparator = requireType(readTagged(tag), Comparator.class);

@@ -135,10 +135,11 @@ public class ValueWriter {
   private void writeByKind(Object value) {
     ValueKind kind = ValueKind.of(value.getClass());
     isPlain &=
-        kind == ValueKind.HANDLE
-            || kind == ValueKind.HASH_SET
-            || kind == ValueKind.SYMBOL
-            || (kind == ValueKind.SCALAR && !(value instanceof Date));
+        switch (kind) {
+          case HANDLE, SYMBOL, HASH_SET, SORTED_MAP, SORTED_SET, LIST, QUEUE -> true;
+          case SCALAR -> !(value instanceof Date);
+          default -> false;
+        };
     switch (kind) {
       case HANDLE -> writeHandle((Handle) value);
       case SCALAR -> {
@@ -300,6 +301,7 @@ public class ValueWriter {
 
   /** Writes the comparator of a sorted collection; null stands for the default order. */
   final void writeComparator(@Nullable Comparator<?> comparator) {
+    isPlain &= comparator == null;
     if (comparator instanceof DecodedComparator decoded) {
       byte[] storedForm = decoded.getStoredForm();
       if (storedForm != null) {
