@@ -245,3 +245,16 @@
         (is (= (concat (sort indexes) [:none]) (repeatedly (inc (count indexes)) select)))))
     (a/close! (writers 9))
     (is (= [nil (channels 9)] (a/alts!! channels :default :none)))))
+
+(deftest many-held-values-are-each-acknowledged-once
+  (doseq [[create-value copy-value] {(fn [id] {:id id}) #(into {} %)
+                                     (fn [id] [(mod id 7)]) #(into [] %)
+                                     (fn [id] [id]) #(java.util.ArrayList. ^java.util.List %)
+                                     (constantly :tick) identity}]
+    (let [channel (lsa/chan *client* (create-name) 300)
+          _ (dotimes [id 300] (a/put! channel (create-value id)))
+          values (mapv await-value (mapv (fn [_] (doto (promise) (->> (a/take! channel)))) (range 300)))
+          [singles batch] (split-at 200 (map copy-value (reverse values)))]
+      (run! await-value (mapv #(lsa/ack-async! channel %) singles))
+      (ls/dosync (run! #(lsa/ack! channel %) batch))
+      (is (= :lockstep/delivery-revoked (catch-type (lsa/ack! channel (first values))))))))

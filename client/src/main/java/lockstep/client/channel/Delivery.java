@@ -26,6 +26,10 @@ public final class Delivery<T> {
   /** Acknowledgements and transactions in progress; guarded by {@link HeldDeliveries}. */
   int claimCount;
 
+  // Set by DeliveryIndex.
+  long arrivalNumber;
+  int valueHash;
+
   /** Whether the client has acknowledged it, given it back, or been told that it was revoked. */
   volatile boolean isSettled;
 

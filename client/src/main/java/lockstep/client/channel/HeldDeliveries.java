@@ -1,14 +1,7 @@
 package lockstep.client.channel;
 
-import clojure.lang.Util;
-import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +18,7 @@ public final class HeldDeliveries {
   /** The delivery whose consumer handler runs on this thread. */
   static final ThreadLocal<@Nullable Delivery<?>> CURRENT = new ThreadLocal<>();
 
-  /** Each set is in the order of arrival. */
-  private final Map<ObjectName, Set<Delivery<?>>> deliveriesByChannel = new HashMap<>();
-
-  private final IdentityHashMap<Object, ArrayDeque<Delivery<?>>> deliveriesByValue =
-      new IdentityHashMap<>();
-
+  private final Map<ObjectName, DeliveryIndex> deliveriesByChannel = new HashMap<>();
   private int count;
   private int purgeCount = MIN_PURGE_COUNT;
 
@@ -38,14 +26,11 @@ public final class HeldDeliveries {
 
   synchronized void add(Delivery<?> delivery) {
     deliveriesByChannel
-        .computeIfAbsent(delivery.getId().channel(), name -> new LinkedHashSet<>())
-        .add(delivery);
-    deliveriesByValue
-        .computeIfAbsent(delivery.getValue(), value -> new ArrayDeque<>(1))
+        .computeIfAbsent(delivery.getId().channel(), name -> new DeliveryIndex())
         .add(delivery);
     if (++count >= purgeCount) {
       deliveriesByChannel.values().stream()
-          .flatMap(Set::stream)
+          .flatMap(index -> index.deliveries.stream())
           .filter(Delivery::isRevoked)
           .toList()
           .forEach(this::markAcknowledged);
@@ -68,63 +53,40 @@ public final class HeldDeliveries {
   /** Like {@link #claim}, but never compares values. */
   public synchronized @Nullable Delivery<?> claimIdentical(
       ObjectName channel, @Nullable Object value) {
-    return addClaimIfPresent(findIdentical(channel, value));
+    DeliveryIndex index = deliveriesByChannel.get(channel);
+    return index == null ? null : addClaimIfPresent(index.findIdentical(value));
   }
 
   synchronized @Nullable Delivery<?> find(ObjectName channel, @Nullable Object value) {
-    Delivery<?> identical = findIdentical(channel, value);
-    return identical != null
-        ? identical
-        : select(
-            deliveriesByChannel.get(channel),
-            delivery ->
-                delivery.getId().channel().equals(channel)
-                    && Util.equiv(delivery.getValue(), value));
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private @Nullable Delivery<?> findIdentical(ObjectName channel, @Nullable Object value) {
-    return select(
-        deliveriesByValue.get(value),
-        delivery -> delivery.getValue() == value && delivery.getId().channel().equals(channel));
-  }
-
-  /** Prefers this thread's current delivery, then the oldest that is unclaimed, then the oldest. */
-  private static @Nullable Delivery<?> select(
-      @Nullable Collection<Delivery<?>> candidates, Predicate<Delivery<?>> isMatch) {
-    if (candidates == null) {
+    DeliveryIndex index = deliveriesByChannel.get(channel);
+    if (index == null) {
       return null;
     }
-    Delivery<?> current = CURRENT.get();
-    if (current != null && isMatch.test(current) && candidates.contains(current)) {
-      return current;
+    Delivery<?> identical = index.findIdentical(value);
+    return identical != null ? identical : index.findEqual(value);
+  }
+
+  private void addClaims(Delivery<?> delivery, int claimCount) {
+    DeliveryIndex index = deliveriesByChannel.get(delivery.getId().channel());
+    if (index != null && index.deliveries.contains(delivery)) {
+      index.addClaims(delivery, claimCount);
     }
-    Delivery<?> oldestClaimed = null;
-    for (Delivery<?> candidate : candidates) {
-      if (isMatch.test(candidate)) {
-        if (candidate.claimCount == 0) {
-          return candidate;
-        }
-        oldestClaimed = oldestClaimed == null ? candidate : oldestClaimed;
-      }
-    }
-    return oldestClaimed;
   }
 
   private @Nullable Delivery<?> addClaimIfPresent(@Nullable Delivery<?> delivery) {
     if (delivery != null) {
-      delivery.claimCount++;
+      addClaims(delivery, 1);
     }
     return delivery;
   }
 
   synchronized void addClaim(Delivery<?> delivery) {
-    delivery.claimCount++;
+    addClaims(delivery, 1);
   }
 
   /** Ends a claim that left the delivery unacknowledged, or whose outcome is unknown. */
   public synchronized void unclaim(Delivery<?> delivery) {
-    delivery.claimCount--;
+    addClaims(delivery, -1);
     if (delivery.isRevoked()) {
       markAcknowledged(delivery);
     }
@@ -133,21 +95,13 @@ public final class HeldDeliveries {
   /** Forgets {@code delivery}, which the shard no longer counts as held. Idempotent. */
   public synchronized void markAcknowledged(Delivery<?> delivery) {
     delivery.isSettled = true;
-    if (remove(deliveriesByChannel, delivery.getId().channel(), delivery)) {
-      remove(deliveriesByValue, delivery.getValue(), delivery);
+    ObjectName channel = delivery.getId().channel();
+    DeliveryIndex index = deliveriesByChannel.get(channel);
+    if (index != null && index.remove(delivery)) {
       count--;
+      if (index.deliveries.isEmpty()) {
+        deliveriesByChannel.remove(channel);
+      }
     }
-  }
-
-  private static <K> boolean remove(
-      Map<K, ? extends Collection<Delivery<?>>> index, K key, Delivery<?> delivery) {
-    Collection<Delivery<?>> deliveries = index.get(key);
-    if (deliveries == null || !deliveries.remove(delivery)) {
-      return false;
-    }
-    if (deliveries.isEmpty()) {
-      index.remove(key);
-    }
-    return true;
   }
 }

@@ -77,7 +77,10 @@ final class ParkedClauses {
 
   private synchronized void sweep() {
     isSweepScheduled = false;
-    clausesByChannel.values().forEach(ChannelClauses::removeInactive);
+    for (ChannelClauses clauses : clausesByChannel.values()) {
+      clauses.takes.removeIf(take -> !take.handler.isActive());
+      clauses.removeInactive();
+    }
     sweepDelayNanos = Math.min(2 * sweepDelayNanos, MAX_SWEEP_DELAY_NANOS);
     if (!clausesByChannel.isEmpty()) {
       scheduleSweep();
@@ -101,8 +104,15 @@ final class ParkedClauses {
       this.channel = channel;
     }
 
+    /** Lost takes behind an active one hold nothing on the shard, and are left to the sweep. */
+    void removeLeadingInactiveTakes() {
+      while (!takes.isEmpty() && !takes.element().handler.isActive()) {
+        takes.remove();
+      }
+    }
+
     void removeInactive() {
-      takes.removeIf(take -> !take.handler.isActive());
+      removeLeadingInactiveTakes();
       if (takes.isEmpty() && notice != null) {
         Objects.requireNonNull(notice.request).cancel();
         notice = null;
@@ -184,9 +194,7 @@ final class ParkedClauses {
 
     private @Nullable TakeClause findOldestTake(Notice received) {
       synchronized (ParkedClauses.this) {
-        while (!takes.isEmpty() && !takes.element().handler.isActive()) {
-          takes.remove();
-        }
+        removeLeadingInactiveTakes();
         return received.equals(notice) ? takes.peek() : null;
       }
     }

@@ -2,8 +2,6 @@ package lockstep.sandbox.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import lockstep.value.CodedValue;
-import lockstep.protocol.ObjectName;
 import clojure.lang.Var;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import lockstep.function.MutableData;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.Guard;
@@ -28,6 +27,7 @@ import lockstep.sandbox.guard.SandboxError;
 import lockstep.sandbox.transaction.BundleNotLoadedException;
 import lockstep.sandbox.transaction.CallRuntime;
 import lockstep.sandbox.transaction.TransactionRunner;
+import lockstep.value.CodedValue;
 import org.jspecify.annotations.Nullable;
 
 /** The evaluator inside the isolated class loader. Initializing this class loads Clojure. */

@@ -1,10 +1,10 @@
 package lockstep.sandbox.transaction;
 
-import lockstep.value.CodedValue;
-import lockstep.protocol.ObjectName;
 import lockstep.function.DecodedCall;
 import lockstep.protocol.Call;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
+import lockstep.value.CodedValue;
 import org.jspecify.annotations.Nullable;
 
 /** The code of one call, as the sandbox has loaded it. */

@@ -4,6 +4,7 @@ import clojure.lang.PersistentVector;
 import clojure.lang.Util;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiPredicate;
 import lockstep.evaluation.Evaluation;
@@ -25,6 +26,7 @@ final class ChannelEffects {
   final List<Evaluation.Put> puts = new ArrayList<>();
   final List<ObjectName> unreservedChannels = new ArrayList<>();
 
+  private final BitSet acknowledgedIndexes = new BitSet();
   private final TransactionInput input;
   private final CallRuntime runtime;
   private final @Nullable Object[] deliveryValues;
@@ -57,6 +59,7 @@ final class ChannelEffects {
       throw LockstepException.fromFailure(FailureKind.DELIVERY_REVOKED, describeRevoked(channel));
     } else {
       acknowledgedDeliveries.add(index);
+      acknowledgedIndexes.set(index);
     }
   }
 
@@ -65,10 +68,12 @@ final class ChannelEffects {
       @Nullable Object value,
       BiPredicate<@Nullable Object, @Nullable Object> isMatch) {
     List<DeliveryId> deliveries = input.getDeliveries();
-    for (int index = 0; index < Math.min(deliveries.size(), deliveryValues.length); index++) {
-      if (deliveries.get(index).channel().equals(channel.getName())
-          && isMatch.test(deliveryValues[index], value)
-          && !acknowledgedDeliveries.contains(index)) {
+    int count = Math.min(deliveries.size(), deliveryValues.length);
+    for (int index = acknowledgedIndexes.nextClearBit(0);
+        index < count;
+        index = acknowledgedIndexes.nextClearBit(index + 1)) {
+      if (isMatch.test(deliveryValues[index], value)
+          && deliveries.get(index).channel().equals(channel.getName())) {
         return index;
       }
     }

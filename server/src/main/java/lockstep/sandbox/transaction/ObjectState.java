@@ -1,6 +1,5 @@
 package lockstep.sandbox.transaction;
 
-import lockstep.value.CodedValue;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.RT;
@@ -10,6 +9,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.value.CodedValue;
 import org.jspecify.annotations.Nullable;
 
 /** One name as a run sees it: the stored object, decoded on demand, with the run's changes. */

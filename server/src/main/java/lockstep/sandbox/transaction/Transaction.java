@@ -1,6 +1,5 @@
 package lockstep.sandbox.transaction;
 
-import lockstep.value.CodedValue;
 import clojure.lang.ArraySeq;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
@@ -26,6 +25,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.value.CodedValue;
 import lockstep.value.UnencodableValueException;
 import org.jspecify.annotations.Nullable;
 
