@@ -299,17 +299,22 @@ public class ValueReader {
     }
   }
 
+  @SuppressWarnings("unchecked")
   private Object readSorted(boolean isMap) {
     int count = readCount(isMap ? 2 : 1);
     Comparator<Object> custom = readComparator();
-    Comparator<?> comparator = custom == null ? RT.DEFAULT_COMPARATOR : custom;
-    ISeq values = ArraySeq.create(readValues(count));
+    Comparator<Object> comparator = custom == null ? RT.DEFAULT_COMPARATOR : custom;
+    @Nullable Object[] values = readValues(count);
     Object collection;
     try {
-      collection =
-          isMap
-              ? PersistentTreeMap.create(comparator, values)
-              : PersistentTreeSet.create(comparator, values);
+      collection = SortedCollectionBuilder.buildCollection(comparator, values, isMap);
+      if (collection == null) {
+        ISeq unordered = ArraySeq.create(values);
+        collection =
+            isMap
+                ? PersistentTreeMap.create(comparator, unordered)
+                : PersistentTreeSet.create(comparator, unordered);
+      }
     } catch (RuntimeException e) {
       throw new MalformedDataException("the keys of a sorted collection are not comparable", e);
     }

@@ -207,3 +207,13 @@
                                (unchecked-byte (.nextInt random (int (choose-element random [34 256]))))))
                        (decode-untrusted (choose-element random [server-codec client-codec]) mutated)))]
     (is (= #{:decoded :refused} (set outcomes)))))
+
+(deftest decoded-sorted-collections-are-valid-trees
+  ;; Removal from a tree with wrong colors throws "Invariant violation".
+  (let [random (Random. 1)]
+    (doseq [size (range 70)
+            [original insert remove-key] [[(into (sorted-map) (zipmap (range size) (range))) #(assoc %1 %2 0) dissoc]
+                                          [(into (sorted-set-by >) (range size)) conj disj]]
+            :let [keys (doto (ArrayList. ^Collection (range (+ size 5))) (Collections/shuffle random))
+                  list-versions #(map seq (concat (reductions remove-key % keys) (reductions insert % keys)))]]
+      (is (= (list-versions original) (list-versions (round-trip original)))))))

@@ -50,9 +50,10 @@ class JavaChannelTest {
     assertThat(channel.offer("third")).isFalse();
 
     channel.take().nack();
+    channel.take().nackAsync().get();
     Delivery<String> delivery = channel.takeAsync().get();
     assertThat(delivery.getValue()).isEqualTo("first");
-    assertThat(delivery.getDeliveryCount()).isEqualTo(2);
+    assertThat(delivery.getDeliveryCount()).isEqualTo(3);
     delivery.ack();
     assertThatThrownBy(delivery::ack)
         .isInstanceOfSatisfying(

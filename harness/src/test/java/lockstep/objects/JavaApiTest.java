@@ -52,6 +52,10 @@ class JavaApiTest {
     assertThatThrownBy(() -> counter.update(JavaApiTest::multiplyByTwo))
         .isInstanceOf(IllegalStateException.class);
     assertThat(counter.getValueAsync().join()).isEqualTo(50);
+    counter.replaceValidator(value -> value <= 100);
+    assertThat(counter.update(JavaApiTest::multiplyByTwo)).isEqualTo(100);
+    assertThatThrownBy(() -> counter.replaceValidator(value -> value < 0))
+        .isInstanceOf(IllegalStateException.class);
     counter.delete();
     assertErrorType(counter::getValue, ErrorType.NOT_FOUND);
   }
