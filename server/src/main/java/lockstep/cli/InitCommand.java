@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ClusterLayout;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.recovery.BackupFile;
@@ -26,11 +27,14 @@ final class InitCommand extends AdminCommand {
 
   @Override
   void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+    ClusterLayout layout = layoutOptions.createLayout();
+    BackupFile backup =
+        layoutOptions.backupFile == null ? null : BackupFile.verify(layoutOptions.backupFile);
+    admin.awaitSeedsListening();
     ClusterDescriptor descriptor =
-        layoutOptions.backupFile == null
-            ? admin.createCluster(layoutOptions.createLayout())
-            : ClusterRestore.restoreCluster(
-                admin, BackupFile.verify(layoutOptions.backupFile), layoutOptions.createLayout());
+        backup == null
+            ? admin.createCluster(layout)
+            : ClusterRestore.restoreCluster(admin, backup, layout);
     admin.awaitStatus(
         "a leader on every shard (the servers must reach each other at the listed addresses)",
         LEADER_TIMEOUT,

@@ -91,6 +91,11 @@ public final class Main {
   public static void main(String[] arguments) {
     LOG_DEFAULTS.forEach(
         (key, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value));
+    // The code shared with the client logs through the JDK, whose default is two lines per record.
+    System.getProperties()
+        .putIfAbsent(
+            "java.util.logging.SimpleFormatter.format",
+            "%1$tFT%1$tT.%1$tL%1$tz %4$s %3$s - %5$s%6$s%n");
     System.exit(createCommandLine().execute(arguments));
   }
 }

@@ -208,7 +208,13 @@ public final class Server implements Closeable {
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
               this);
-      node = Node.start(configuration.nodeOptions(), environment);
+      try {
+        node = Node.start(configuration.nodeOptions(), environment);
+      } catch (IOException failure) {
+        throw new IOException(
+            "cannot start from " + configuration.dataDirectory() + ": " + failure.getMessage(),
+            failure);
+      }
       monitor.attachNode(node, threads.getControlLoop());
     }
 

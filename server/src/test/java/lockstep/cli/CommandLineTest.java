@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.server.ConfigurationFile;
@@ -67,10 +68,13 @@ class CommandLineTest {
 
   private String startServer(String name, int nodeId, String... extraLines) throws IOException {
     String address = findFreeAddress();
-    ConfigurationFile file =
-        ConfigurationFile.read(writeConfiguration(name, nodeId, address, extraLines));
-    servers.add(Server.start(ServerConfiguration.parse(file), serverFailures::add));
+    startServer(writeConfiguration(name, nodeId, address, extraLines));
     return address;
+  }
+
+  private void startServer(Path configurationFile) throws IOException {
+    ConfigurationFile file = ConfigurationFile.read(configurationFile);
+    servers.add(Server.start(ServerConfiguration.parse(file), serverFailures::add));
   }
 
   @Test
@@ -121,12 +125,23 @@ class CommandLineTest {
   }
 
   @Test
+  void initWaitsForAServerThatIsStarting() throws Exception {
+    String address = findFreeAddress();
+    CompletableFuture<CommandOutcome> init =
+        CompletableFuture.supplyAsync(
+            () -> runCommand("init", "--servers", address, "--shards", 1));
+    Thread.sleep(500);
+    startServer(writeConfiguration("a", 0, address));
+    assertThat(init.get().output()).isEqualTo("ready " + address + "\n");
+  }
+
+  @Test
   void createsAClusterOnceHoweverOftenInitRuns() throws IOException {
     String first = startServer("a", 0);
     String all = first + "," + startServer("b", 1) + "," + startServer("c", 7);
     runCommand("status", "--servers", first).assertFailure(1, "lockstep init");
     runCommand("init", "--servers", all + "," + findFreeAddress())
-        .assertFailure(1, "no answer from");
+        .assertFailure(1, "Connection refused");
     runCommand("init", "--servers", all + "," + startServer("d", 1))
         .assertFailure(1, "both have node-id 1");
 

@@ -27,6 +27,7 @@ import lockstep.transport.Network;
 public final class ClusterAdmin implements Closeable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
 
   /** The answers to one round of status requests, and why the other servers gave none. */
   record Survey(Map<Address, NodeStatus> statuses, Map<Address, String> failures) {
@@ -82,7 +83,7 @@ public final class ClusterAdmin implements Closeable {
       throw new IOException(
           "no server answered: "
               + seeds.describeFailures()
-              + ". Check the addresses, and that the servers are running");
+              + ". Check the addresses and the credential, and that the servers are running");
     }
     ClusterDescriptor descriptor =
         seeds
@@ -165,6 +166,22 @@ public final class ClusterAdmin implements Closeable {
   /** Returns whether the server at {@code address} answers a status request. */
   public boolean isReachable(Address address) throws IOException {
     return surveyServers(List.of(address)).failures().isEmpty();
+  }
+
+  /** As {@link #awaitListening}, for all the seed servers. */
+  public void awaitSeedsListening() throws IOException {
+    awaitListening(seedAddresses);
+  }
+
+  /** Waits for servers that are still starting. Other failures are left to the next request. */
+  public void awaitListening(Collection<Address> addresses) throws IOException {
+    Polling.waitUntil(
+        "the servers to start",
+        START_TIMEOUT,
+        () -> {
+          String failures = surveyServers(addresses).describeFailures();
+          return failures.contains("Connection refused") ? failures : null;
+        });
   }
 
   private Survey surveyServers(Collection<Address> addresses) throws IOException {

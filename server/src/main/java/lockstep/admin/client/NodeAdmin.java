@@ -2,6 +2,7 @@ package lockstep.admin.client;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.cluster.ClusterDescriptor;
@@ -24,6 +25,7 @@ public final class NodeAdmin {
    * id, the server takes its place: this changes a node's address or zone, or cancels a drain.
    */
   public int addNode(Address address) throws IOException {
+    admin.awaitListening(List.of(address));
     NodeStatus server = (NodeStatus) admin.sendRequest(address, new AdminRequest.GetStatus());
     ClusterStatus status = admin.getStatus();
     int nodeId = server.nodeId();
