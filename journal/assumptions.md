@@ -15,6 +15,7 @@ read.
 | A process's first function is not delayed by the background warm-ups | It waited for the agent, and competed with the sandbox's warm-up: 69 to 85 ms | `connect` and the server's start wait for them: 24 to 46 ms. The time moved into the start. |
 | `System.Logger` writes to the server's log format | It uses `java.util.logging`, with two lines per record | The command line sets a one-line format |
 | An `IOException` names its file | A failed write says only `No space left on device` | A failed start names the data directory |
+| `FileChannel.force` is durable anywhere | Its documentation promises that only on a local device | The guarantees say so |
 | A started server listens | A JVM needs seconds, and a supervisor returns at once, so `init` and `node add` failed in a script | They wait up to 15 s |
 
 ### The agent's jar
