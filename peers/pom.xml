@@ -28,6 +28,15 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>lockstep</groupId>
+      <artifactId>lockstep-server</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <!-- For JavaExecutable and FileTrees. -->
+        <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

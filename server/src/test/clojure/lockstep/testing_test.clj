@@ -2,7 +2,7 @@
   (:require [clojure.test :refer [deftest is]]
             [lockstep.core :as ls]
             [lockstep.testing :as testing])
-  (:import (lockstep.testing TestCluster)
+  (:import (lockstep.local FileTrees)
            (lockstep.transport CredentialRole)))
 
 (set! *warn-on-reflection* true)
@@ -28,7 +28,7 @@
     (with-open [client (ls/connect (testing/servers cluster))]
       (let [counter (ls/atom client "counter" 41)]
         (testing/kill-server! cluster 0)
-        (TestCluster/deleteRecursively (.getDataDirectory cluster 0))
+        (FileTrees/deleteRecursively (.getDataDirectory cluster 0))
         (testing/restart-server! cluster 0)
         (testing/await-healthy cluster)
         (testing/kill-server! cluster 1)

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import lockstep.testing.TestCluster;
+import lockstep.local.FileTrees;
 
 /** Releases a run's processes and files in reverse order, also on SIGINT and SIGTERM. */
 public final class RunResources implements AutoCloseable {
@@ -28,7 +28,7 @@ public final class RunResources implements AutoCloseable {
     add(
         isKept
             ? () -> log.println("kept " + directory)
-            : () -> TestCluster.deleteRecursively(directory));
+            : () -> FileTrees.deleteRecursively(directory));
     return directory;
   }
 

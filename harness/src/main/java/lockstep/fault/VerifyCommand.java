@@ -27,7 +27,7 @@ import lockstep.fault.scenario.MembershipScenario;
 import lockstep.fault.scenario.RandomFaultsScenario;
 import lockstep.fault.scenario.Scenario;
 import lockstep.fault.scenario.WorkerFailureScenario;
-import lockstep.testing.TestCluster;
+import lockstep.local.FileTrees;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -142,7 +142,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (keepsFiles || report.hasFailed()) {
       report.logProgress("kept %s", directory);
     } else {
-      TestCluster.deleteRecursively(directory);
+      FileTrees.deleteRecursively(directory);
     }
   }
 }

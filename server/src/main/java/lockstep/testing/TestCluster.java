@@ -3,9 +3,8 @@ package lockstep.testing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.server.Setting;
@@ -46,7 +45,7 @@ public final class TestCluster extends LocalCluster {
       cluster.startServers();
       return cluster;
     } catch (IOException | RuntimeException failure) {
-      deleteRecursively(directory);
+      FileTrees.deleteRecursively(directory);
       throw failure;
     }
   }
@@ -58,18 +57,7 @@ public final class TestCluster extends LocalCluster {
         requireNoFailure(nodeId);
       }
     } finally {
-      deleteRecursively(directory);
-    }
-  }
-
-  /** Deletes a directory and its content, if it exists. Tests use it to empty a server's disk. */
-  public static void deleteRecursively(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
+      FileTrees.deleteRecursively(directory);
     }
   }
 }

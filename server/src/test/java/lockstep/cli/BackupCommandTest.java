@@ -23,6 +23,7 @@ import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterLayout;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.recovery.BackupFile;
@@ -60,7 +61,7 @@ class BackupCommandTest {
   private static void emptyServers(LocalCluster cluster) throws IOException {
     for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
       cluster.kill(nodeId);
-      TestCluster.deleteRecursively(cluster.getDataDirectory(nodeId));
+      FileTrees.deleteRecursively(cluster.getDataDirectory(nodeId));
     }
     restartServers(cluster);
   }
@@ -88,7 +89,7 @@ class BackupCommandTest {
 
       runCommand("init", "--servers", servers, "--restore", file).requireOutput();
       cluster.kill(3);
-      TestCluster.deleteRecursively(cluster.getDataDirectory(3));
+      FileTrees.deleteRecursively(cluster.getDataDirectory(3));
       restartServers(cluster);
       cluster.awaitHealthy();
       cluster.kill(0);

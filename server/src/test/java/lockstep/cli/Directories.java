@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import lockstep.testing.TestCluster;
+import lockstep.local.FileTrees;
 
 /** Copies directory trees, also into and out of a ZIP file system. */
 final class Directories {
@@ -28,6 +28,6 @@ final class Directories {
     Path original = directory.resolveSibling(directory.getFileName() + ".original");
     Files.move(directory, original);
     copyTree(original, directory);
-    TestCluster.deleteRecursively(original);
+    FileTrees.deleteRecursively(original);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import lockstep.admin.client.ClusterLayout;
+import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.recovery.BackupFile;
@@ -55,7 +56,7 @@ class FormatFixtureTest {
     TestCluster cluster = TestCluster.start();
     for (int nodeId = 0; nodeId < FormatFixture.NODE_COUNT; nodeId++) {
       cluster.kill(nodeId);
-      TestCluster.deleteRecursively(cluster.getDataDirectory(nodeId));
+      FileTrees.deleteRecursively(cluster.getDataDirectory(nodeId));
       Files.move(directory.resolve("node-" + nodeId), cluster.getDataDirectory(nodeId));
     }
     return cluster;

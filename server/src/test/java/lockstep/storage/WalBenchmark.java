@@ -12,8 +12,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import lockstep.local.FileTrees;
 import lockstep.node.NodeOptions;
-import lockstep.testing.TestCluster;
 import org.HdrHistogram.Histogram;
 
 /** Measures the WAL in a temporary directory under the path given as the only argument. */
@@ -61,7 +61,7 @@ public final class WalBenchmark implements WriteAheadLog.Listener, NodeStorage.R
           "%-30s p50 %d us, p99 %d us%n",
           "raw 4 KiB", micros.getValueAtPercentile(50), micros.getValueAtPercentile(99));
     } finally {
-      TestCluster.deleteRecursively(directory);
+      FileTrees.deleteRecursively(directory);
     }
   }
 
@@ -99,7 +99,7 @@ public final class WalBenchmark implements WriteAheadLog.Listener, NodeStorage.R
           replayedBytes / 1_000_000,
           (System.nanoTime() - startNanos) / 1_000_000);
     } finally {
-      TestCluster.deleteRecursively(directory);
+      FileTrees.deleteRecursively(directory);
     }
   }
 
