@@ -11,22 +11,30 @@ import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a stored object in one immutable array: the name's length in two bytes, the name,
- * the attributes' length as a variable-length integer, the attributes, and the value.
+ * The layout of a stored object in one array. Its content is the name's length in two bytes, the
+ * name, the attributes' length as a variable-length integer, the attributes, and the value. One byte
+ * before the content counts the unused bytes after it, into which the value can grow.
  */
 final class ObjectRecords {
   private record Attributes(
       ObjectKind kind, @Nullable Call validator, byte @Nullable [] metadata) {}
 
   private static final Codec<Attributes> ATTRIBUTES_CODEC = Codec.of(Attributes.class);
-  private static final int NAME_OFFSET = 2;
+  private static final int CONTENT_OFFSET = 1;
+  private static final int NAME_OFFSET = CONTENT_OFFSET + 2;
+  private static final int MIN_SPARE_BYTES = 4;
+  private static final int MAX_SPARE_BYTES = 127;
+
+  /** The JVM rounds an array's size up to a multiple of this. */
+  private static final int ALIGNMENT_BYTES = 8;
 
   private ObjectRecords() {}
 
   static byte[] createRecord(ObjectName name, StoredObject object) {
     byte[] nameBytes = name.getBytes();
     WireWriter header = new WireWriter();
-    header.writeByte(nameBytes.length >>> Byte.SIZE);
+    header.writeByte(0);
+ header.writeByte(nameBytes.length >>> Byte.SIZE);
     header.writeByte(nameBytes.length);
     header.writeRaw(nameBytes, 0, nameBytes.length);
     header.writeBytes(
@@ -35,17 +43,35 @@ final class ObjectRecords {
     return appendValue(header.getBuffer(), header.size(), object.value());
   }
 
-  static byte[] replaceValue(byte[] record, byte[] value) {
+  /** Returns the record with {@code content}, the result of {@link #copyContent}. */
+  static byte[] createRecord(byte[] content) {
+    return appendValue(new byte[CONTENT_OFFSET], CONTENT_OFFSET, content);
+  }
+
+  static byte[] copyContent(byte[] record) {
+    return Arrays.copyOfRange(record, CONTENT_OFFSET, getContentEnd(record));
+  }
+
+  static int getContentBytes(byte[] record) {
+    return getContentEnd(record) - CONTENT_OFFSET;
+  }
+
+  /** Returns a record with {@code value}: if possible and {@code canOverwrite}, the same array. */
+  static byte[] replaceValue(byte[] record, byte[] value, boolean canOverwrite) {
     WireReader reader = readAfterName(record);
     reader.skip(reader.readVarInt());
-    return appendValue(record, reader.getOffset(), value);
+    int spareBytes = record.length - reader.getOffset() - value.length;
+    if (!canOverwrite || spareBytes < 0 || spareBytes > MAX_SPARE_BYTES) {
+      return appendValue(record, reader.getOffset(), value);
+    }
+    storeValue(record, reader.getOffset(), value);
+    return record;
   }
 
   static StoredObject decodeObject(byte[] record) {
     WireReader reader = readAfterName(record);
     Attributes attributes = readAttributes(reader);
-    byte[] value = Arrays.copyOfRange(record, reader.getOffset(), record.length);
-    return new StoredObject(
+    byte[] value = Arrays.copyOfRange(record, reader.getOffset(), getContentEnd(record)); return new StoredObject(
         attributes.kind(), value, attributes.validator(), attributes.metadata());
   }
 
@@ -57,7 +83,7 @@ final class ObjectRecords {
     WireReader reader = readAfterName(record);
     ObjectKind kind = readAttributes(reader).kind();
     ObjectName name = new ObjectName(Arrays.copyOfRange(record, NAME_OFFSET, getNameEnd(record)));
-    return new ObjectSummary(name, kind, record.length - reader.getOffset());
+    return new ObjectSummary(name, kind, getContentEnd(record) - reader.getOffset());
   }
 
   static boolean hasName(byte[] record, byte[] name) {
@@ -69,8 +95,16 @@ final class ObjectRecords {
     return (int) ObjectName.computeHash(record, NAME_OFFSET, getNameEnd(record));
   }
 
+  static int compareNames(byte[] first, byte[] second) {
+    return Arrays.compare(first, NAME_OFFSET, getNameEnd(first), second, NAME_OFFSET, getNameEnd(second));
+  }
+
+  private static int getContentEnd(byte[] record) {
+    return record.length - record[0];
+  }
+
   private static int getNameEnd(byte[] record) {
-    return NAME_OFFSET + ((record[0] << Byte.SIZE) | (record[1] & 0xFF));
+    return NAME_OFFSET + ((record[CONTENT_OFFSET] << Byte.SIZE) | (record[CONTENT_OFFSET + 1] & 0xFF));
   }
 
   private static WireReader readAfterName(byte[] record) {
@@ -84,8 +118,15 @@ final class ObjectRecords {
   }
 
   private static byte[] appendValue(byte[] header, int headerLength, byte[] value) {
-    byte[] record = Arrays.copyOf(header, headerLength + value.length);
-    System.arraycopy(value, 0, record, headerLength, value.length);
+    int minLength = headerLength + value.length + MIN_SPARE_BYTES;
+    byte[] record = new byte[(minLength + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES];
+    System.arraycopy(header, 0, record, 0, headerLength);
+    storeValue(record, headerLength, value);
     return record;
+  }
+
+  private static void storeValue(byte[] record, int offset, byte[] value) {
+    System.arraycopy(value, 0, record, offset, value.length);
+    record[0] = (byte) (record.length - offset - value.length);
   }
 }

@@ -42,11 +42,9 @@ public final class ObjectTable {
 
   public void setValue(ObjectName name, byte[] value) {
     int slot = records.findSlot(name);
-    byte[] record = records.getRecord(slot);
-    if (record == null) {
-      throw new IllegalStateException("cannot set the value of absent object " + name);
+    if (records.getRecord(slot) == null) { throw new IllegalStateException("cannot set the value of absent object " + name);
     }
-    records.replaceRecord(slot, ObjectRecords.replaceValue(record, value));
+    records.replaceValue(slot, value);
     watches.recordWrite(name, value);
   }
 
@@ -77,18 +75,17 @@ public final class ObjectTable {
     }
   }
 
-  /** Returns a supplier of all present objects, which any thread may use. */
+  /** Returns a supplier of all present objects, which any thread may use once. */
   public Supplier<Stream<ObjectSummary>> captureSummaries() {
-    Supplier<Stream<byte[]>> captured = records.captureUnorderedRecords();
-    return () -> captured.get().map(ObjectRecords::createSummary);
+    RecordCapture capture = records.captureRecords(); return () -> capture.mapRecords(ObjectRecords::createSummary).stream();
   }
 
   public void capture(SnapshotWriter snapshot) {
-    snapshot.addLazily(RECORD_CODEC, records.captureRecords());
+    snapshot.addLazily(RECORD_CODEC, records.captureRecords()::listContents);
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    for (byte[] record : snapshot.readAll(RECORD_CODEC)) {
+    for (byte[] content : snapshot.readAll(RECORD_CODEC)) { byte[] record = ObjectRecords.createRecord(content);
       records.insertRecord(record);
       bundles.countReference(ObjectRecords.decodeValidator(record), 1);
     }

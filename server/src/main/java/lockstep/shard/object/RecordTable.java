@@ -1,4 +1,6 @@
 package lockstep.shard.object;
+import java.util.ArrayList;
+import java.lang.ref.WeakReference;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,14 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table of {@link ObjectRecords} with linear probing. A slot takes 8 bytes and an object has
- * no other node, so cloning one array captures the table.
+ * no other node, so cloning two arrays captures the table.
  */
 final class RecordTable {
   private static final int MIN_CAPACITY = 16;
 
   private byte[] @Nullable [] records = new byte[MIN_CAPACITY][];
   private int[] hashes = new int[MIN_CAPACITY];
-  private int size;
+  private final List<WeakReference<RecordCapture>> captures = new ArrayList<>();
+ private int size;
   private long byteCount;
 
   int getSize() {
@@ -49,8 +52,33 @@ final class RecordTable {
 
   /** Overwrites the occupied {@code slot} with a record of the same name. */
   void replaceRecord(int slot, byte[] record) {
-    byteCount += record.length - requireNonNull(records[slot]).length;
+    byteCount += ObjectRecords.getContentBytes(record) - ObjectRecords.getContentBytes(requireNonNull(records[slot]));
     records[slot] = record;
+  }
+
+  /**
+   * Changes the value in the occupied {@code slot}. Reusing the record's array spares the garbage
+   * collector a surviving object and a modified card for each write.
+   */
+  void replaceValue(int slot, byte[] value) {
+    byte[] previous = requireNonNull(records[slot]);
+    byteCount -= ObjectRecords.getContentBytes(previous);
+    byte[] record = ObjectRecords.replaceValue(previous, value, !isCaptured());
+    byteCount += ObjectRecords.getContentBytes(record);
+    if (record != previous) {
+      records[slot] = record;
+    }
+  }
+
+  private boolean isCaptured() {
+    while (!captures.isEmpty()) {
+      RecordCapture capture = captures.get(0).get();
+      if (capture != null && !capture.isFinished()) {
+        return true;
+      }
+      captures.remove(0);
+    }
+    return false;
   }
 
   /** Adds a record whose name is absent. Invalidates all slots. */
@@ -59,13 +87,12 @@ final class RecordTable {
       resizeTable(2 * records.length);
     }
     storeRecord(record, ObjectRecords.computeHash(record));
-    size++;
-    byteCount += record.length;
+    size++; byteCount += ObjectRecords.getContentBytes(record);
   }
 
   /** Empties the occupied {@code slot}. Invalidates all slots. */
   void removeRecord(int slot) {
-    byteCount -= requireNonNull(records[slot]).length;
+    byteCount -= ObjectRecords.getContentBytes(requireNonNull(records[slot]));
     size--;
     int mask = records.length - 1;
     int gap = slot;
@@ -83,16 +110,11 @@ final class RecordTable {
     }
   }
 
-  /** Returns a supplier of the present records in an order that does not depend on the layout. */
-  Supplier<List<byte[]>> captureRecords() {
-    Supplier<Stream<byte[]>> captured = captureUnorderedRecords();
-    return () -> captured.get().sorted(Arrays::compare).toList();
-  }
-
-  /** Returns a supplier of the present records in any order. */
-  Supplier<Stream<byte[]>> captureUnorderedRecords() {
-    byte[][] slots = records.clone();
-    return () -> Arrays.stream(slots).filter(Objects::nonNull);
+  RecordCapture captureRecords() {
+    captures.removeIf(reference -> reference.refersTo(null));
+    RecordCapture capture = new RecordCapture(records.clone(), hashes.clone());
+    captures.add(new WeakReference<>(capture));
+    return capture;
   }
 
   private void storeRecord(byte[] record, int hash) {

@@ -1,4 +1,10 @@
 package lockstep.shard.object;
+import java.io.BufferedInputStream;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.shard.snapshot.SnapshotReader;
+import java.util.Arrays;
+import java.io.InputStream;
+import java.io.IOException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +20,36 @@ import org.junit.jupiter.api.Test;
 
 class RecordTableTest {
   @Test
-  void behavesLikeMapWhileGrowingAndShrinking() {
+  void snapshotIgnoresWritesBeforeAndWhileItIsRead() throws IOException {
+    ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
+    List<ObjectName> names = IntStream.range(0, 2000).mapToObj(index -> ObjectName.of("n" + index)).toList();
+    StoredObject initial = new StoredObject(ObjectKind.ATOM, createValue(100, 0), null, null);
+    names.forEach(name -> table.applyWrite(new ObjectWrite.Replace(name, initial, true)));
+    names.forEach(name -> table.setValue(name, createValue(90, 1)));
+    SnapshotWriter snapshot = new SnapshotWriter();
+    table.capture(snapshot);
+    names.subList(0, 1000).forEach(name -> table.setValue(name, createValue(90, 2)));
+    InputStream input = new BufferedInputStream(snapshot.openStream());
+    input.mark(1);
+    assertThat(input.read()).isNotNegative();
+    input.reset();
+    names.forEach(name -> table.setValue(name, createValue(91, 3)));
+
+    ObjectTable restored = new ObjectTable(new BundleStore(), new WatchTable());
+    restored.restore(new SnapshotReader(input));
+    for (ObjectName name : names) {
+      assertThat(restored.findObject(name).value()).isEqualTo(createValue(90, 1));
+      assertThat(table.findObject(name).value()).isEqualTo(createValue(91, 3));
+    }
+  }
+
+  private static byte[] createValue(int length, int content) {
+    byte[] value = new byte[length];
+    Arrays.fill(value, (byte) content);
+    return value;
+  }
+
+  @Test void behavesLikeMapWhileGrowingAndShrinking() {
     Random random = new Random(1);
     ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
     Map<ObjectName, Integer> expectedLengths = new HashMap<>();

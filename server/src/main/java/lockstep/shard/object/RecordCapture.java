@@ -1,0 +1,75 @@
+package lockstep.shard.object;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * The records of a {@link RecordTable} at one instant, for one reader on any thread. The table
+ * overwrites no record until the reader has finished, or has dropped the capture.
+ */
+final class RecordCapture {
+  private final byte[][] slots;
+  private final int[] hashes;
+  private volatile boolean isFinished;
+
+  RecordCapture(byte[][] slots, int[] hashes) {
+    this.slots = slots;
+    this.hashes = hashes;
+  }
+
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  /** Returns {@code mapper}'s result for each record, in any order. */
+  <T> List<T> mapRecords(Function<byte[], T> mapper) {
+    requireUnfinished();
+    List<T> results = Arrays.stream(slots).filter(Objects::nonNull).map(mapper).toList();
+    isFinished = true;
+    return results;
+  }
+
+  /**
+   * Returns the records' contents, to be read once from first to last. Their order does not depend
+   * on the table's layout.
+   */
+  List<byte[]> listContents() {
+    requireUnfinished();
+    int[] order = IntStream.range(0, slots.length).filter(slot -> slots[slot] != null).toArray();
+    IntArrays.quickSort(order, this::compareSlots);
+    isFinished = order.length == 0;
+    return new AbstractList<>() {
+      @Override
+      public int size() {
+        return order.length;
+      }
+
+      @Override
+      public byte[] get(int index) {
+        requireUnfinished();
+        byte[] content = ObjectRecords.copyContent(slots[order[index]]);
+        if (index == order.length - 1) {
+          isFinished = true;
+        }
+        return content;
+      }
+    };
+  }
+
+  private int compareSlots(int first, int second) {
+    return hashes[first] != hashes[second]
+        ? Integer.compare(hashes[first], hashes[second])
+        : ObjectRecords.compareNames(slots[first], slots[second]);
+  }
+
+  private void requireUnfinished() {
+    if (isFinished) {
+      throw new IllegalStateException("the captured records have already been read");
+    }
+  }
+}
