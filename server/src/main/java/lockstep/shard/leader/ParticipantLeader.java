@@ -65,12 +65,11 @@ final class ParticipantLeader {
   }
 
   private Stream<Claim> findUnreachableClaims() {
-    return findRemoteClaims()
-        .filter(claim -> !log.context.isShardReachable(claim.getCoordinator()));
+    return state.claims.findRemoteClaims() .filter(claim -> !log.context.isShardReachable(claim.getCoordinator()));
   }
 
   void start() {
-    for (Claim claim : findRemoteClaims().sorted(Claim.ORDER).toList()) {
+    for (Claim claim : state.claims.findRemoteClaims().sorted(Claim.ORDER).toList()) {
       if (!claim.isReleased()) {
         scheduler.requestLocks(claim, false);
       }
@@ -78,11 +77,7 @@ final class ParticipantLeader {
     }
   }
 
-  private Stream<Claim> findRemoteClaims() {
-    return Arrays.stream(state.claims.findRemoteCoordinators())
-        .boxed()
-        .flatMap(coordinator -> state.claims.getClaims(coordinator).stream());
-  }
+  
 
   void handleDeliver(int source, LinkMessage.Deliver deliver) {
     LinkCommand command = deliver.command();
@@ -120,8 +115,7 @@ final class ParticipantLeader {
   void sendReports(int coordinator) {
     state
         .claims
-        .getClaims(coordinator)
-        .forEach(claim -> sendReport(coordinator, claim.getAttemptId()));
+        .findClaims(coordinator) .forEach(claim -> sendReport(coordinator, claim.getAttemptId()));
   }
 
   /** Tells {@code coordinator} the current state of an attempt. */
@@ -186,12 +180,10 @@ final class ParticipantLeader {
     }
     lastWithdrawalNanos = nowNanos;
     scheduler.repeatRecalls();
-    if (Arrays.stream(state.claims.findRemoteCoordinators())
-        .allMatch(log.context::isShardReachable)) {
+    if (findUnreachableClaims().findAny().isEmpty()) {
       return;
     }
-    List<Claim> blockedClaims =
-        findRemoteClaims()
+    List<Claim> blockedClaims = state.claims.findRemoteClaims()
             .filter(claim -> !claim.isReleased())
             .filter(
                 claim ->

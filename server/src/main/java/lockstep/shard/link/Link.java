@@ -1,4 +1,5 @@
 package lockstep.shard.link;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -14,8 +15,10 @@ public final class Link {
   /** The commands that the other shard may not have applied. */
   final ArrayDeque<LinkCommand> outbox = new ArrayDeque<>();
 
-  long firstOutboxSequence;
-  long receivedCount;
+  /** The estimated size of each command, so that trimming need not visit the commands. */
+  private final IntArrayFIFOQueue commandSizes = new IntArrayFIFOQueue();
+
+  long firstOutboxSequence; long receivedCount;
   private long outboxBytes;
 
   Link(int shard) {
@@ -59,7 +62,7 @@ public final class Link {
   /** Drops the commands below {@code sequence}, which the other shard has applied. */
   public void trimOutbox(long sequence) {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
-      outboxBytes -= estimateBytes(outbox.removeFirst());
+      outbox.removeFirst(); outboxBytes -= commandSizes.dequeueInt();
     }
   }
 
@@ -90,7 +93,7 @@ public final class Link {
 
   void addCommand(LinkCommand command) {
     outbox.addLast(command);
-    outboxBytes += estimateBytes(command);
+    int bytes = Math.toIntExact(estimateBytes(command)); commandSizes.enqueue(bytes); outboxBytes += bytes;
   }
 
   private static long estimateBytes(LinkCommand command) {

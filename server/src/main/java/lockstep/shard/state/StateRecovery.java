@@ -43,13 +43,7 @@ public final class StateRecovery {
    * keys, its replayed effects would overwrite that write.
    */
   private static void withdrawWaitingClaims(ShardState state) {
-    for (int coordinator : state.claims.findRemoteCoordinators()) {
-      for (Claim claim : List.copyOf(state.claims.getClaims(coordinator))) {
-        if (!claim.isReleased()) {
-          state.participant.withdrawClaim(coordinator, claim.getAttemptId());
-        }
-      }
-    }
+    for (Claim claim : state.claims.findRemoteClaims().sorted(Claim.ORDER).toList()) { if (!claim.isReleased()) { state.participant.withdrawClaim(claim.getCoordinator(), claim.getAttemptId()); } }
   }
 
   /** Applies a command that {@link Link#restart} put in the outbox of {@code source}. */
@@ -61,7 +55,7 @@ public final class StateRecovery {
       return;
     }
     long[] attemptIds =
-        state.claims.getClaims(source).stream().mapToLong(Claim::getAttemptId).sorted().toArray();
+        state.claims.findClaims(source).stream().mapToLong(Claim::getAttemptId).sorted().toArray();
     for (long attemptId : attemptIds) {
       state.participant.applyCommand(source, new LinkCommand.Apply(attemptId, Effects.NONE, null));
     }

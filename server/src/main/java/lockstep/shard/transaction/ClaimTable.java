@@ -1,4 +1,7 @@
 package lockstep.shard.transaction;
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.LinkedHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -45,16 +48,22 @@ public final class ClaimTable {
       Footprint footprint,
       List<Reservation> reservations) {}
 
+  private record ClaimId(int coordinator, long attemptId) {
+    @Override
+    public int hashCode() {
+      return (int) HashCommon.mix(attemptId * 1024 + coordinator);
+    }
+  }
+
   private static final Codec<ClaimImage> CLAIM_CODEC = Codec.of(ClaimImage.class);
 
   private final int shard;
   private final ObjectTable objects;
   private final ChannelTable channels;
   private final Map<Object, KeyLock> locks = new HashMap<>();
-  private final Int2ObjectMap<Long2ObjectLinkedOpenHashMap<Claim>> claimsByCoordinator =
-      new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<ClaimId, Claim> claims = new LinkedHashMap<>();
   private long releaseCount;
-  private int claimCount;
+  
   private Listener listener = Listener.NONE;
 
   public ClaimTable(int shard, ObjectTable objects, ChannelTable channels) {
@@ -68,27 +77,20 @@ public final class ClaimTable {
   }
 
   public int getClaimCount() {
-    return claimCount;
+    return claims.size();
   }
 
   public @Nullable Claim findClaim(int coordinator, long attemptId) {
-    Long2ObjectLinkedOpenHashMap<Claim> claims = claimsByCoordinator.get(coordinator);
-    return claims == null ? null : claims.get(attemptId);
+    return claims.get(new ClaimId(coordinator, attemptId));
   }
 
-  public Collection<Claim> getClaims(int coordinator) {
-    Long2ObjectLinkedOpenHashMap<Claim> claims = claimsByCoordinator.get(coordinator);
-    return claims == null ? List.of() : claims.values();
+  public List<Claim> findClaims(int coordinator) {
+    return claims.values().stream().filter(claim -> claim.getCoordinator() == coordinator).toList();
   }
 
-  /** Returns the other shards that have claims here, in shard order. */
-  public int[] findRemoteCoordinators() {
-    return claimsByCoordinator
-        .keySet()
-        .intStream()
-        .filter(coordinator -> coordinator != shard && !getClaims(coordinator).isEmpty())
-        .sorted()
-        .toArray();
+  /** Returns the claims that other shards coordinate. */
+  public Stream<Claim> findRemoteClaims() {
+    return claims.values().stream().filter(claim -> claim.getCoordinator() != shard);
   }
 
   /** Returns the lock on an {@link ObjectName} or a {@link DeliveryId}, if any. */
@@ -110,11 +112,7 @@ public final class ClaimTable {
   }
 
   private void registerClaim(Claim claim) {
-    claimsByCoordinator
-        .computeIfAbsent(
-            claim.getCoordinator(), (int unused) -> new Long2ObjectLinkedOpenHashMap<>())
-        .put(claim.getAttemptId(), claim);
-    claimCount++;
+    claims.put(new ClaimId(claim.getCoordinator(), claim.getAttemptId()), claim);
   }
 
   /** Adds {@code footprint} to {@code claim}, and ends its release. */
@@ -166,8 +164,7 @@ public final class ClaimTable {
   /** Removes {@code claim} and ends its reservations. */
   void removeClaim(Claim claim) {
     endRelease(claim);
-    claimsByCoordinator.get(claim.getCoordinator()).remove(claim.getAttemptId());
-    claimCount--;
+    claims.remove(new ClaimId(claim.getCoordinator(), claim.getAttemptId()));
     listener.onRemoved(claim);
     for (Reservation reservation : claim.reservations) {
       channels.endReservation(reservation);
@@ -212,8 +209,7 @@ public final class ClaimTable {
   public void capture(SnapshotWriter snapshot) {
     snapshot.addAll(
         CLAIM_CODEC,
-        claimsByCoordinator.values().stream()
-            .flatMap(claims -> claims.values().stream())
+        claims.values().stream()
             .sorted(Claim.ORDER)
             .map(
                 claim ->
