@@ -22,12 +22,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica of a shard: its Raft core and its state machine. A follower applies entries when they
- * commit; a leader applies them as it appends them.
+ * One replica of a shard: its Raft core and its state machine. A follower applies committed entries
+ * in batches; a leader applies them as it appends them.
  */
 final class Replica {
   /** Entries applied per loop task, so that a replica that catches up does not stall the others. */
   private static final long APPLY_BATCH_BYTES = 256 * 1024;
+
+  /** A follower waits for this much or for a tick, so that it finds the shard's state cached. */
+  private static final long MIN_APPLY_BYTES = 16 * 1024;
 
   /** Entries that may still await application when a replica offers to lead. */
   private static final long MAX_APPLY_BACKLOG = 4096;
@@ -48,7 +51,12 @@ final class Replica {
   private boolean isRecovering = true;
   private boolean isHalted;
   private boolean isApplyScheduled;
-  private long evictableIndex;
+  private boolean hasAppliedSinceTick;
+ 
+/** The size of the entries after the applied index; an estimate after a reload. */
+private long unappliedBytes;
+
+ private long evictableIndex;
 
   Replica(ShardHost host, SavedState saved, long snapshotIndex, ReplicaContext context) {
     this.host = host;
@@ -61,7 +69,7 @@ final class Replica {
             saved,
             new ReplicaIo(host, saved.replicaId(), this, context),
             context.getServices().timeouts());
-    state = new ReplicaState(shard, log, context, this::advance);
+    state = new ReplicaState(shard, log, context, this::applyCommittedEntries);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
     state.reload(snapshotIndex);
   }
@@ -158,9 +166,8 @@ final class Replica {
     raft.handleTick();
     advance();
     if (leadership != null && maintenance != null) {
-      maintenance.handleTick();
-      leadership.handleTick();
-    }
+      maintenance.handleTick(); leadership.handleTick(); } else if (!hasAppliedSinceTick) { applyCommittedEntries(); }
+    hasAppliedSinceTick = false;
     trimLog();
   }
 
@@ -173,6 +180,13 @@ final class Replica {
       checkpointer.startWriting(machine, state.getAppliedIndex());
     }
     return isNeeded;
+  }
+
+  void countLogBytes(int bytes) {
+    host.countLogBytes(bytes);
+    unappliedBytes += leadership == null ? bytes : 0; }
+
+ long getUnappliedBytes() { return unappliedBytes;
   }
 
   void fetchSnapshot(int sourceNodeId) {
@@ -273,10 +287,7 @@ final class Replica {
     if (leadership != null && leadership.getLeader() != leader) {
       stopLeadership();
     }
-    if (leader == null) {
-      applyCommittedEntries();
-      return;
-    }
+    if (leader == null) { if (unappliedBytes >= MIN_APPLY_BYTES) { applyCommittedEntries(); } return; }
     Leadership current = leadership != null ? leadership : startLeadership(leader);
     if (current.hasLostCommittedEntries()) {
       LOGGER.error(
@@ -300,7 +311,7 @@ final class Replica {
     }
     LOGGER.info(
         "shard {}: leading term {}, because {}", shard, raft.getTerm(), raft.getElectionCause());
-    leadership = new Leadership(shard, raft, leader, state, machine, context);
+    unappliedBytes = 0; leadership = new Leadership(shard, raft, leader, state, machine, context);
     maintenance = new GroupMaintenance(shard, raft, leadership, context);
     return leadership;
   }
@@ -320,16 +331,14 @@ final class Replica {
     }
   }
 
-  private void applyCommittedEntries() {
-    state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES);
+  private void applyCommittedEntries() { hasAppliedSinceTick = true; long appliedBytes = state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES); unappliedBytes = state.getAppliedIndex() == log.getLastIndex() ? 0 : Math.max(0, unappliedBytes - appliedBytes);
     if (state.getMachine() != null
         && state.getAppliedIndex() < raft.getCommitIndex()
         && !isApplyScheduled) {
       isApplyScheduled = true;
       context.executeAfterIo(
           () -> {
-            isApplyScheduled = false;
-            advance();
+            isApplyScheduled = false; applyCommittedEntries();
           });
     }
   }

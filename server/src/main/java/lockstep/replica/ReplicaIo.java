@@ -62,7 +62,7 @@ final class ReplicaIo implements RaftHost {
 
   @Override
   public long saveEntry(long index, LogEntry entry, long commitIndex) {
-    host.countLogBytes(entry.getSizeBytes());
+    replica.countLogBytes(entry.getSizeBytes());
     return context.save(host, new WalRecord.Entry(shard, index, commitIndex, entry));
   }
 

@@ -400,7 +400,7 @@ public final class ShardHost {
         && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
       pinnedPosition = Math.min(identityPosition, entryPosition);
     }
-    size.handleTick(findMachine(), logBytes);
+    size.handleTick(findMachine(), logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
     usage =
         new ShardUsage(
             pinnedPosition,

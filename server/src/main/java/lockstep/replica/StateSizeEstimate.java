@@ -27,7 +27,7 @@ final class StateSizeEstimate {
     return heapBytes;
   }
 
-  /** {@code logBytes} is the size of the shard's entries since its last snapshot. */
+  /** {@code logBytes} is the size of the entries applied since its last snapshot. */
   void handleTick(@Nullable StateMachine machine, long logBytes) {
     if (tickCount++ % TICKS_PER_ESTIMATE == 0
         || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
