@@ -77,14 +77,7 @@ class ChannelTest {
   }
 
   @Test
-  void takersAreServedInTurn() {
-    createChannel(ChannelBuffer.Kind.FIXED, 8);
-    worker.demand(channel, 3);
-    otherWorker.demand(channel, 1);
-    putValues("a", "b", "c", "d", "e");
-    assertThat(worker.getDeliveredValues()).containsExactly("a", "c", "d");
-    assertThat(otherWorker.getDeliveredValues()).containsExactly("b");
-  }
+  void takersAreServedInTurnsOfAtMostEightValues() { createChannel(ChannelBuffer.Kind.FIXED, 8); worker.demand(channel, 10); otherWorker.demand(channel, 1); putValues("abcdefghijkl".split("")); assertThat(worker.getDeliveredValues()).containsExactly("abcdefghjk".split("")); assertThat(otherWorker.getDeliveredValues()).containsExactly("i"); }
 
   @Test
   void droppingBufferDropsNewest() {

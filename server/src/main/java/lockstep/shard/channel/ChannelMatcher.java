@@ -12,6 +12,9 @@ final class ChannelMatcher {
   static final Result DONE = new Result.Done();
   static final Result CLOSED = new Result.Closed();
 
+  /** The most values that a taker gets in a row while others wait. They can share a packet. */
+  private static final int TURN_VALUE_COUNT = 8;
+
   private final ChannelTable table;
 
   ChannelMatcher(ChannelTable table) {
@@ -88,10 +91,12 @@ final class ChannelMatcher {
   }
 
   private void serveDemand(Channel channel) {
-    Subscription subscription =
-        channel.demandQueue.getAndMoveToLast(channel.demandQueue.firstLongKey());
+    Subscription subscription = channel.demandQueue.get(channel.demandQueue.firstLongKey());
     Taker taker = subscription.taker;
     long number = ++taker.lastDeliveryNumber;
+    if (channel.matchCount % TURN_VALUE_COUNT == TURN_VALUE_COUNT - 1) {
+      channel.demandQueue.getAndMoveToLast(taker.sessionId);
+    }
     DeliveredValue delivery = handOverValue(channel, taker, number);
     subscription.addDemand(-1);
     table.listener.onDelivered(taker.sessionId, number, delivery);
