@@ -28,7 +28,7 @@ public final class ObjectName implements Comparable<ObjectName> {
 
   private final byte[] bytes;
   private final long hash;
- private final int shardHash;
+  private final int shardHash;
 
   /** Takes ownership of {@code bytes}. */
   public ObjectName(byte[] bytes) {
@@ -38,8 +38,10 @@ public final class ObjectName implements Comparable<ObjectName> {
     }
     this.bytes = bytes;
     this.hash = computeHash(bytes, 0, bytes.length);
- int tagStart = findByte('{', 0) + 1; int tagEnd = tagStart == 0 ? -1 : findByte('}', tagStart);
- shardHash = (int) ((tagEnd > tagStart ? computeHash(bytes, tagStart, tagEnd) : hash) >>> Integer.SIZE);
+    int tagStart = findByte('{', 0) + 1;
+    int tagEnd = tagStart == 0 ? -1 : findByte('}', tagStart);
+    shardHash =
+        (int) ((tagEnd > tagStart ? computeHash(bytes, tagStart, tagEnd) : hash) >>> Integer.SIZE);
   }
 
   public static ObjectName of(String name) {
@@ -52,7 +54,8 @@ public final class ObjectName implements Comparable<ObjectName> {
   }
 
   /** Returns the shard that owns this name. The mapping is part of the disk format. */
-  public int getShard(int shardCount) { return (int) ((Integer.toUnsignedLong(shardHash) * shardCount) >>> Integer.SIZE);
+  public int getShard(int shardCount) {
+    return (int) ((Integer.toUnsignedLong(shardHash) * shardCount) >>> Integer.SIZE);
   }
 
   private int findByte(char expected, int start) {

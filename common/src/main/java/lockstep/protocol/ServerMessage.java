@@ -112,6 +112,10 @@ public sealed interface ServerMessage {
   @Tag(13)
   record BusyKeys(List<KeyLoad> loads) implements ServerMessage {}
 
-  /** How contended a key is. The shard of the key with the highest load should coordinate. */
-  record KeyLoad(ObjectName name, int load) {}
+  /**
+   * How busy a key is. The shard of the key with the highest load should coordinate.
+   *
+   * @param isContended whether it is too busy to be locked for one coordinator after another
+   */
+  record KeyLoad(ObjectName name, int load, boolean isContended) {}
 }

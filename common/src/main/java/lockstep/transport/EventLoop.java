@@ -17,6 +17,9 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} on this loop once {@code delayNanos} have passed. Thread-safe. */
   void schedule(long delayNanos, Runnable task);
 
-  /** Tells the loop, on its thread, that it has sent a message. It may batch more when busy. */
-  default void countMessage() {}
+  /** Tells the loop, on its thread, that it has sent a frame. It adapts how it polls. */
+  default void countFrame(Connection connection, int messageCount) {}
+
+  /** Sets, on the loop's thread, for how long it may collect inputs when it is busy. */
+  default void setPollInterval(long nanos) {}
 }

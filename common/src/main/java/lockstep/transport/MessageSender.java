@@ -15,6 +15,9 @@ public final class MessageSender<M> {
   private final Codec<M> codec;
   private final WireWriter frame = new WireWriter();
   private final Runnable flushTask = this::flush;
+  private long minFrameIntervalNanos;
+  private long lastFlushNanos;
+  private int messageCount;
 
   public MessageSender(EventLoop loop, Connection connection, Codec<M> codec) {
     this.loop = loop;
@@ -22,13 +25,21 @@ public final class MessageSender<M> {
     this.codec = codec;
   }
 
+  /** Lets a frame collect messages until {@code nanos} after the previous one. The default is 0. */
+  public void setMinFrameInterval(long nanos) {
+    if (minFrameIntervalNanos == 0) {
+      lastFlushNanos = loop.nanoTime() - nanos;
+    }
+    minFrameIntervalNanos = nanos;
+  }
+
   /** Adds {@code message} to the current frame. Must be called on the loop. */
   public void send(M message) {
+    messageCount++;
     if (frame.size() == 0) {
-      loop.execute(flushTask);
+      scheduleFlush();
     }
     codec.write(frame, message);
-    loop.countMessage();
     if (frame.size() >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }
@@ -39,6 +50,21 @@ public final class MessageSender<M> {
     if (frame.size() > 0) {
       connection.send(frame.getBuffer(), frame.size());
       frame.clear();
+      loop.countFrame(connection, messageCount);
+      messageCount = 0;
+      if (minFrameIntervalNanos > 0) {
+        lastFlushNanos = loop.nanoTime();
+      }
+    }
+  }
+
+  private void scheduleFlush() {
+    long delayNanos =
+        minFrameIntervalNanos == 0 ? 0 : lastFlushNanos + minFrameIntervalNanos - loop.nanoTime();
+    if (delayNanos > 0) {
+      loop.schedule(delayNanos, flushTask);
+    } else {
+      loop.execute(flushTask);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final int MIN_READ_BYTES = 2048;
   private static final int INITIAL_READ_BYTES = 16 * 1024;
+
+  private static final int MAX_UNFLUSHED_FRAMES = 16;
 
   private final Channel channel;
   private final NettyEventLoop loop;
@@ -55,6 +58,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             new AdaptiveRecvByteBufAllocator(
                     MIN_READ_BYTES, INITIAL_READ_BYTES, NettyEventLoop.MAX_READ_BYTES)
                 .maxMessagesPerRead(4));
+  }
+
+  /** Frames that several loops send at about the same time then share a system call. */
+  void joinPipeline() {
+    channel
+        .pipeline()
+        .addLast(
+            new FlushConsolidationHandler(
+                MAX_UNFLUSHED_FRAMES, /* consolidateWhenNoReadInProgress= */ true),
+            this);
   }
 
   /** Opens the connection, after a TLS handshake if there are {@code credentials}. */

@@ -23,7 +23,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
+  private final TrafficMeter traffic = new TrafficMeter();
   private final PollPacer pacer = new PollPacer();
+  private final IdleSpinner spinner = new IdleSpinner();
   private final SingleThreadIoEventLoop executor;
   private final Consumer<Throwable> failureHandler;
   private final byte[] frameBuffer = new byte[MAX_READ_BYTES];
@@ -51,16 +53,35 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS) {
           @Override
+          @SuppressWarnings("ThreadPriorityCheck") // Spinning must not delay other threads.
           protected int runIo() {
-            pacer.awaitNextPoll();
-            return super.runIo();
+            long nowNanos = System.nanoTime();
+            TrafficMeter.Pattern pattern = traffic.getPattern(nowNanos);
+            if (pattern == TrafficMeter.Pattern.FRAGMENTED) {
+              pacer.awaitNextPoll(nowNanos);
+            }
+            if (spinner.shouldSpin(nowNanos, pattern == TrafficMeter.Pattern.SERIAL)) {
+              Thread.yield();
+              // A poll does not block while a task is queued.
+              addTask(() -> {});
+            }
+            int eventCount = super.runIo();
+            if (eventCount > 0) {
+              spinner.countEvent();
+            }
+            return eventCount;
           }
         };
   }
 
   @Override
-  public void countMessage() {
-    pacer.countMessage();
+  public void countFrame(Connection connection, int messageCount) {
+    traffic.countFrame(connection, messageCount);
+  }
+
+  @Override
+  public void setPollInterval(long nanos) {
+    pacer.setInterval(nanos);
   }
 
   @Override
@@ -103,6 +124,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   @Override
   public void close() {
+    execute(spinner::close);
     Future<?> termination = executor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     if (!isCurrentThread()) {
       termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -129,6 +151,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Runs {@code task} now, and passes whatever it throws to the failure handler. */
   void runTask(Runnable task) {
+    spinner.countEvent();
     try {
       task.run();
     } catch (Throwable failure) {

@@ -21,7 +21,7 @@ final class DispatchCommand extends WorkloadCommand {
   private static final int MAX_TASK_COUNT = 1_000_000_000;
 
   /** The default concurrency sustains the rate while handlers wait this long for the cluster. */
-  private static final int HANDLER_ALLOWANCE_MILLIS = 100;
+  private static final int HANDLER_ALLOWANCE_MILLIS = 400;
 
   private static final int MIN_DEFAULT_CONCURRENCY = 4;
 

@@ -11,18 +11,15 @@ import lockstep.peer.ControlSession;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.peer.Witness;
-import lockstep.peer.WitnessedCodec;
 import lockstep.raft.RaftTimeouts;
 import lockstep.replica.NodeServices;
 import lockstep.replica.RecoveredShard;
-import lockstep.replica.ReplicaMessage;
 import lockstep.replica.SeedSnapshot;
 import lockstep.replica.ShardHost;
 import lockstep.storage.NodeStorage;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.MessageSender;
-import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
 
 /** The parts of a node that exist once it belongs to a cluster. */
@@ -101,6 +98,10 @@ final class ClusterNode implements ShardLoops {
     return clients;
   }
 
+  Witness getWitness() {
+    return witness;
+  }
+
   ControlPlane getControl() {
     return control;
   }
@@ -134,18 +135,5 @@ final class ClusterNode implements ShardLoops {
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
     return new ControlSession(sender, peerBoot, witness, services.directory(), control)
         ::handleFrame;
-  }
-
-  Session openReplicationSession(int loopIndex, Boot peerBoot) {
-    ShardLoop loop = loops.get(loopIndex);
-    Codec<ReplicaMessage> codec =
-        WitnessedCodec.createForReceiver(ReplicaMessage.CODEC, witness.getRecord(peerBoot));
-    loop.execute(() -> loop.handleNodeConnected(peerBoot.nodeId()));
-    return frame -> {
-      loop.readClock();
-      while (frame.hasRemaining()) {
-        loop.dispatch(peerBoot.nodeId(), codec.read(frame));
-      }
-    };
   }
 }

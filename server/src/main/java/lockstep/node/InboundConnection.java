@@ -127,8 +127,10 @@ final class InboundConnection implements ConnectionHandler {
     session =
         lane == ControlMessage.LANE
             ? cluster.openControlSession(getConnection(), hello.boot())
-            : cluster.openReplicationSession(
-                getLoopIndex(node.getEnvironment(), lane), hello.boot());
+            : cluster
+                .getLoops()
+                .get(getLoopIndex(node.getEnvironment(), lane))
+                .openReplicationSession(getConnection(), hello.boot());
   }
 
   /** Returns why the peer is refused, or null. A node without a cluster joins the peer's. */

@@ -13,6 +13,7 @@ import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
 import lockstep.metrics.Activity;
 import lockstep.peer.Peer;
+import lockstep.peer.PeerHello.Boot;
 import lockstep.peer.PeerLane;
 import lockstep.peer.WitnessedCodec;
 import lockstep.protocol.ServerMessage;
@@ -23,18 +24,26 @@ import lockstep.replica.ReplicaMessage;
 import lockstep.replica.ShardHost;
 import lockstep.replica.WalRecord;
 import lockstep.shard.ClientEndpoint;
+import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
 
 /**
  * One event loop and the shards that it owns. A cycle handles every input that is waiting, and ends
  * by closing one entry per shard, requesting one sync and sending one batch to each other loop.
  */
-final class ShardLoop implements ReplicaContext {
+final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   /** Work for one client or one input after which the loop serves the others. */
   static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
   private static final int MAX_CONCURRENT_FETCHES = 2;
+
+  /** A commit waits for about three polls of busy loops, which add at most half to its latency. */
+  private static final int POLLS_PER_COMMIT = 6;
+
+  private static final long MAX_POLL_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
 
   private final int index;
   private final EventLoop eventLoop;
@@ -45,6 +54,8 @@ final class ShardLoop implements ReplicaContext {
   private final PeerLane<ReplicaMessage> lane;
   private final LogWriter logWriter;
   private final Activity activity = new Activity();
+  private final CommitLatencyEstimator commitLatency =
+      new CommitLatencyEstimator(activity.getCommitLatencies());
   private final List<ShardHost> hosts = new ArrayList<>();
   private final List<Leadership> unflushedLeaders = new ArrayList<>();
 
@@ -69,16 +80,7 @@ final class ShardLoop implements ReplicaContext {
     this.services = services;
     random = new Random(environment.random().nextLong());
     logWriter = new LogWriter(services.wal(), services.directory().getDescriptor().shardCount());
-    lane =
-        new PeerLane<>(
-            eventLoop,
-            environment.network(),
-            index + 1,
-            services.directory(),
-            () ->
-                WitnessedCodec.createForSender(
-                    ReplicaMessage.CODEC, services.wal()::getSyncedPosition),
-            this::handleNodeConnected);
+    lane = new PeerLane<>(eventLoop, environment.network(), index + 1, services.directory(), this);
     environment.shardLoops().forEach(loop -> mailboxes.add(new ArrayList<>()));
     nextRebalanceNanos = readClock();
   }
@@ -107,8 +109,41 @@ final class ShardLoop implements ReplicaContext {
     queueEndOfCycle();
   }
 
+  Session openReplicationSession(Connection connection, Boot peerBoot) {
+    Consumer<WireReader> receiver = lane.addAccepted(connection, peerBoot);
+    return new Session() {
+      @Override
+      public void handleFrame(WireReader frame) {
+        receiver.accept(frame);
+      }
+
+      @Override
+      public void handleClose() {
+        lane.removeAccepted(connection);
+      }
+    };
+  }
+
+  @Override
+  public Codec<ReplicaMessage> createCodec() {
+    return WitnessedCodec.createForSender(ReplicaMessage.CODEC, services.wal()::getSyncedPosition);
+  }
+
+  @Override
+  public Consumer<WireReader> createReceiver(Boot peerBoot) {
+    Codec<ReplicaMessage> codec =
+        WitnessedCodec.createForReceiver(
+            ReplicaMessage.CODEC, node.getWitness().getRecord(peerBoot));
+    return frame -> {
+      readClock();
+      while (frame.hasRemaining() && !node.getLifecycle().isStopped()) {
+        dispatch(peerBoot.nodeId(), codec.read(frame));
+      }
+    };
+  }
+
   /** Hands a message that this loop received to the host of its shard. */
-  void dispatch(int sourceNodeId, ReplicaMessage message) {
+  private void dispatch(int sourceNodeId, ReplicaMessage message) {
     ShardLoop owner = node.getOwner(message.shard());
     if (owner == this) {
       node.getHost(message.shard()).handleMessage(sourceNodeId, message);
@@ -120,6 +155,9 @@ final class ShardLoop implements ReplicaContext {
   void handleTick() {
     isGrowthPaused = false;
     unsyncedBytes = services.wal().getEndPosition() - services.wal().getSyncedPosition();
+    commitLatency.handleTick();
+    eventLoop.setPollInterval(
+        Math.min(getCommitLatencyNanos() / POLLS_PER_COMMIT, MAX_POLL_INTERVAL_NANOS));
     lane.refreshConnections();
     hosts.forEach(ShardHost::handleTick);
     schedule(services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT, this::handleTick);
@@ -132,9 +170,12 @@ final class ShardLoop implements ReplicaContext {
     }
   }
 
-  /** Reports a new connection in either direction; messages before it may have been lost. */
-  void handleNodeConnected(int nodeId) {
-    readClock();
+  @Override
+  public void handleNodeConnected(int nodeId) {
+    execute(() -> resumeSending(nodeId));
+  }
+
+  private void resumeSending(int nodeId) {
     hosts.forEach(host -> host.handleNodeConnected(nodeId));
     for (Route route : services.routes().getRoutes()) {
       if (route.isLedBy(nodeId)) {
@@ -210,6 +251,11 @@ final class ShardLoop implements ReplicaContext {
     long position = logWriter.append(host, record);
     isGrowthPaused = position > node.getControl().getResources().getPositionLimit();
     return position;
+  }
+
+  @Override
+  public long getCommitLatencyNanos() {
+    return commitLatency.getLatencyNanos();
   }
 
   @Override

@@ -2,12 +2,14 @@ package lockstep.peer;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import lockstep.peer.ControlMessage.Observation;
 import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.ControlMessage.Pong;
 import lockstep.peer.ControlMessage.Routes;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
+import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +66,7 @@ public final class FailureDetector {
     monitors.values().forEach(monitor -> monitor.send(message));
   }
 
-  private final class Monitor implements PeerConnection.Listener<ControlMessage> {
+  private final class Monitor implements PeerConnection.Listener {
     private final Peer peer;
     private @Nullable PeerConnection<ControlMessage> connection;
     private int silentTickCount;
@@ -117,7 +119,14 @@ public final class FailureDetector {
     }
 
     @Override
-    public void handleMessage(ControlMessage message) {
+    public void handleFrame(WireReader frame) {
+      PeerConnection<ControlMessage> source = Objects.requireNonNull(connection);
+      while (frame.hasRemaining() && !source.isClosed()) {
+        handleMessage(ControlMessage.CODEC.read(frame));
+      }
+    }
+
+    private void handleMessage(ControlMessage message) {
       if (!(message instanceof Pong pong)) {
         events.handleMessage(peer.getNodeId(), message);
         return;

@@ -21,18 +21,18 @@ public final class PeerConnection<M> implements ConnectionHandler {
   private static final Codec<HandshakeReply> REPLY_CODEC = Codec.of(HandshakeReply.class);
 
   /** Receives the events of the connection, until it is closed from this side. */
-  public interface Listener<M> {
+  public interface Listener {
     /** The peer has accepted the handshake. */
     void handleReady();
 
-    default void handleMessage(M message) {}
+    void handleFrame(WireReader frame);
 
     default void handleClose(String reason) {}
   }
 
   private final EventLoop loop;
   private final Codec<M> codec;
-  private final Listener<M> listener;
+  private final Listener listener;
   private final PeerHello hello;
 
   private @Nullable Connection connection;
@@ -40,7 +40,7 @@ public final class PeerConnection<M> implements ConnectionHandler {
   private boolean isClosed;
 
   public PeerConnection(
-      EventLoop loop, PeerDirectory directory, Peer peer, Codec<M> codec, Listener<M> listener) {
+      EventLoop loop, PeerDirectory directory, Peer peer, Codec<M> codec, Listener listener) {
     this.loop = loop;
     this.codec = codec;
     this.listener = listener;
@@ -66,9 +66,13 @@ public final class PeerConnection<M> implements ConnectionHandler {
 
   /** Closes the connection if the peer has stopped reading from it. */
   public void closeIfOverloaded() {
-    if (connection != null && connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (connection != null && isOverloaded(connection)) {
       close();
     }
+  }
+
+  static boolean isOverloaded(Connection connection) {
+    return connection.getQueuedBytes() > MAX_QUEUED_BYTES;
   }
 
   public void close() {
@@ -102,9 +106,7 @@ public final class PeerConnection<M> implements ConnectionHandler {
       return;
     }
     if (sender != null) {
-      while (reader.hasRemaining() && !isClosed) {
-        listener.handleMessage(codec.read(reader));
-      }
+      listener.handleFrame(reader);
     } else if (REPLY_CODEC.read(reader) instanceof HandshakeReply.Refused refused) {
       handleClose("refused: " + refused.reason());
     } else {

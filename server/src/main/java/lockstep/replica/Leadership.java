@@ -259,6 +259,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public long getCommitLatencyNanos() {
+    return context.getCommitLatencyNanos();
+  }
+
+  @Override
   public long getCommitIndex() {
     return raft.getCommitIndex();
   }

@@ -52,11 +52,11 @@ final class Replica {
   private boolean isHalted;
   private boolean isApplyScheduled;
   private boolean hasAppliedSinceTick;
- 
-/** The size of the entries after the applied index; an estimate after a reload. */
-private long unappliedBytes;
 
- private long evictableIndex;
+  /** The size of the entries after the applied index; an estimate after a reload. */
+  private long unappliedBytes;
+
+  private long evictableIndex;
 
   Replica(ShardHost host, SavedState saved, long snapshotIndex, ReplicaContext context) {
     this.host = host;
@@ -166,7 +166,11 @@ private long unappliedBytes;
     raft.handleTick();
     advance();
     if (leadership != null && maintenance != null) {
-      maintenance.handleTick(); leadership.handleTick(); } else if (!hasAppliedSinceTick) { applyCommittedEntries(); }
+      maintenance.handleTick();
+      leadership.handleTick();
+    } else if (!hasAppliedSinceTick) {
+      applyCommittedEntries();
+    }
     hasAppliedSinceTick = false;
     trimLog();
   }
@@ -184,9 +188,11 @@ private long unappliedBytes;
 
   void countLogBytes(int bytes) {
     host.countLogBytes(bytes);
-    unappliedBytes += leadership == null ? bytes : 0; }
+    unappliedBytes += leadership == null ? bytes : 0;
+  }
 
- long getUnappliedBytes() { return unappliedBytes;
+  long getUnappliedBytes() {
+    return unappliedBytes;
   }
 
   void fetchSnapshot(int sourceNodeId) {
@@ -287,7 +293,12 @@ private long unappliedBytes;
     if (leadership != null && leadership.getLeader() != leader) {
       stopLeadership();
     }
-    if (leader == null) { if (unappliedBytes >= MIN_APPLY_BYTES) { applyCommittedEntries(); } return; }
+    if (leader == null) {
+      if (unappliedBytes >= MIN_APPLY_BYTES) {
+        applyCommittedEntries();
+      }
+      return;
+    }
     Leadership current = leadership != null ? leadership : startLeadership(leader);
     if (current.hasLostCommittedEntries()) {
       LOGGER.error(
@@ -311,7 +322,8 @@ private long unappliedBytes;
     }
     LOGGER.info(
         "shard {}: leading term {}, because {}", shard, raft.getTerm(), raft.getElectionCause());
-    unappliedBytes = 0; leadership = new Leadership(shard, raft, leader, state, machine, context);
+    unappliedBytes = 0;
+    leadership = new Leadership(shard, raft, leader, state, machine, context);
     maintenance = new GroupMaintenance(shard, raft, leadership, context);
     return leadership;
   }
@@ -331,14 +343,21 @@ private long unappliedBytes;
     }
   }
 
-  private void applyCommittedEntries() { hasAppliedSinceTick = true; long appliedBytes = state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES); unappliedBytes = state.getAppliedIndex() == log.getLastIndex() ? 0 : Math.max(0, unappliedBytes - appliedBytes);
+  private void applyCommittedEntries() {
+    hasAppliedSinceTick = true;
+    long appliedBytes = state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES);
+    unappliedBytes =
+        state.getAppliedIndex() == log.getLastIndex()
+            ? 0
+            : Math.max(0, unappliedBytes - appliedBytes);
     if (state.getMachine() != null
         && state.getAppliedIndex() < raft.getCommitIndex()
         && !isApplyScheduled) {
       isApplyScheduled = true;
       context.executeAfterIo(
           () -> {
-            isApplyScheduled = false; applyCommittedEntries();
+            isApplyScheduled = false;
+            applyCommittedEntries();
           });
     }
   }

@@ -61,6 +61,9 @@ public interface ReplicaContext {
   /** Returns the size of the records of all loops that were not yet durable at the last tick. */
   long getUnsyncedBytes();
 
+  /** Returns how long a commit on this loop typically takes. */
+  long getCommitLatencyNanos();
+
   /** Calls {@link Leadership#flush} once the loop has handled the inputs that are waiting. */
   void scheduleFlush(Leadership leadership);
 

@@ -50,13 +50,19 @@ final class ReplicaState {
     appliedIndex = index;
   }
 
-  /** Applies cached entries up to {@code index}, stopping after about {@code maxBytes}, and returns their size. */
- long applyThrough(long index, long maxBytes) {
+  /**
+   * Applies cached entries up to {@code index}, stopping after about {@code maxBytes}, and returns
+   * their size.
+   */
+  long applyThrough(long index, long maxBytes) {
     long bytes = 0;
     while (machine != null && appliedIndex < index && bytes < maxBytes) {
       LogEntry entry = log.getCachedEntry(++appliedIndex);
       applyEntry(machine, appliedIndex, entry);
-      bytes += entry.getSizeBytes(); } return bytes; }
+      bytes += entry.getSizeBytes();
+    }
+    return bytes;
+  }
 
   /** Drops the state, and the result of any load in progress. */
   void discard() {

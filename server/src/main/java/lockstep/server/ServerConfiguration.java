@@ -36,8 +36,9 @@ public record ServerConfiguration(
 
   /** Applies the defaults to {@code file}, and checks every value. */
   public static ServerConfiguration parse(ConfigurationFile file) throws ConfigurationException {
-    // The remaining cores run the WAL, snapshots and the garbage collector.
-    int threeQuartersOfCores = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
+    // The other cores run the network stack, the WAL, snapshots and the garbage collector.
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int loopCount = Math.max(1, coreCount < 6 ? coreCount * 3 / 4 : coreCount / 2);
     return new ServerConfiguration(
         file.getRequiredValue(Setting.DATA_DIRECTORY, file::resolvePath, "/var/lib/lockstep"),
         file.findValue(Setting.PID_FILE, file::resolvePath),
@@ -47,7 +48,7 @@ public record ServerConfiguration(
         file.getValue(
             Setting.EVENT_LOOP_COUNT,
             createIntParser(1, 128),
-            Math.min(threeQuartersOfCores, MAX_DEFAULT_EVENT_LOOP_COUNT)),
+            Math.min(loopCount, MAX_DEFAULT_EVENT_LOOP_COUNT)),
         parseNodeOptions(file),
         parseShardOptions(file),
         parseSandboxLimits(file));

@@ -24,6 +24,9 @@ public interface LeaderContext {
   /** Returns the index of the last entry that is known to have committed. */
   long getCommitIndex();
 
+  /** Returns how long a commit typically takes, for hints only. */
+  long getCommitLatencyNanos();
+
   void sendToClient(ClientEndpoint client, ServerMessage message);
 
   /** Sends a hint that needs no commit to every client of this node, at once. */

@@ -77,7 +77,14 @@ class ChannelTest {
   }
 
   @Test
-  void takersAreServedInTurnsOfAtMostEightValues() { createChannel(ChannelBuffer.Kind.FIXED, 8); worker.demand(channel, 10); otherWorker.demand(channel, 1); putValues("abcdefghijkl".split("")); assertThat(worker.getDeliveredValues()).containsExactly("abcdefghjk".split("")); assertThat(otherWorker.getDeliveredValues()).containsExactly("i"); }
+  void takersAreServedInTurnsOfAtMostEightValues() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    worker.demand(channel, 10);
+    otherWorker.demand(channel, 1);
+    putValues("abcdefghijkl".split(""));
+    assertThat(worker.getDeliveredValues()).containsExactly("abcdefghjk".split(""));
+    assertThat(otherWorker.getDeliveredValues()).containsExactly("i");
+  }
 
   @Test
   void droppingBufferDropsNewest() {

@@ -135,6 +135,11 @@ final class TestShard implements LeaderContext {
   }
 
   @Override
+  public long getCommitLatencyNanos() {
+    return 1_000_000;
+  }
+
+  @Override
   public long getCommitIndex() {
     return lastIndex;
   }

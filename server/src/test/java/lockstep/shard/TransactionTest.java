@@ -81,7 +81,7 @@ class TransactionTest {
       fixture.settle();
     }
     assertThat(client.findMessages(ServerMessage.Reply.class).get(5).busyKeys())
-        .containsExactly(new KeyLoad(second, 16));
+        .containsExactly(new KeyLoad(second, 16, false));
   }
 
   @Test
@@ -95,7 +95,7 @@ class TransactionTest {
     fixture.settle();
     assertThat(client.findMessages(ServerMessage.Reply.class))
         .extracting(ServerMessage.Reply::busyKeys)
-        .containsExactly(List.of(new KeyLoad(first, 80)), List.of());
+        .containsExactly(List.of(new KeyLoad(first, 80, false)), List.of());
   }
 
   @Test

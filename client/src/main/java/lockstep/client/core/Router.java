@@ -75,7 +75,11 @@ final class Router implements ConnectionPool.Listener {
     if (keys.size() == 1) {
       return getShard(keys.get(0));
     } else if (!keys.isEmpty()) {
-      return getShard(keyLoads.findBusiestKey(keys, commands.scheduler.getTime()));
+      long now = commands.scheduler.getTime();
+      ObjectName common = keyLoads.findCommonCoordinator(keys, now);
+      return common != null && getShard(common).isReachable()
+          ? getShard(common)
+          : getShard(keyLoads.findBusiestKey(keys, now));
     } else if (!transact.putChannels().isEmpty()) {
       return getShard(transact.putChannels().get(0));
     } else if (!transact.deliveries().isEmpty()) {

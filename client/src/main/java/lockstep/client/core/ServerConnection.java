@@ -44,6 +44,7 @@ final class ServerConnection implements ConnectionHandler {
   private @Nullable Connection connection;
   private @Nullable MessageSender<ClientMessage> sender;
   private HandshakeReply.@Nullable Accepted server;
+  private final FrameSpacing spacing = new FrameSpacing();
   private int silentIntervalCount;
   private long lastQueuedBytes;
   private boolean isClosed;
@@ -84,7 +85,11 @@ final class ServerConnection implements ConnectionHandler {
       handleHandshakeReply(REPLY_CODEC.read(reader));
     }
     while (!isClosed && reader.hasRemaining()) {
-      listener.handleMessage(this, SERVER_CODEC.read(reader));
+      ServerMessage message = SERVER_CODEC.read(reader);
+      if (message instanceof ServerMessage.HeartbeatReply && sender != null) {
+        sender.setMinFrameInterval(spacing.handleReply(loop.nanoTime()));
+      }
+      listener.handleMessage(this, message);
     }
   }
 
@@ -114,8 +119,10 @@ final class ServerConnection implements ConnectionHandler {
       close("the connection attempt timed out");
     } else if (silentIntervalCount > MAX_SILENT_INTERVALS) {
       close("the server does not answer");
-    } else if (server != null) {
-      send(new ClientMessage.Heartbeat());
+    } else if (server != null && sender != null) {
+      sender.send(new ClientMessage.Heartbeat());
+      sender.flush();
+      spacing.handleHeartbeat(loop.nanoTime());
     }
   }
 

@@ -133,7 +133,8 @@ class RoutingTest {
 
     List<ServerMessage.KeyLoad> loads =
         List.of(
-            new ServerMessage.KeyLoad(names.get(0), 2), new ServerMessage.KeyLoad(names.get(1), 9));
+            new ServerMessage.KeyLoad(names.get(0), 2, false),
+            new ServerMessage.KeyLoad(names.get(1), 9, false));
     server.send(new ServerMessage.Reply(0, SESSION_ID, 1, 1, DONE, loads));
     sharded.client.submit(transact, null, NO_TIMEOUT, handler);
     assertThat(server.acceptAttach().shard()).isEqualTo(1);
@@ -144,15 +145,37 @@ class RoutingTest {
     assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(0);
 
     // A pushed load counts too, and a new leader's low count does not replace it at once.
-    server.send(new ServerMessage.BusyKeys(List.of(new ServerMessage.KeyLoad(names.get(1), 900))));
+    server.send(
+        new ServerMessage.BusyKeys(List.of(new ServerMessage.KeyLoad(names.get(1), 900, false))));
     server.send(
         new ServerMessage.BusyKeys(
             List.of(
-                new ServerMessage.KeyLoad(names.get(0), 50),
-                new ServerMessage.KeyLoad(names.get(1), 12))));
+                new ServerMessage.KeyLoad(names.get(0), 50, false),
+                new ServerMessage.KeyLoad(names.get(1), 12, false))));
     server.drain();
     sharded.client.submit(transact, null, NO_TIMEOUT, handler);
     assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(1);
+  }
+
+  @Test
+  void transactionsOnTwoContendedKeysShareTheCoordinatorOfTheBusiest() {
+    ScriptedCluster sharded = ScriptedCluster.connect(3);
+    ScriptedCluster.Server server = sharded.servers.get(0);
+    List<ObjectName> names = IntStream.range(0, 3).mapToObj(RoutingTest::findNameOnShard).toList();
+    Operation transact =
+        new Operation.Transact(
+            new Call(null, new byte[0]), names.subList(0, 2), List.of(), List.of());
+    for (boolean isSecondContended : List.of(false, true)) {
+      server.send(
+          new ServerMessage.BusyKeys(
+              List.of(
+                  new ServerMessage.KeyLoad(names.get(0), 500, true),
+                  new ServerMessage.KeyLoad(names.get(1), 100, isSecondContended),
+                  new ServerMessage.KeyLoad(names.get(2), 900, true))));
+      server.drain();
+      sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+      assertThat(server.acceptAttach().shard()).isEqualTo(isSecondContended ? 2 : 0);
+    }
   }
 
   @Test

@@ -27,7 +27,7 @@ public final class DispatchWorkload implements Workload {
   private static final int DRAIN_POLL_INTERVAL_MILLIS = 100;
 
   /** Exceeds the time after which the cluster redelivers the tasks of a silent worker. */
-  private static final long REDELIVERY_TIMEOUT_MICROS = 7_000_000;
+  private static final long REDELIVERY_TIMEOUT_MICROS = 12_000_000;
 
   /** Exceeds the clients' operation timeout. */
   private static final long DRAIN_TIMEOUT_MICROS = 45_000_000;

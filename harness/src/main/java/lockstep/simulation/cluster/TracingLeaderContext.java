@@ -22,6 +22,11 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public long getCommitLatencyNanos() {
+    return delegate.getCommitLatencyNanos();
+  }
+
+  @Override
   public long getCommitIndex() {
     return delegate.getCommitIndex();
   }

@@ -30,6 +30,9 @@ final class KeyLoadTracker {
   /** The list is broadcast when a load has risen by half and by this much. */
   private static final int MIN_BROADCAST_INCREASE = 32;
 
+  /** Load times commit latency at which locks would occupy a key for most of the time. */
+  private static final long CONTENDED_LOAD_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final int MAX_TRACKED_KEYS = 4096;
   private static final int MAX_LISTED_KEYS = 32;
 
@@ -73,7 +76,7 @@ final class KeyLoadTracker {
       int load = loads.getInt(key);
       if (load >= MIN_REPORTED_LOAD && busyKeys.size() < MAX_LISTED_KEYS) {
         busyKeys = busyKeys.isEmpty() ? new ArrayList<>(2) : busyKeys;
-        busyKeys.add(new KeyLoad(key, projectLoad(load)));
+        busyKeys.add(createKeyLoad(key, projectLoad(load)));
       }
     }
     return busyKeys;
@@ -117,6 +120,10 @@ final class KeyLoadTracker {
     }
   }
 
+  private KeyLoad createKeyLoad(ObjectName key, int load) {
+    return new KeyLoad(key, load, load * context.getCommitLatencyNanos() >= CONTENDED_LOAD_NANOS);
+  }
+
   private boolean hasRisenSharply(KeyLoad key) {
     return key.load() >= 3L * versionLoads.getInt(key.name()) / 2 + MIN_BROADCAST_INCREASE;
   }
@@ -130,7 +137,7 @@ final class KeyLoadTracker {
       Object2IntMap.Entry<ObjectName> entry = iterator.next();
       int load = entry.getIntValue();
       if (load >= MIN_REPORTED_LOAD) {
-        busyKeys.add(new KeyLoad(entry.getKey(), load));
+        busyKeys.add(createKeyLoad(entry.getKey(), load));
       }
       if (load < MIN_TRACKED_LOAD) {
         iterator.remove();

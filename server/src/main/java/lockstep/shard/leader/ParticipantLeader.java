@@ -2,7 +2,6 @@ package lockstep.shard.leader;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import lockstep.protocol.DeliveryId;
@@ -65,7 +64,10 @@ final class ParticipantLeader {
   }
 
   private Stream<Claim> findUnreachableClaims() {
-    return state.claims.findRemoteClaims() .filter(claim -> !log.context.isShardReachable(claim.getCoordinator()));
+    return state
+        .claims
+        .findRemoteClaims()
+        .filter(claim -> !log.context.isShardReachable(claim.getCoordinator()));
   }
 
   void start() {
@@ -76,8 +78,6 @@ final class ParticipantLeader {
       sendReport(claim.getCoordinator(), claim.getAttemptId());
     }
   }
-
-  
 
   void handleDeliver(int source, LinkMessage.Deliver deliver) {
     LinkCommand command = deliver.command();
@@ -115,7 +115,8 @@ final class ParticipantLeader {
   void sendReports(int coordinator) {
     state
         .claims
-        .findClaims(coordinator) .forEach(claim -> sendReport(coordinator, claim.getAttemptId()));
+        .findClaims(coordinator)
+        .forEach(claim -> sendReport(coordinator, claim.getAttemptId()));
   }
 
   /** Tells {@code coordinator} the current state of an attempt. */
@@ -183,7 +184,10 @@ final class ParticipantLeader {
     if (findUnreachableClaims().findAny().isEmpty()) {
       return;
     }
-    List<Claim> blockedClaims = state.claims.findRemoteClaims()
+    List<Claim> blockedClaims =
+        state
+            .claims
+            .findRemoteClaims()
             .filter(claim -> !claim.isReleased())
             .filter(
                 claim ->

@@ -1,6 +1,6 @@
 package lockstep.shard.link;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,7 +18,8 @@ public final class Link {
   /** The estimated size of each command, so that trimming need not visit the commands. */
   private final IntArrayFIFOQueue commandSizes = new IntArrayFIFOQueue();
 
-  long firstOutboxSequence; long receivedCount;
+  long firstOutboxSequence;
+  long receivedCount;
   private long outboxBytes;
 
   Link(int shard) {
@@ -62,7 +63,8 @@ public final class Link {
   /** Drops the commands below {@code sequence}, which the other shard has applied. */
   public void trimOutbox(long sequence) {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
-      outbox.removeFirst(); outboxBytes -= commandSizes.dequeueInt();
+      outbox.removeFirst();
+      outboxBytes -= commandSizes.dequeueInt();
     }
   }
 
@@ -93,7 +95,9 @@ public final class Link {
 
   void addCommand(LinkCommand command) {
     outbox.addLast(command);
-    int bytes = Math.toIntExact(estimateBytes(command)); commandSizes.enqueue(bytes); outboxBytes += bytes;
+    int bytes = Math.toIntExact(estimateBytes(command));
+    commandSizes.enqueue(bytes);
+    outboxBytes += bytes;
   }
 
   private static long estimateBytes(LinkCommand command) {

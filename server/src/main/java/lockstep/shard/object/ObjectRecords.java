@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a stored object in one array. Its content is the name's length in two bytes, the
- * name, the attributes' length as a variable-length integer, the attributes, and the value. One byte
- * before the content counts the unused bytes after it, into which the value can grow.
+ * name, the attributes' length as a variable-length integer, the attributes, and the value. One
+ * byte before the content counts the unused bytes after it, into which the value can grow.
  */
 final class ObjectRecords {
   private record Attributes(
@@ -34,7 +34,7 @@ final class ObjectRecords {
     byte[] nameBytes = name.getBytes();
     WireWriter header = new WireWriter();
     header.writeByte(0);
- header.writeByte(nameBytes.length >>> Byte.SIZE);
+    header.writeByte(nameBytes.length >>> Byte.SIZE);
     header.writeByte(nameBytes.length);
     header.writeRaw(nameBytes, 0, nameBytes.length);
     header.writeBytes(
@@ -71,7 +71,8 @@ final class ObjectRecords {
   static StoredObject decodeObject(byte[] record) {
     WireReader reader = readAfterName(record);
     Attributes attributes = readAttributes(reader);
-    byte[] value = Arrays.copyOfRange(record, reader.getOffset(), getContentEnd(record)); return new StoredObject(
+    byte[] value = Arrays.copyOfRange(record, reader.getOffset(), getContentEnd(record));
+    return new StoredObject(
         attributes.kind(), value, attributes.validator(), attributes.metadata());
   }
 
@@ -96,7 +97,8 @@ final class ObjectRecords {
   }
 
   static int compareNames(byte[] first, byte[] second) {
-    return Arrays.compare(first, NAME_OFFSET, getNameEnd(first), second, NAME_OFFSET, getNameEnd(second));
+    return Arrays.compare(
+        first, NAME_OFFSET, getNameEnd(first), second, NAME_OFFSET, getNameEnd(second));
   }
 
   private static int getContentEnd(byte[] record) {
@@ -104,7 +106,8 @@ final class ObjectRecords {
   }
 
   private static int getNameEnd(byte[] record) {
-    return NAME_OFFSET + ((record[CONTENT_OFFSET] << Byte.SIZE) | (record[CONTENT_OFFSET + 1] & 0xFF));
+    return NAME_OFFSET
+        + ((record[CONTENT_OFFSET] << Byte.SIZE) | (record[CONTENT_OFFSET + 1] & 0xFF));
   }
 
   private static WireReader readAfterName(byte[] record) {

@@ -42,7 +42,8 @@ public final class ObjectTable {
 
   public void setValue(ObjectName name, byte[] value) {
     int slot = records.findSlot(name);
-    if (records.getRecord(slot) == null) { throw new IllegalStateException("cannot set the value of absent object " + name);
+    if (records.getRecord(slot) == null) {
+      throw new IllegalStateException("cannot set the value of absent object " + name);
     }
     records.replaceValue(slot, value);
     watches.recordWrite(name, value);
@@ -77,7 +78,8 @@ public final class ObjectTable {
 
   /** Returns a supplier of all present objects, which any thread may use once. */
   public Supplier<Stream<ObjectSummary>> captureSummaries() {
-    RecordCapture capture = records.captureRecords(); return () -> capture.mapRecords(ObjectRecords::createSummary).stream();
+    RecordCapture capture = records.captureRecords();
+    return () -> capture.mapRecords(ObjectRecords::createSummary).stream();
   }
 
   public void capture(SnapshotWriter snapshot) {
@@ -85,7 +87,8 @@ public final class ObjectTable {
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    for (byte[] content : snapshot.readAll(RECORD_CODEC)) { byte[] record = ObjectRecords.createRecord(content);
+    for (byte[] content : snapshot.readAll(RECORD_CODEC)) {
+      byte[] record = ObjectRecords.createRecord(content);
       records.insertRecord(record);
       bundles.countReference(ObjectRecords.decodeValidator(record), 1);
     }

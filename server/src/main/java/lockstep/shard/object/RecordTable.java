@@ -1,14 +1,10 @@
 package lockstep.shard.object;
-import java.util.ArrayList;
-import java.lang.ref.WeakReference;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +18,7 @@ final class RecordTable {
   private byte[] @Nullable [] records = new byte[MIN_CAPACITY][];
   private int[] hashes = new int[MIN_CAPACITY];
   private final List<WeakReference<RecordCapture>> captures = new ArrayList<>();
- private int size;
+  private int size;
   private long byteCount;
 
   int getSize() {
@@ -52,7 +48,9 @@ final class RecordTable {
 
   /** Overwrites the occupied {@code slot} with a record of the same name. */
   void replaceRecord(int slot, byte[] record) {
-    byteCount += ObjectRecords.getContentBytes(record) - ObjectRecords.getContentBytes(requireNonNull(records[slot]));
+    byteCount +=
+        ObjectRecords.getContentBytes(record)
+            - ObjectRecords.getContentBytes(requireNonNull(records[slot]));
     records[slot] = record;
   }
 
@@ -87,7 +85,8 @@ final class RecordTable {
       resizeTable(2 * records.length);
     }
     storeRecord(record, ObjectRecords.computeHash(record));
-    size++; byteCount += ObjectRecords.getContentBytes(record);
+    size++;
+    byteCount += ObjectRecords.getContentBytes(record);
   }
 
   /** Empties the occupied {@code slot}. Invalidates all slots. */

@@ -41,7 +41,10 @@ public final class SnapshotWriter {
     sections.add(new Section<>(codec, records));
   }
 
-  /** Returns the encoded snapshot, once. Reading it encodes one chunk at a time; it needs no closing. */
+  /**
+   * Returns the encoded snapshot, once. Reading it encodes one chunk at a time; it needs no
+   * closing.
+   */
   public InputStream openStream() {
     return new SequenceInputStream(new ChunkEncoder());
   }

@@ -43,7 +43,11 @@ public final class StateRecovery {
    * keys, its replayed effects would overwrite that write.
    */
   private static void withdrawWaitingClaims(ShardState state) {
-    for (Claim claim : state.claims.findRemoteClaims().sorted(Claim.ORDER).toList()) { if (!claim.isReleased()) { state.participant.withdrawClaim(claim.getCoordinator(), claim.getAttemptId()); } }
+    for (Claim claim : state.claims.findRemoteClaims().sorted(Claim.ORDER).toList()) {
+      if (!claim.isReleased()) {
+        state.participant.withdrawClaim(claim.getCoordinator(), claim.getAttemptId());
+      }
+    }
   }
 
   /** Applies a command that {@link Link#restart} put in the outbox of {@code source}. */

@@ -1,18 +1,14 @@
 package lockstep.shard.transaction;
-import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.LinkedHashMap;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
@@ -63,7 +59,7 @@ public final class ClaimTable {
   private final Map<Object, KeyLock> locks = new HashMap<>();
   private final Map<ClaimId, Claim> claims = new LinkedHashMap<>();
   private long releaseCount;
-  
+
   private Listener listener = Listener.NONE;
 
   public ClaimTable(int shard, ObjectTable objects, ChannelTable channels) {

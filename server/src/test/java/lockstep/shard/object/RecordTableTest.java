@@ -1,13 +1,11 @@
 package lockstep.shard.object;
-import java.io.BufferedInputStream;
-import lockstep.shard.snapshot.SnapshotWriter;
-import lockstep.shard.snapshot.SnapshotReader;
-import java.util.Arrays;
-import java.io.InputStream;
-import java.io.IOException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,13 +14,16 @@ import java.util.stream.IntStream;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
 import org.junit.jupiter.api.Test;
 
 class RecordTableTest {
   @Test
   void snapshotIgnoresWritesBeforeAndWhileItIsRead() throws IOException {
     ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
-    List<ObjectName> names = IntStream.range(0, 2000).mapToObj(index -> ObjectName.of("n" + index)).toList();
+    List<ObjectName> names =
+        IntStream.range(0, 2000).mapToObj(index -> ObjectName.of("n" + index)).toList();
     StoredObject initial = new StoredObject(ObjectKind.ATOM, createValue(100, 0), null, null);
     names.forEach(name -> table.applyWrite(new ObjectWrite.Replace(name, initial, true)));
     names.forEach(name -> table.setValue(name, createValue(90, 1)));
@@ -49,7 +50,8 @@ class RecordTableTest {
     return value;
   }
 
-  @Test void behavesLikeMapWhileGrowingAndShrinking() {
+  @Test
+  void behavesLikeMapWhileGrowingAndShrinking() {
     Random random = new Random(1);
     ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
     Map<ObjectName, Integer> expectedLengths = new HashMap<>();

@@ -1,0 +1,32 @@
+package lockstep.client.core;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the least time between two frames to a server: the round trip of a heartbeat. That never
+ * delays a caller that waits for each reply, and it saves packets when the network or the server is
+ * congested. journal/slow-networks.md has the measurements.
+ */
+final class FrameSpacing {
+  /** Below this, a timer costs more than the frames that it saves. */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private int unansweredCount;
+  private long lastHeartbeatNanos;
+  private long previousRoundTripNanos;
+
+  void handleHeartbeat(long nowNanos) {
+    unansweredCount++;
+    lastHeartbeatNanos = nowNanos;
+  }
+
+  /** Returns the interval from now on. It takes two slow round trips in a row to raise it. */
+  long handleReply(long nowNanos) {
+    long roundTripNanos = --unansweredCount > 0 ? Long.MAX_VALUE : nowNanos - lastHeartbeatNanos;
+    long intervalNanos = Math.min(roundTripNanos, previousRoundTripNanos);
+    previousRoundTripNanos = roundTripNanos;
+    return intervalNanos < MIN_INTERVAL_NANOS ? 0 : Math.min(intervalNanos, MAX_INTERVAL_NANOS);
+  }
+}
