@@ -79,3 +79,10 @@ clients that send large values at once can still exhaust a small heap.
   before they load, and repeat. The bound stays per shard.
 
 The cost of these checks per request has not been measured; the machine was too noisy.
+
+## A fragmented heap
+
+The small-heap test failed again, in three of four runs, once leaders became faster. The first guess was that followers, which
+now apply entries in batches, reported their size late. That was true and was fixed, but the test still failed. Both stack traces
+were in the doubling of the WAL's write buffer. G1 does not move values of over half a region, so a heap that is half full of them
+probably has no contiguous space for an array of several MiB. The buffer is now a list of 256 KiB chunks, and six runs of six passed.

@@ -78,7 +78,7 @@ final class ResourceGuard {
   }
 
   void handleTick() {
-    // Records that await a sync are in buffers that grow by doubling.
+    // A record that awaits a sync is in a buffer, and more are likely to be on their way.
     long heapBytes = 2 * (services.wal().getEndPosition() - services.wal().getSyncedPosition());
     long largestShardBytes = 0;
     for (ShardHost host : loops.getHosts()) {

@@ -8,7 +8,9 @@ import static lockstep.storage.WalPages.PAYLOAD_BYTES;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -102,12 +104,14 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
     }
     WalBatch batch = swapBatches();
     long position = syncedPosition;
-    byte[] bytes = batch.getBytes();
-    for (int page = 0; page < batch.getSize(); page += PAGE_BYTES) {
-      WalPages.sealPage(bytes, page, incarnation, bootCounter, position + page, position);
+    List<ByteBuffer> buffers = batch.getBuffers();
+    long bufferPosition = position;
+    for (ByteBuffer buffer : buffers) {
+      sealPages(buffer, bufferPosition, position);
+      bufferPosition += buffer.limit();
     }
     try {
-      segments.writeDurably(position, bytes, batch.getSize());
+      segments.writeDurably(position, buffers);
     } catch (IOException failure) {
       stop(failure);
       return;
@@ -124,6 +128,14 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
       }
     }
     walExecutor.execute(writeTask);
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // The buffers of a batch have no array offset.
+  private void sealPages(ByteBuffer buffer, long bufferPosition, long batchPosition) {
+    for (int page = 0; page < buffer.limit(); page += PAGE_BYTES) {
+      WalPages.sealPage(
+          buffer.array(), page, incarnation, bootCounter, bufferPosition + page, batchPosition);
+    }
   }
 
   private synchronized WalBatch swapBatches() {

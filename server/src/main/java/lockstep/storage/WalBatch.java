@@ -5,43 +5,61 @@ import static lockstep.storage.WalPages.LENGTH_BYTES;
 import static lockstep.storage.WalPages.PAGE_BYTES;
 import static lockstep.storage.WalPages.PAYLOAD_BYTES;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** The records of one write, laid out in pages. Not thread-safe. */
+/**
+ * The records of one write, laid out in pages. The pages are in chunks, because a heap with many
+ * large values may have no contiguous space for one array. Not thread-safe.
+ */
 final class WalBatch {
   /** The node delays requests long before this many bytes are waiting for the disk. */
   static final int MAX_BYTES = 1 << 30;
 
-  private static final int INITIAL_CAPACITY = 4 * PAGE_BYTES;
-  private static final int MAX_RETAINED_CAPACITY = 16 << 20;
+  private static final int CHUNK_BYTES = 64 * PAGE_BYTES;
+  private static final int MAX_RETAINED_CHUNK_COUNT = 16;
 
-  private byte[] bytes = new byte[INITIAL_CAPACITY];
+  private final List<byte[]> chunks = new ArrayList<>();
   private int size;
-
-  byte[] getBytes() {
-    return bytes;
-  }
 
   int getSize() {
     return size;
   }
 
+  /** Returns the pages, as consecutive buffers that each start at index 0 of their array. */
+  List<ByteBuffer> getBuffers() {
+    List<ByteBuffer> buffers = new ArrayList<>(1);
+    for (int offset = 0; offset < size; offset += CHUNK_BYTES) {
+      buffers.add(
+          ByteBuffer.wrap(
+              chunks.get(offset / CHUNK_BYTES), 0, Math.min(CHUNK_BYTES, size - offset)));
+    }
+    return buffers;
+  }
+
   /** Adds the first {@code length} bytes of {@code record}; returns its offset in the batch. */
   int append(byte[] record, int length) {
-    ensureCapacity(length + (length / PAYLOAD_BYTES + 2L) * HEADER_BYTES + PAGE_BYTES);
+    long requiredBytes =
+        (long) size + length + (length / PAYLOAD_BYTES + 2L) * HEADER_BYTES + 2 * PAGE_BYTES;
+    if (requiredBytes > MAX_BYTES) {
+      throw new IllegalStateException(
+          requiredBytes + " bytes wait for the WAL, above the limit of " + MAX_BYTES);
+    }
     if (getFreePageBytes() < LENGTH_BYTES) {
       padPage();
       startPage(0);
     }
     int recordOffset = size;
-    WalPages.setRecordLength(bytes, size, length);
+    WalPages.setRecordLength(getOpenChunk(), size % CHUNK_BYTES, length);
     size += LENGTH_BYTES;
     for (int copied = 0; copied < length; ) {
       if (getFreePageBytes() == 0) {
         startPage(Math.min(length - copied, PAYLOAD_BYTES));
       }
       int count = Math.min(length - copied, getFreePageBytes());
-      System.arraycopy(record, copied, bytes, size, count);
+      System.arraycopy(record, copied, getOpenChunk(), size % CHUNK_BYTES, count);
       copied += count;
       size += count;
     }
@@ -58,9 +76,13 @@ final class WalBatch {
 
   void clear() {
     size = 0;
-    if (bytes.length > MAX_RETAINED_CAPACITY) {
-      bytes = new byte[INITIAL_CAPACITY];
+    if (chunks.size() > MAX_RETAINED_CHUNK_COUNT) {
+      chunks.subList(MAX_RETAINED_CHUNK_COUNT, chunks.size()).clear();
     }
+  }
+
+  private byte[] getOpenChunk() {
+    return chunks.get(size / CHUNK_BYTES);
   }
 
   private int getFreePageBytes() {
@@ -68,25 +90,18 @@ final class WalBatch {
   }
 
   private void startPage(int continuationBytes) {
-    WalPages.setContinuationBytes(bytes, size, continuationBytes);
+    if (size / CHUNK_BYTES == chunks.size()) {
+      chunks.add(new byte[CHUNK_BYTES]);
+    }
+    WalPages.setContinuationBytes(getOpenChunk(), size % CHUNK_BYTES, continuationBytes);
     size += HEADER_BYTES;
   }
 
   private void padPage() {
-    int end = size + getFreePageBytes();
-    Arrays.fill(bytes, size, end, (byte) 0);
-    size = end;
-  }
-
-  private void ensureCapacity(long extraBytes) {
-    long required = WalPages.roundUp(size + extraBytes);
-    if (required > MAX_BYTES) {
-      throw new IllegalStateException(
-          required + " bytes wait for the WAL, above the limit of " + MAX_BYTES);
-    }
-    if (required > bytes.length) {
-      bytes =
-          Arrays.copyOf(bytes, (int) Math.min(MAX_BYTES, Math.max(required, 2L * bytes.length)));
+    int freeBytes = getFreePageBytes();
+    if (freeBytes > 0) {
+      Arrays.fill(getOpenChunk(), size % CHUNK_BYTES, size % CHUNK_BYTES + freeBytes, (byte) 0);
+      size += freeBytes;
     }
   }
 }

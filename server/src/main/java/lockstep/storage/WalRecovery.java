@@ -5,6 +5,8 @@ import static lockstep.storage.WalPages.LENGTH_BYTES;
 import static lockstep.storage.WalPages.PAGE_BYTES;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import lockstep.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,7 @@ final class WalRecovery {
     if (tailCopyFile.exists()) {
       TailCopy copy = tailCopyFile.readOriginal();
       if (copy.position() >= segments.getStartPosition()) {
-        segments.writeDurably(copy.position(), copy.pages(), copy.pages().length);
+        segments.writeDurably(copy.position(), List.of(ByteBuffer.wrap(copy.pages())));
       }
       disk.deleteFile(tailCopyFile.name());
     }
@@ -169,7 +171,7 @@ final class WalRecovery {
     byte[] pages = new byte[Math.toIntExact(endPosition - recordedSyncedPosition)];
     segments.read(recordedSyncedPosition, pages, pages.length);
     tailCopyFile.write(new TailCopy(recordedSyncedPosition, pages));
-    segments.writeDurably(recordedSyncedPosition, pages, pages.length);
+    segments.writeDurably(recordedSyncedPosition, List.of(ByteBuffer.wrap(pages)));
     disk.deleteFile(tailCopyFile.name());
   }
 }

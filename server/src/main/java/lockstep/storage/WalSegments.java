@@ -308,19 +308,26 @@ final class WalSegments implements Closeable {
     }
   }
 
-  /** Writes the first {@code length} bytes of {@code source} at {@code position}, and syncs. */
-  void writeDurably(long position, byte[] source, int length) throws IOException {
-    if (position + length > getCapacityPosition()) {
-      ensureCapacity(position + length);
+  /** Writes {@code buffers} consecutively from {@code startPosition}, and syncs. */
+  void writeDurably(long startPosition, List<ByteBuffer> buffers) throws IOException {
+    long endPosition = startPosition;
+    for (ByteBuffer buffer : buffers) {
+      endPosition += buffer.remaining();
     }
-    for (int offset = 0; offset < length; ) {
-      Segment segment = findSegment(position + offset);
-      int count = getTransferBytes(segment, position + offset, length - offset);
-      long fileOffset = position + offset - segment.startPosition();
-      segment.file().write(fileOffset, ByteBuffer.wrap(source, offset, count));
-      offset += count;
-      if (offset == length || position + offset == segment.endPosition()) {
-        segment.file().sync();
+    if (endPosition > getCapacityPosition()) {
+      ensureCapacity(endPosition);
+    }
+    long position = startPosition;
+    for (ByteBuffer buffer : buffers) {
+      for (int offset = 0; offset < buffer.limit(); ) {
+        Segment segment = findSegment(position);
+        int count = getTransferBytes(segment, position, buffer.limit() - offset);
+        segment.file().write(position - segment.startPosition(), buffer.slice(offset, count));
+        offset += count;
+        position += count;
+        if (position == endPosition || position == segment.endPosition()) {
+          segment.file().sync();
+        }
       }
     }
   }
