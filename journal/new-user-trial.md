@@ -8,7 +8,7 @@ request (book all seats or none, create an outcome atom, update the statistics, 
 statistics. It set up three servers with `server` and `init`, and killed one server and one worker under load.
 
 The program worked on its first run. All 4,000 requests had exactly one outcome, no seat was booked twice, the seats
-agreed with the outcomes, and the watch got 4,000 events. The trial then tried 45 forms, most of them likely mistakes.
+agreed with the outcomes, and the watch got 4,000 events. The trial then tried about 45 forms, most of them likely mistakes.
 
 ## Stumbles
 

@@ -43,7 +43,7 @@ values it doubles or triples the collector's pauses, which is the tail that the 
 ## What went wrong
 
 - The first comparison used `bench features` on a shared machine. Runs of one variant differed by a factor of three, so
-  it showed nothing. The gain from end to end is unmeasured; the evaluator is a fifth to a third of the servers' CPU
+  it showed nothing. The gain from end to end is unmeasured; the evaluator is a sixth to a third of the servers' CPU
   time for these swaps.
 - The hot 1 MiB row gains less than expected, and unevenly: 2,500 to 4,500 µs in further runs. A profile confirmed that
   the cache hits and that encoding takes the time. The cause of the variation is unknown; the memory layout of the
