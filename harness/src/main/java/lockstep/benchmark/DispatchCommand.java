@@ -40,8 +40,20 @@ final class DispatchCommand extends WorkloadCommand {
       description = "Unacknowledged tasks, closed loop: finds the highest sustained rate.")
   @Nullable Integer inFlightCount;
 
-  @Option(names = "--channels", paramLabel = "N", description = "Chosen by Zipf(0.99) (default 1).")
+  @Option(names = "--channels", paramLabel = "N", description = "Task channels (default 1).")
   int channelCount = 1;
+
+  @Option(
+      names = "--channel-exponent",
+      paramLabel = "S",
+      description = "Channels are chosen by Zipf(S); 0 is uniform (default 0.99).")
+  double channelExponent = DispatchSettings.Mix.DEFAULT.channelExponent();
+
+  @Option(
+      names = "--counted-share",
+      paramLabel = "F",
+      description = "Fraction of the tasks that swap the counter (default 2/3).")
+  double countedShare = DispatchSettings.Mix.DEFAULT.countedShare();
 
   @Option(names = "--buffer", paramLabel = "N", description = "Channel size (default 1,000,000).")
   int bufferSize = 1_000_000;
@@ -85,6 +97,9 @@ final class DispatchCommand extends WorkloadCommand {
     requireOption(scale >= 0.0001 && scale <= 100, "--scale must be 0.0001 to 100");
     requireOption(
         channelCount >= 1 && bufferSize >= 1, "--channels and --buffer must be at least 1");
+    requireOption(
+        channelExponent >= 0 && channelExponent <= 10, "--channel-exponent must be 0 to 10");
+    requireOption(countedShare >= 0 && countedShare <= 1, "--counted-share must be 0 to 1");
     requireOption(handlerMillis >= 0, "--handler-ms must not be negative");
     requireOption(concurrency == null || concurrency >= 1, "--concurrency must be at least 1");
     requireOption(workerProcessCount >= 1, "--worker-processes must be at least 1");
@@ -130,6 +145,7 @@ final class DispatchCommand extends WorkloadCommand {
             (int) Math.round(DispatchSettings.FULL_PARCEL_COUNT * scale),
             (int) Math.round(DispatchSettings.FULL_DEPOT_COUNT * scale),
             channelCount,
+            new DispatchSettings.Mix(channelExponent, countedShare),
             bufferSize,
             workerProcessCount,
             Objects.requireNonNull(concurrency),

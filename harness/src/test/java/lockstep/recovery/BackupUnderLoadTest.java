@@ -73,6 +73,7 @@ class BackupUnderLoadTest {
               (int) (1_800_000 * SCALE),
               (int) (50_000 * SCALE),
               1,
+              DispatchSettings.Mix.DEFAULT,
               BUFFER_SIZE,
               1,
               1,

@@ -66,7 +66,7 @@ public final class DispatchPlan {
     queueLength =
         Math.max(
             settings.parcelCount() / 10, (int) Math.ceil(lifetimeTaskCount / TASKS_PER_TURNOVER));
-    channels = new ZipfDistribution(settings.channelCount(), 0.99);
+    channels = new ZipfDistribution(settings.channelCount(), settings.mix().channelExponent());
     drivers = new ZipfDistribution(settings.driverCount(), 0.8);
     depots = new ZipfDistribution(settings.depotCount(), 0.99);
   }
@@ -137,7 +137,7 @@ public final class DispatchPlan {
         1 + random.nextInt(2000),
         random.nextInt(10) == 0 ? createTransfer(random) : null,
         id % TASKS_PER_TURNOVER == 0 ? createTurnover(id / TASKS_PER_TURNOVER) : null,
-        id % 3 != 0);
+        settings.mix().isCounted(id));
   }
 
   private Task.Transfer createTransfer(SplittableRandom random) {

@@ -17,6 +17,7 @@ public record DispatchSettings(
     int parcelCount,
     int depotCount,
     int channelCount,
+    Mix mix,
     int bufferSize,
     int workerProcessCount,
     int concurrency,
@@ -26,6 +27,21 @@ public record DispatchSettings(
   public static final int FULL_DRIVER_COUNT = 200_000;
   public static final int FULL_PARCEL_COUNT = 1_800_000;
   public static final int FULL_DEPOT_COUNT = 50_000;
+
+  /**
+   * How the tasks differ.
+   *
+   * @param channelExponent exponent of the Zipf distribution of channels; 0 is uniform
+   * @param countedShare fraction of the tasks that swap the counter
+   */
+  public record Mix(double channelExponent, double countedShare) {
+    public static final Mix DEFAULT = new Mix(0.99, 2.0 / 3);
+
+    /** Spaces the counted tasks evenly. */
+    boolean isCounted(int taskId) {
+      return (long) ((taskId + 1L) * countedShare) > (long) (taskId * countedShare);
+    }
+  }
 
   /** How a worker applies a task. */
   public enum Mode {

@@ -109,7 +109,7 @@ public final class MembershipScenario implements Scenario {
             /* driverCount= */ settings.selectSize(500, 200_000),
             /* parcelCount= */ settings.selectSize(4500, 1_800_000),
             /* depotCount= */ settings.selectSize(200, 50_000),
-            /* channelCount= */ 1,
+            /* channelCount= */ 1, DispatchSettings.Mix.DEFAULT,
             CHANNEL_SIZE,
             /* workerProcessCount= */ settings.selectSize(1, 2),
             /* concurrency= */ Math.max(4, (int) load.rate() / 50),

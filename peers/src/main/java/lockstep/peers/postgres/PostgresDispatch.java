@@ -89,7 +89,7 @@ public final class PostgresDispatch implements Peer {
         (int) Math.round(DispatchSettings.FULL_DRIVER_COUNT * scale),
         (int) Math.round(DispatchSettings.FULL_PARCEL_COUNT * scale),
         (int) Math.round(DispatchSettings.FULL_DEPOT_COUNT * scale),
-        /* channelCount= */ 1,
+        /* channelCount= */ 1, DispatchSettings.Mix.DEFAULT,
         /* bufferSize= */ 0,
         /* workerProcessCount= */ 0,
         /* concurrency= */ 0,
