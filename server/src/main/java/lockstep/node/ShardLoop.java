@@ -53,6 +53,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   private final Random random;
   private final PeerLane<ReplicaMessage> lane;
   private final LogWriter logWriter;
+  private final ClientBroadcaster broadcaster;
   private final Activity activity = new Activity();
   private final CommitLatencyEstimator commitLatency =
       new CommitLatencyEstimator(activity.getCommitLatencies());
@@ -81,6 +82,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     random = new Random(environment.random().nextLong());
     logWriter = new LogWriter(services.wal(), services.directory().getDescriptor().shardCount());
     lane = new PeerLane<>(eventLoop, environment.network(), index + 1, services.directory(), this);
+    broadcaster = new ClientBroadcaster(services.directory().getOwnNodeId(), this::sendToAllClients);
     environment.shardLoops().forEach(loop -> mailboxes.add(new ArrayList<>()));
     nextRebalanceNanos = readClock();
   }
@@ -159,6 +161,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     eventLoop.setPollInterval(
         Math.min(getCommitLatencyNanos() / POLLS_PER_COMMIT, MAX_POLL_INTERVAL_NANOS));
     lane.refreshConnections();
+    lane.spaceFrames(getCommitLatencyNanos());
     hosts.forEach(ShardHost::handleTick);
     schedule(services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT, this::handleTick);
   }
@@ -188,7 +191,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   void handleRoute(Route route) {
     if (node.getOwner(route.shard()) == this) {
       node.getHost(route.shard()).handleRoute();
-      broadcastToClients(new ServerMessage.RouteChanged(route.toShardRoute()));
+      broadcaster.pushRoute(route);
     }
     if (route.leader() != null) {
       hosts.forEach(host -> host.handleLinkReset(route.shard()));
@@ -203,7 +206,11 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   }
 
   @Override
-  public void broadcastToClients(ServerMessage message) {
+  public void broadcastToClients(ServerMessage.BusyKeys message) {
+    broadcaster.pushBusyKeys(message, node.getClients().getClients().size(), nowNanos);
+  }
+
+  private void sendToAllClients(ServerMessage message) {
     node.getClients().getClients().forEach(client -> client.send(this, message));
   }
 

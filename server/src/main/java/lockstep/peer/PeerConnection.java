@@ -64,6 +64,12 @@ public final class PeerConnection<M> implements ConnectionHandler {
     }
   }
 
+  void setMinFrameInterval(long nanos) {
+    if (sender != null) {
+      sender.setMinFrameInterval(nanos);
+    }
+  }
+
   /** Closes the connection if the peer has stopped reading from it. */
   public void closeIfOverloaded() {
     if (connection != null && isOverloaded(connection)) {

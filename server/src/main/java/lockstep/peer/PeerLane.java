@@ -2,6 +2,7 @@ package lockstep.peer;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.time.Duration;
 import java.util.function.Consumer;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.transport.Connection;
@@ -21,6 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerLane<M> {
   private static final Codec<Boot> BOOT_CODEC = Codec.of(Boot.class);
+
+  /** The frames per second, over all peers, that {@link #spaceFrames} aims for. */
+  private static final long TARGET_FRAME_RATE = 2500;
+
+  /** A commit takes two frames, whose spacing then adds at most half to its latency. */
+  private static final int MIN_FRAMES_PER_COMMIT = 4;
+
+  /** Below this, the pacing of the loop's polls already merges the frames. */
+  private static final long MIN_FRAME_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
   /** The loop's side of the lane. */
   public interface Host<M> {
@@ -83,6 +93,25 @@ public final class PeerLane<M> {
   /** Reports that a connection of {@link #addAccepted} has closed. */
   public void removeAccepted(Connection connection) {
     acceptedByNode.values().removeIf(accepted -> accepted.connection().equals(connection));
+  }
+
+  /**
+   * Sets the least time between two frames to a peer. Transactions send to every peer, so without
+   * it a node's packet rate grows with the cluster. Only slow commits, which are a sign of a
+   * congested network, enable it. journal/scaling.md has the measurements.
+   */
+  public void spaceFrames(long commitLatencyNanos) {
+    long intervalNanos =
+        Math.min(
+            commitLatencyNanos / MIN_FRAMES_PER_COMMIT,
+            outbounds.size() * 1_000_000_000L / TARGET_FRAME_RATE);
+    long effectiveNanos = intervalNanos < MIN_FRAME_INTERVAL_NANOS ? 0 : intervalNanos;
+    for (Outbound outbound : outbounds.values()) {
+      outbound.connection.setMinFrameInterval(effectiveNanos);
+    }
+    for (Accepted<M> accepted : acceptedByNode.values()) {
+      accepted.sender().setMinFrameInterval(effectiveNanos);
+    }
   }
 
   /** Closes outdated connections and opens missing ones. */

@@ -72,7 +72,8 @@ public interface ReplicaContext {
 
   void sendToClient(ClientEndpoint client, ServerMessage message);
 
-  void broadcastToClients(ServerMessage message);
+  /** Pushes {@code message} to the clients of the node, unless that exceeds a rate limit. */
+  void broadcastToClients(ServerMessage.BusyKeys message);
 
   /** Announces {@code route} to all nodes and clients. */
   void publishRoute(Route route);

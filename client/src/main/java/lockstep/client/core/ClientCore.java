@@ -214,8 +214,9 @@ public final class ClientCore {
   private void handleHeartbeatInterval() {
     if (!isClosed) {
       loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::handleHeartbeatInterval);
-      router.pool.sendHeartbeats();
+      // In this order, the releases share the frames of the heartbeats.
       router.forEachSession(Session::releaseIfIdle);
+      router.pool.sendHeartbeats();
     }
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What servers said about busy keys. A load halves with age until it is forgotten. */
 final class KeyLoads {
-  private static final int MAX_KEY_COUNT = 4096;
+  private static final int MAX_KEY_COUNT = 8192;
   private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A load falls to 0 no faster than this, because a new leader starts counting from 0. */
