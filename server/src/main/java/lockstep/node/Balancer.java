@@ -29,6 +29,7 @@ import lockstep.transport.EventLoop;
  */
 final class Balancer {
   private static final int ROUNDS_PER_LOAD_REPORT = 4;
+  private static final int FAILURE_TIMEOUTS_UNTIL_DOWN = 4;
   private static final double LOAD_SMOOTHING = 0.3;
 
   private final EventLoop loop;
@@ -161,6 +162,8 @@ final class Balancer {
     if (node.state() == NodeState.DRAINING
         || (peer != null && peer.isDownFor(replacementDelayNanos, nowNanos))) {
       health = Health.LEAVING;
+    } else if (peer != null && peer.isDownFor(FAILURE_TIMEOUTS_UNTIL_DOWN * services.timeouts().failureNanos(), nowNanos)) {
+      health = Health.DOWN;
     } else if (peer != null) {
       health = peer.isHealthyFor(settlingNanos, nowNanos) ? Health.HEALTHY : Health.UNSTABLE;
     } else {

@@ -147,6 +147,24 @@ class PlannerTest {
   }
 
   @Test
+  void relievesTheSuccessorOfABusyShardWhileItsFirstLeaderIsDown() {
+    createCluster(5, 5);
+    setHealth(0, Health.DOWN);
+    assertThat(LeaderPlanner.planChange(nodes, routes, loads)).isNull();
+
+    Collections.fill(loads, 2000.0);
+    loads.set(0, 100_000.0);
+    runUntilSettled();
+    List<Integer> leaders =
+        routes.stream()
+            .map(route -> route.membership().getVoters())
+            .map(voters -> voters.get(voters.get(0).nodeId() == 0 ? 1 : 0).nodeId())
+            .toList();
+    assertThat(Collections.frequency(leaders, leaders.get(0))).isLessThan(4);
+    assertThat(addedReplicaCount).isZero();
+  }
+
+  @Test
   void relievesTheLeaderOfABusyShard() {
     createCluster(3, 3);
     Collections.fill(loads, 2000.0);
