@@ -28,7 +28,9 @@ public sealed interface ServerMessage {
   @Tag(1)
   record ClusterView(List<NodeAddress> nodes, List<ShardRoute> routes) implements ServerMessage {}
 
-  /** Pushed to every client when this node starts or stops leading a shard, or changes its replicas. */
+  /**
+   * Pushed to every client when this node starts or stops leading a shard, or changes its replicas.
+   */
   @Tag(2)
   record RouteChanged(ShardRoute route) implements ServerMessage {}
 

@@ -45,7 +45,8 @@ public final class LeaderPlanner {
     double baseWeight = Math.max(SIGNIFICANT_LOAD, totalLoad / 4) / routes.size();
     for (Route route : routes) {
       double weight = baseWeight + loads.get(route.shard());
-      nodeWeights.computeIfPresent(getPreferredNode(route, downNodeIds), (nodeId, sum) -> sum + weight);
+      nodeWeights.computeIfPresent(
+          getPreferredNode(route, downNodeIds), (nodeId, sum) -> sum + weight);
     }
     double meanWeight = (totalLoad + baseWeight * routes.size()) / nodeWeights.size();
     PlacementChange best = null;
@@ -77,6 +78,10 @@ public final class LeaderPlanner {
   /** Returns the first voter that is not down, to which the shard's leader hands over. */
   private static int getPreferredNode(Route route, Set<Integer> downNodeIds) {
     List<Member> voters = route.membership().getVoters();
-    return voters.stream().filter(voter -> !downNodeIds.contains(voter.nodeId())).findFirst().orElse(voters.get(0)).nodeId();
+    return voters.stream()
+        .filter(voter -> !downNodeIds.contains(voter.nodeId()))
+        .findFirst()
+        .orElse(voters.get(0))
+        .nodeId();
   }
 }

@@ -7,10 +7,14 @@ public record NodeCondition(int nodeId, String zone, Health health) {
     /** Can take replicas. */
     HEALTHY,
 
-    /** Just failed, degraded or just restarted. It keeps its replicas, and balancing waits for it. */
+    /**
+     * Just failed, degraded or just restarted. It keeps its replicas, and balancing waits for it.
+     */
     UNSTABLE,
 
-    /** Down for several failure timeouts. It keeps its replicas; leaders are balanced without it. */
+    /**
+     * Down for several failure timeouts. It keeps its replicas; leaders are balanced without it.
+     */
     DOWN,
 
     /** Draining, or down for so long that its replicas are rebuilt elsewhere. */

@@ -49,7 +49,8 @@ public final class ReplicaPlanner {
       }
     }
     settled.stream().filter(planner::needsRepair).forEach(planner::startMove);
-    if (nodes.stream().noneMatch(node -> node.health() == Health.UNSTABLE || node.health() == Health.DOWN)) {
+    if (nodes.stream()
+        .noneMatch(node -> node.health() == Health.UNSTABLE || node.health() == Health.DOWN)) {
       settled.stream().filter(route -> !planner.needsRepair(route)).forEach(planner::startMove);
     }
     return planner.changes;

@@ -162,7 +162,9 @@ final class Balancer {
     if (node.state() == NodeState.DRAINING
         || (peer != null && peer.isDownFor(replacementDelayNanos, nowNanos))) {
       health = Health.LEAVING;
-    } else if (peer != null && peer.isDownFor(FAILURE_TIMEOUTS_UNTIL_DOWN * services.timeouts().failureNanos(), nowNanos)) {
+    } else if (peer != null
+        && peer.isDownFor(
+            FAILURE_TIMEOUTS_UNTIL_DOWN * services.timeouts().failureNanos(), nowNanos)) {
       health = Health.DOWN;
     } else if (peer != null) {
       health = peer.isHealthyFor(settlingNanos, nowNanos) ? Health.HEALTHY : Health.UNSTABLE;

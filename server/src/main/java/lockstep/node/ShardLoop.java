@@ -82,7 +82,8 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     random = new Random(environment.random().nextLong());
     logWriter = new LogWriter(services.wal(), services.directory().getDescriptor().shardCount());
     lane = new PeerLane<>(eventLoop, environment.network(), index + 1, services.directory(), this);
-    broadcaster = new ClientBroadcaster(services.directory().getOwnNodeId(), this::sendToAllClients);
+    broadcaster =
+        new ClientBroadcaster(services.directory().getOwnNodeId(), this::sendToAllClients);
     environment.shardLoops().forEach(loop -> mailboxes.add(new ArrayList<>()));
     nextRebalanceNanos = readClock();
   }

@@ -23,7 +23,8 @@ class ClientBroadcasterTest {
   @Test
   void pushesOnlyTheRoutesThatStartOrEndItsOwnLeadership() {
     List<Route> routes =
-        List.of(createRoute(1, 0), createRoute(2, OWN_NODE_ID), createRoute(3, 2), createRoute(4, 0));
+        List.of(
+            createRoute(1, 0), createRoute(2, OWN_NODE_ID), createRoute(3, 2), createRoute(4, 0));
     routes.forEach(broadcaster::pushRoute);
     assertThat(sent)
         .containsExactly(

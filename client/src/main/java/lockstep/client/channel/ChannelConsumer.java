@@ -101,10 +101,12 @@ public final class ChannelConsumer implements Closeable {
             () -> processor.process(taken, executor, verdict -> finish(taken, verdict)));
       }
     }
-    int expectedTakeCount =
-        options.concurrency() + options.prefetch() - prefetched.size() - runningCount;
-    // Each refill is a logged request, so it waits until half of the demand has been used.
-    boolean isRefillDue = 2 * takes.size() <= expectedTakeCount;
+    int capacity = options.concurrency() + options.prefetch();
+    int expectedTakeCount = capacity - prefetched.size() - runningCount;
+    // Each refill is a logged request, so it waits until half of the demand has been used. A small
+    // one waits for all of it, which limits a backlogged consumer to one refill per round trip.
+    int refillCount = expectedTakeCount - takes.size();
+    boolean isRefillDue = takes.isEmpty() || refillCount >= Math.max(takes.size(), capacity / 4);
     while (isRefillDue
         && !isStopping
         && !isDrained

@@ -11,7 +11,7 @@ final class FrameSpacing {
   /** Below this, a timer costs more than the frames that it saves. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private int unansweredCount;
   private long lastHeartbeatNanos;

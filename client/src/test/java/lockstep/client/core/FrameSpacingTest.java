@@ -18,6 +18,6 @@ class FrameSpacingTest {
                   return spacing.handleReply(TimeUnit.MILLISECONDS.toNanos(roundTripMillis));
                 });
     assertThat(intervals.map(TimeUnit.NANOSECONDS::toMillis).toArray())
-        .containsExactly(0, 0, 0, 0, 5, 5, 10, 0);
+        .containsExactly(0, 0, 0, 0, 5, 5, 20, 0);
   }
 }

@@ -17,7 +17,19 @@ class DispatchAuditTest {
   private final DispatchPlan plan =
       new DispatchPlan(
           7,
-          new DispatchSettings(Mode.TRANSACTION, 20, 100, 5, 1, DispatchSettings.Mix.DEFAULT, 1, 1, 1, 0, null, List.of()),
+          new DispatchSettings(
+              Mode.TRANSACTION,
+              20,
+              100,
+              5,
+              1,
+              DispatchSettings.Mix.DEFAULT,
+              1,
+              1,
+              1,
+              0,
+              null,
+              List.of()),
           new LoadSettings(10, 1, 4, 0, 100_000_000, null));
   private final List<Task> tasks =
       IntStream.range(0, plan.getTaskCount()).mapToObj(plan::createTask).toList();
