@@ -1,0 +1,90 @@
+# Scaling to many machines
+
+## Problem
+
+Throughput should stay within 80% of linear from 5 servers to 30, and reach 300,000 tasks/s on at most 60. Neither is met.
+The hardware is that of docs/scaling.md. Every run was made once, several ran side by side, and none was alternated with its
+baseline, so differences below about 25% are within the noise.
+
+## Runs
+
+Rates are in thousands a second. "~" marks an estimate from one load machine's progress; those runs were stopped without an
+audit. All others passed it. Dispatch runs have uniform channels (4 per server, or 2 in the last three rows), and no counter
+unless they have 4,000 clients. The builds are cumulative:
+
+- **0**: before this work.
+- **1**: restricted pushes to clients, spaced frames to peers, releases in the heartbeat's frame, 8,192 key loads per client.
+- **2**: leaders are balanced while a node is down.
+- **3**: one demand refill per round trip under a backlog; a client's frames up to 20 ms apart, not 10.
+
+| Build | Servers | Shards | Clients | Offered | Completed | Note |
+|---|---|---|---|---|---|---|
+| 0 | 5 | 40 | 400 | 45 | 44.3 | |
+| 0 | 30 | 240 | 2,400 | 270 | ~31, then ~9 | Collapsed during the ramp |
+| 0 | 30 | 120 | 400 | 200 | ~86, then ~58 | Up to 45 false failure detections per node |
+| 1 | 30 | 120 | 2,400 | 130 | ~45 | At most 4 false detections per node. ~90 once the puts had ended |
+| 2 | 30 | 120 | 2,400 | 80 | 71.1 | Rose from ~35 to ~78 over a minute |
+| 3 | 5 | 20 | 400 | 50 | ~50 | Stopped by mistake before its audit ended |
+| 3 | 5 | 20 | 400 | 58 | 43.3 | |
+| 3 | 15 | 60 | 1,200 | 75 | 75.2 | p50 1.3 s, p99 8 s |
+| 3 | 30 | 120 | 2,400 | 95 | 62.9 | ~61 by the estimate; ~96 once the puts had ended |
+| 3, half-life 60 s | 30 | 120 | 2,400 | 95 | ~73 | One virtual machine was lost at an unknown time |
+| 3 | 60 | 240 | 4,000 | ramp to 300 | ~39, then ~5 | 120 channels. Collapsed during the ramp |
+| 3 | 20 | 80 | 4,000 | 55 | ~21, rising to ~45 | With a power loss |
+| 3 | 15 | 60 | 4,000 | 40 | 40.1 | With a power loss; 8,202 late tasks |
+
+Uniform transfers, in a closed loop with 72 clients per 5 servers:
+
+| Build | Servers | In flight | Completed | p50 |
+|---|---|---|---|---|
+| 1 | 5 | 16,384 | 138 | 88 ms |
+| 3 | 15 | 49,152 | 297 | 152 ms |
+| 1 | 30 | 98,304 | 440 | 203 ms |
+| 1 | 30 | 24,576 | 212 | 110 ms |
+
+The last two rows suggest that 30 servers were still limited by latency; more in flight was not tried.
+
+400 clients on 60 machines, 5 servers, one channel, 30,000/s, with a power loss of the channel's leader:
+
+| Build | Rate after the loss | Latest task |
+|---|---|---|
+| 1 | 17 to 22, until the puts ended | 12.7 s |
+| 2 | 2 to 16 for 25 s, then 27. The new leader's machine lost 19% to steal | 23.3 s |
+| 3 | 22 for 5 s, then 27 to 32 | 3.2 s |
+
+Nine servers on 10 shared cores of one machine, with one killed, passed the audit twice: build 0 at 3,000/s beside other work
+(12,133 late tasks), and build 3 at 2,000/s (none).
+
+## Changes
+
+The gains of the changes within one build were not measured apart.
+
+- **Route pushes.** Every node pushed every route to every client: 72,000 packets per change with 30 servers and 2,400 clients,
+  and as many TCP acknowledgements. Collapsed servers sent 20,000 tiny frames a second to clients. The congestion caused false
+  elections, which are more route changes. Now only the old and the new leader push. Pushes of busy keys are rate limited for the
+  same reason; they were not shown to be part of the collapse.
+- **Frames to peers.** Each loop sends link messages to every peer. `PeerLane.spaceFrames` took a server's frames to peers
+  from about 20,000/s to 7,000–12,000/s. It is off below a commit latency of 8 ms and with fewer than 5 peers.
+- **Balancing while a node is down.** The planner waited for the lost node, so the channel's new leader kept its other shards. It now
+  sheds them. This alone did not help in its one run, where moves were complete only after 22 s. The probable cause is that
+  each false failure detection pauses the planner for 5 s.
+- **Demand under a backlog.** Demand is met at once, so "half has been used" was nearly always true. The channel's leader received
+  27,000 frames a second. A backlog thus lowered the capacity that had to drain it. With build 3 it received 19,000 at a higher rate.
+
+## Wrong guesses
+
+- Packets between peers were the main suspect. Packets to and from clients mattered more.
+- Overload was meant to measure capacity. Puts are cheap and never refused, so they take the network from the workers, and a
+  higher offer completes less. The 30-server figure therefore understates the highest rate that would hold, which was not found.
+- Link acknowledgements at 240 shards and the number of sessions were suspects, but neither was prominent in a profile.
+- `simulate contention` with 1,800 clients and 25 ms commits printed nothing in 4 minutes.
+
+## Open
+
+- **Clients learn hot keys too slowly.** With thousands of clients each one rarely hears from a shard, and a load expires in 10 s.
+  A misrouted transaction takes a hot key's lock for itself. This would explain why rates rise for a minute or more. A half-life
+  of 60 s gained 20% in one run. It was not adopted, because its cost when the hot keys change is unmeasured.
+- **The common coordinator.** At 45,000 to 60,000/s one loop was 49% to 69% busy, against about 20% for the other loops of its node. It is
+  probably the coordinator of contended keys, and would saturate near 100,000/s.
+- **The mesh of connections.** 4,000 clients cost an idle server 9,600 incoming packets a second. Linear scaling on this network
+  needs clients that talk to a few servers, which forward in batches. That adds a hop, and was not built.
