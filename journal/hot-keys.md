@@ -75,7 +75,7 @@ the decay, and a client lets a load fall only gradually. The first is probably w
 With the push, a cold start at 10,000 dispatches/s has one slow second (p99 178 ms). The hub pattern's first second has a p99 of
 640 ms, because transactions that were misrouted to 63 coordinators take turns.
 
-## Tried and removed: one common coordinator
+## One common coordinator
 
 Commit 2c90a30 sends hot transactions to one fixed shard, so that they all share its locks.
 
@@ -87,7 +87,7 @@ Commit 2c90a30 sends hot transactions to one fixed shard, so that they all share
 
 It is the best design for Zipf transfers on a slow network, and gains little for the main job. It puts a large share of the
 evaluation on one event loop, which virtual time does not charge for, and makes transactions depend on a shard that holds none of
-their keys. A version that starts only when a key is congested may be worth building.
+their keys. It was removed, and came back for contended keys only; see `slow-networks.md`.
 
 ## Remaining limit
 

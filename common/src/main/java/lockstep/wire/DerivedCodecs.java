@@ -45,7 +45,7 @@ final class DerivedCodecs {
     } else if (type.isEnum()) {
       return createEnumCodec(type);
     } else if (type.isRecord()) {
-      return new RecordCodec(type);
+      return RecordCodec.create(type);
     } else if (type.isSealed()) {
       return new SealedCodec(type);
     }
@@ -72,19 +72,12 @@ final class DerivedCodecs {
 
   private static <T> Codec<Object> createCodec(
       BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder) {
-    return new Codec<>() {
-      @Override
-      @SuppressWarnings("unchecked")
-      public void write(WireWriter writer, Object value) {
-        encoder.accept(writer, (T) value);
-      }
+    return new FunctionCodec<>(encoder, decoder); }
 
-      @Override
-      public Object read(WireReader reader) {
-        return decoder.apply(reader);
-      }
-    };
-  }
+ private record FunctionCodec<T>(BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder) implements Codec<Object> {
+ @Override @SuppressWarnings("unchecked") public void write(WireWriter writer, Object value) { encoder.accept(writer, (T) value); }
+
+ @Override public Object read(WireReader reader) { return decoder.apply(reader); } }
 
   private record ListCodec(Codec<Object> elementCodec) implements Codec<Object> {
     @Override
