@@ -1,11 +1,13 @@
 (ns lockstep.benchmark.dispatch-worker
   "Runs the example application, and records each step for the audit."
-  (:require [dispatch.core :as dispatch]
+  (:require [dispatch.async :as async]
+            [dispatch.core :as dispatch]
             [dispatch.steps :as steps]
             [lockstep.async :as lsa]
             [lockstep.benchmark.dispatch-producer :as producer]
             [lockstep.core :as ls])
-  (:import (lockstep.benchmark.dispatch AttemptLog DispatchSettings)
+  (:import (java.util.concurrent CompletableFuture)
+           (lockstep.benchmark.dispatch AttemptLog DispatchSettings)
            (lockstep.benchmark.measurement RunClock)))
 
 (set! *warn-on-reflection* true)
@@ -39,22 +41,42 @@
       (Thread/sleep millis)
       (- (RunClock/readEpochMicros) start))))
 
+(defn- record-acknowledgement [^AttemptLog log attempt task sleep-micros driver]
+  (.recordAcknowledgement log attempt (RunClock/readEpochMicros) sleep-micros
+                          (:version driver 0) (= (:parcel task) (:parcel driver)))
+  (when (:counted? task)
+    (.recordCounterSwapSent log attempt)))
+
+(defn- record-count [^AttemptLog log attempt task]
+  (when (:counted? task)
+    (.recordCounterSwapAcknowledged log attempt)))
+
+(defn- create-blocking-handler [tasks counter ^DispatchSettings settings ^AttemptLog log]
+  (let [dispatch! (select-dispatch-function settings)]
+    (fn [task]
+      (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))
+            sleep-micros (sleep (.handlerMillis settings))]
+        (record-acknowledgement log attempt task sleep-micros (dispatch! tasks task))
+        (dispatch/count-task! counter task)
+        (record-count log attempt task)))))
+
+(defn- create-async-handler [tasks counter ^AttemptLog log]
+  (fn [task]
+    (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))]
+      (-> (async/dispatch! tasks task)
+          (async/compose (fn [driver]
+                           (record-acknowledgement log attempt task 0 driver)
+                           (async/count-task! counter task)))
+          (async/compose (fn [_]
+                           (CompletableFuture/completedFuture (record-count log attempt task))))))))
+
 (defn start-consumer
   "Dispatches the tasks on `channel-name` until the returned consumer is closed."
-  [client prefix channel-name ^DispatchSettings settings ^AttemptLog log]
+  [client prefix channel-name ^DispatchSettings settings log]
   (let [tasks (lsa/chan client channel-name (long (.bufferSize settings)))
-        counter (producer/get-counter client prefix)
-        dispatch! (select-dispatch-function settings)]
-    (lsa/consume
-     tasks
-     (fn [task]
-       (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))
-             sleep-micros (sleep (.handlerMillis settings))
-             driver (dispatch! tasks task)]
-         (.recordAcknowledgement log attempt (RunClock/readEpochMicros) sleep-micros
-                                 (:version driver 0) (= (:parcel task) (:parcel driver)))
-         (when (:counted? task)
-           (.recordCounterSwapSent log attempt)
-           (dispatch/count-task! counter task)
-           (.recordCounterSwapAcknowledged log attempt))))
-     {:concurrency (.concurrency settings)})))
+        counter (producer/get-counter client prefix)]
+    (lsa/consume tasks
+                 (if (= "ASYNC" (str (.mode settings)))
+                   (create-async-handler tasks counter log)
+                   (create-blocking-handler tasks counter settings log))
+                 {:concurrency (.concurrency settings)})))

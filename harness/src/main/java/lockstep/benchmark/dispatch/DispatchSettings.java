@@ -46,7 +46,8 @@ public record DispatchSettings(
   /** How a worker applies a task. */
   public enum Mode {
     TRANSACTION,
-    STEPS
+ /** As {@link #TRANSACTION}, with futures instead of blocking calls. */
+ ASYNC, STEPS
   }
 
   /** What a worker does wrong with one task, without recording it. */

@@ -81,7 +81,7 @@ final class DriverAudit {
   /** Checks a driver's final state. Thread-safe once all attempts have been added. */
   void check(int driver, Driver actual) {
     // In steps mode a driver ignores a task that a newer one has overtaken.
-    int minVersion = mode == Mode.TRANSACTION ? taskCounts[driver] : reportCounts[driver];
+    int minVersion = mode != Mode.STEPS ? taskCounts[driver] : reportCounts[driver];
     int maxVersion = Math.min(taskCounts[driver], reportCounts[driver] + unansweredCounts[driver]);
     Driver latest = latestReports[driver];
     if (actual.version() < minVersion || actual.version() > maxVersion) {
