@@ -64,7 +64,7 @@ public final class MessageSender<M> {
     if (delayNanos > 0) {
       loop.schedule(delayNanos, flushTask);
     } else {
-      loop.execute(flushTask);
+      loop.executeAtEndOfCycle(flushTask);
     }
   }
 }

@@ -1,4 +1,5 @@
 package lockstep.transport;
+import java.util.concurrent.RejectedExecutionException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -7,7 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.flush.FlushConsolidationHandler;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
@@ -24,7 +25,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final int MIN_READ_BYTES = 2048;
   private static final int INITIAL_READ_BYTES = 16 * 1024;
 
-  private static final int MAX_UNFLUSHED_FRAMES = 16;
+  
 
   private final Channel channel;
   private final NettyEventLoop loop;
@@ -36,7 +37,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
 
   private volatile @Nullable String peerPrincipal;
-  private boolean isOpened;
+  private final Runnable flushTask = this::flush;
+ private boolean isFlushQueued; private boolean isOpened;
   private boolean isCloseReported;
 
   NettyConnection(Channel channel, NettyEventLoop loop, ConnectionHandler handler) {
@@ -58,16 +60,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             new AdaptiveRecvByteBufAllocator(
                     MIN_READ_BYTES, INITIAL_READ_BYTES, NettyEventLoop.MAX_READ_BYTES)
                 .maxMessagesPerRead(4));
-  }
-
-  /** Frames that several loops send at about the same time then share a system call. */
-  void joinPipeline() {
-    channel
-        .pipeline()
-        .addLast(
-            new FlushConsolidationHandler(
-                MAX_UNFLUSHED_FRAMES, /* consolidateWhenNoReadInProgress= */ true),
-            this);
   }
 
   /** Opens the connection, after a TLS handshake if there are {@code credentials}. */
@@ -108,8 +100,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ByteBuf buffer = channel.alloc().directBuffer(FrameDecoder.HEADER_BYTES + length);
     buffer.writeInt(length).writeBytes(frame, 0, length);
     queuedBytes.addAndGet(length);
-    channel
-        .writeAndFlush(buffer)
+ if (loop.isCurrentThread()) { writeFrame(buffer, length); return; }
+ try { loop.getExecutor().execute(() -> writeFrame(buffer, length)); } catch (RejectedExecutionException terminated) { buffer.release(); }
+ }
+
+ /** The frames of one cycle, which may come from several loops, share a system call. */
+ private void writeFrame(ByteBuf buffer, int length) {
+ if (!isFlushQueued) { isFlushQueued = true; loop.executeAtEndOfCycle(flushTask); }
+ channel .write(buffer)
         .addListener(
             write -> {
               queuedBytes.addAndGet(-length);
@@ -120,8 +118,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             });
   }
 
-  @Override
-  public long getQueuedBytes() {
+  private void flush() { isFlushQueued = false; channel.flush(); }
+
+ @Override public long getQueuedBytes() {
     return queuedBytes.get();
   }
 
@@ -158,8 +157,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       // A task of its own, so that it follows queued writes and no handler is entered twice.
       loop.execute(
           () -> {
-            if (channel.isRegistered()) {
-              channel.close();
+            if (channel.isRegistered()) { channel.flush().close();
             } else {
               channel.unsafe().closeForcibly();
             }

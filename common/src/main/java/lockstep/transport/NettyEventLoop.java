@@ -57,7 +57,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
           protected int runIo() {
             long nowNanos = System.nanoTime();
             TrafficMeter.Pattern pattern = traffic.getPattern(nowNanos);
-            if (pattern == TrafficMeter.Pattern.FRAGMENTED) {
+            if (pattern == TrafficMeter.Pattern.FRAGMENTED && !hasTasks()) {
               pacer.awaitNextPoll(nowNanos);
             }
             if (spinner.shouldSpin(nowNanos, pattern == TrafficMeter.Pattern.SERIAL)) {
@@ -102,7 +102,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  /** {@inheritDoc} Closing the loop cancels the task. */
+  @Override
+ public void executeAtEndOfCycle(Runnable task) { if (!executor.isShutdown()) { executor.executeAfterEventLoopIteration(() -> runTask(task)); } }
+
+ /** {@inheritDoc} Closing the loop cancels the task. */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // runTask reports failures.
   public void schedule(long delayNanos, Runnable task) {

@@ -89,8 +89,7 @@ public final class NettyNetwork implements Network {
     NettyConnection.configureChannel(channel);
     channel.config().setConnectTimeoutMillis(0);
     NettyConnection connection = new NettyConnection(channel, loop, handler);
-    connection.joinPipeline();
-    loop.getExecutor().register(channel);
+    channel.pipeline().addLast(connection); loop.getExecutor().register(channel);
     loop.schedule(
         connectTimeout.toNanos(),
         () -> {
@@ -193,8 +192,7 @@ public final class NettyNetwork implements Network {
           }
           NettyConnection connection =
               new NettyConnection(channel, loop, acceptor.createHandler(preamble.lane()));
-          connection.joinPipeline();
-          channel.config().setAutoRead(true);
+          channel.pipeline().addLast(connection); channel.config().setAutoRead(true);
           connection.start(credentials, /* isAccepted= */ true);
           channel.pipeline().fireChannelRead(remainder).fireChannelReadComplete();
         });

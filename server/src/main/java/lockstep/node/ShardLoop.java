@@ -365,7 +365,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   private void queueEndOfCycle() {
     if (!isEndOfCycleQueued) {
       isEndOfCycleQueued = true;
-      eventLoop.execute(endCycleTask);
+      eventLoop.executeAtEndOfCycle(endCycleTask);
     }
   }
 
