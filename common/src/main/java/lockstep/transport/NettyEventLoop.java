@@ -18,15 +18,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** The most bytes that one read takes from a socket. */
   static final int MAX_READ_BYTES = 256 * 1024;
 
-  /** Time after which a queue of tasks that never empties yields to the sockets. */
-  private static final long TASK_QUANTUM_MILLIS = 1;
 
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
-  private final TrafficMeter traffic = new TrafficMeter();
-  private final PollPacer pacer = new PollPacer();
-  private final IdleSpinner spinner = new IdleSpinner();
-  private final SingleThreadIoEventLoop executor;
+  private final CycleExecutor executor;
   private final Consumer<Throwable> failureHandler;
   private final byte[] frameBuffer = new byte[MAX_READ_BYTES];
 
@@ -44,44 +39,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
           thread.setDaemon(isDaemon);
           return thread;
         };
-    executor =
-        new SingleThreadIoEventLoop(
-            null,
-            threadFactory,
-            NioIoHandler.newFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS) {
-          @Override
-          @SuppressWarnings("ThreadPriorityCheck") // Spinning must not delay other threads.
-          protected int runIo() {
-            long nowNanos = System.nanoTime();
-            TrafficMeter.Pattern pattern = traffic.getPattern(nowNanos);
-            if (pattern == TrafficMeter.Pattern.FRAGMENTED && !hasTasks()) {
-              pacer.awaitNextPoll(nowNanos);
-            }
-            if (spinner.shouldSpin(nowNanos, pattern == TrafficMeter.Pattern.SERIAL)) {
-              Thread.yield();
-              // A poll does not block while a task is queued.
-              addTask(() -> {});
-            }
-            int eventCount = super.runIo();
-            if (eventCount > 0) {
-              spinner.countEvent();
-            }
-            return eventCount;
-          }
-        };
+    executor = new CycleExecutor(threadFactory);
   }
 
   @Override
   public void countFrame(Connection connection, int messageCount) {
-    traffic.countFrame(connection, messageCount);
+    executor.traffic.countFrame(connection, messageCount);
   }
 
   @Override
   public void setPollInterval(long nanos) {
-    pacer.setInterval(nanos);
+    executor.pacer.setInterval(nanos);
   }
 
   @Override
@@ -127,7 +95,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   @Override
   public void close() {
-    execute(spinner::close);
+    execute(executor.spinner::close);
     Future<?> termination = executor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     if (!isCurrentThread()) {
       termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -154,7 +122,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Runs {@code task} now, and passes whatever it throws to the failure handler. */
   void runTask(Runnable task) {
-    spinner.countEvent();
+    executor.spinner.countEvent();
     try {
       task.run();
     } catch (Throwable failure) {
