@@ -18,7 +18,9 @@ public interface EventLoop extends Executor {
    * Queues {@code task}, on the loop's thread, to run when the loop has finished its current work.
    * It does not wait behind a backlog of other tasks.
    */
-  default void executeAtEndOfCycle(Runnable task) { execute(task); }
+  default void executeAtEndOfCycle(Runnable task) {
+    execute(task);
+  }
 
   /** Runs {@code task} on this loop once {@code delayNanos} have passed. Thread-safe. */
   void schedule(long delayNanos, Runnable task);

@@ -1,5 +1,4 @@
 package lockstep.transport;
-import java.util.concurrent.RejectedExecutionException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -8,11 +7,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLException;
@@ -25,8 +24,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final int MIN_READ_BYTES = 2048;
   private static final int INITIAL_READ_BYTES = 16 * 1024;
 
-  
-
   private final Channel channel;
   private final NettyEventLoop loop;
   private final ConnectionHandler handler;
@@ -38,7 +35,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private volatile @Nullable String peerPrincipal;
   private final Runnable flushTask = this::flush;
- private boolean isFlushQueued; private boolean isOpened;
+  private boolean isFlushQueued;
+  private boolean isOpened;
   private boolean isCloseReported;
 
   NettyConnection(Channel channel, NettyEventLoop loop, ConnectionHandler handler) {
@@ -100,14 +98,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ByteBuf buffer = channel.alloc().directBuffer(FrameDecoder.HEADER_BYTES + length);
     buffer.writeInt(length).writeBytes(frame, 0, length);
     queuedBytes.addAndGet(length);
- if (loop.isCurrentThread()) { writeFrame(buffer, length); return; }
- try { loop.getExecutor().execute(() -> writeFrame(buffer, length)); } catch (RejectedExecutionException terminated) { buffer.release(); }
- }
+    if (loop.isCurrentThread()) {
+      writeFrame(buffer, length);
+      return;
+    }
+    try {
+      loop.getExecutor().execute(() -> writeFrame(buffer, length));
+    } catch (RejectedExecutionException terminated) {
+      buffer.release();
+    }
+  }
 
- /** The frames of one cycle, which may come from several loops, share a system call. */
- private void writeFrame(ByteBuf buffer, int length) {
- if (!isFlushQueued) { isFlushQueued = true; loop.executeAtEndOfCycle(flushTask); }
- channel .write(buffer)
+  /** The frames of one cycle, which may come from several loops, share a system call. */
+  private void writeFrame(ByteBuf buffer, int length) {
+    if (!isFlushQueued) {
+      isFlushQueued = true;
+      loop.executeAtEndOfCycle(flushTask);
+    }
+    channel
+        .write(buffer)
         .addListener(
             write -> {
               queuedBytes.addAndGet(-length);
@@ -118,9 +127,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             });
   }
 
-  private void flush() { isFlushQueued = false; channel.flush(); }
+  private void flush() {
+    isFlushQueued = false;
+    channel.flush();
+  }
 
- @Override public long getQueuedBytes() {
+  @Override
+  public long getQueuedBytes() {
     return queuedBytes.get();
   }
 
@@ -157,7 +170,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       // A task of its own, so that it follows queued writes and no handler is entered twice.
       loop.execute(
           () -> {
-            if (channel.isRegistered()) { channel.flush().close();
+            if (channel.isRegistered()) {
+              channel.flush().close();
             } else {
               channel.unsafe().closeForcibly();
             }

@@ -1,10 +1,8 @@
 package lockstep.transport;
 
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +15,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** The most bytes that one read takes from a socket. */
   static final int MAX_READ_BYTES = 256 * 1024;
-
 
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
@@ -71,9 +68,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
- public void executeAtEndOfCycle(Runnable task) { if (!executor.isShutdown()) { executor.executeAfterEventLoopIteration(() -> runTask(task)); } }
+  public void executeAtEndOfCycle(Runnable task) {
+    if (!executor.isShutdown()) {
+      executor.executeAfterEventLoopIteration(() -> runTask(task));
+    }
+  }
 
- /** {@inheritDoc} Closing the loop cancels the task. */
+  /** {@inheritDoc} Closing the loop cancels the task. */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // runTask reports failures.
   public void schedule(long delayNanos, Runnable task) {

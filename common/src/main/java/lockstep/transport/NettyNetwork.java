@@ -89,7 +89,8 @@ public final class NettyNetwork implements Network {
     NettyConnection.configureChannel(channel);
     channel.config().setConnectTimeoutMillis(0);
     NettyConnection connection = new NettyConnection(channel, loop, handler);
-    channel.pipeline().addLast(connection); loop.getExecutor().register(channel);
+    channel.pipeline().addLast(connection);
+    loop.getExecutor().register(channel);
     loop.schedule(
         connectTimeout.toNanos(),
         () -> {
@@ -192,7 +193,8 @@ public final class NettyNetwork implements Network {
           }
           NettyConnection connection =
               new NettyConnection(channel, loop, acceptor.createHandler(preamble.lane()));
-          channel.pipeline().addLast(connection); channel.config().setAutoRead(true);
+          channel.pipeline().addLast(connection);
+          channel.config().setAutoRead(true);
           connection.start(credentials, /* isAccepted= */ true);
           channel.pipeline().fireChannelRead(remainder).fireChannelReadComplete();
         });

@@ -72,12 +72,22 @@ final class DerivedCodecs {
 
   private static <T> Codec<Object> createCodec(
       BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder) {
-    return new FunctionCodec<>(encoder, decoder); }
+    return new FunctionCodec<>(encoder, decoder);
+  }
 
- private record FunctionCodec<T>(BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder) implements Codec<Object> {
- @Override @SuppressWarnings("unchecked") public void write(WireWriter writer, Object value) { encoder.accept(writer, (T) value); }
+  private record FunctionCodec<T>(
+      BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder) implements Codec<Object> {
+    @Override
+    @SuppressWarnings("unchecked")
+    public void write(WireWriter writer, Object value) {
+      encoder.accept(writer, (T) value);
+    }
 
- @Override public Object read(WireReader reader) { return decoder.apply(reader); } }
+    @Override
+    public Object read(WireReader reader) {
+      return decoder.apply(reader);
+    }
+  }
 
   private record ListCodec(Codec<Object> elementCodec) implements Codec<Object> {
     @Override

@@ -10,16 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record as its components in order. Each direction is one method handle tree, which the
- * JIT compiles as a unit, so primitive components are not boxed. The JIT trusts the fields of a record, and so
- * inlines the trees of nested records too.
+ * JIT compiles as a unit, so primitive components are not boxed. The JIT trusts the fields of a
+ * record, and so inlines the trees of nested records too.
  */
-record RecordCodec(String typeName, MethodHandle encoder, MethodHandle decoder) implements Codec<Object> {
+record RecordCodec(String typeName, MethodHandle encoder, MethodHandle decoder)
+    implements Codec<Object> {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
   static RecordCodec create(Class<?> type) {
     try {
       MethodHandles.Lookup typeLookup = MethodHandles.privateLookupIn(type, LOOKUP);
-      return new RecordCodec(type.getSimpleName(), createEncoder(type, typeLookup), createDecoder(type, typeLookup));
+      return new RecordCodec(
+          type.getSimpleName(), createEncoder(type, typeLookup), createDecoder(type, typeLookup));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot derive a codec for " + type.getName(), e);
     }

@@ -97,7 +97,9 @@ final class DispatchCommand extends WorkloadCommand {
     requireOption(scale >= 0.0001 && scale <= 100, "--scale must be 0.0001 to 100");
     requireOption(
         channelCount >= 1 && bufferSize >= 1, "--channels and --buffer must be at least 1");
-    requireOption(mode != DispatchSettings.Mode.ASYNC || (handlerMillis == 0 && plantedDefect == null), "--mode async cannot be used with --handler-ms or --plant");
+    requireOption(
+        mode != DispatchSettings.Mode.ASYNC || (handlerMillis == 0 && plantedDefect == null),
+        "--mode async cannot be used with --handler-ms or --plant");
     requireOption(
         channelExponent >= 0 && channelExponent <= 10, "--channel-exponent must be 0 to 10");
     requireOption(countedShare >= 0 && countedShare <= 1, "--counted-share must be 0 to 1");

@@ -130,7 +130,7 @@ final class ComparisonOptions {
         postgresConnectionCount >= 0 && postgresBatchSize >= 0,
         "--postgres-connections and --postgres-batch must not be negative");
     requireOption(
-        serverCores.size() == Servers.NODE_COUNT
+        serverCores.size() == Servers.SERVER_COUNT
             && serverCores.stream().allMatch(cores -> cores.matches(CORE_LIST_PATTERN)),
         "--server-cores needs a list of cores for each of 3 servers, as in 0-3/4-7/8-11");
     requireOption(

@@ -29,7 +29,7 @@ import lockstep.testing.TestCluster;
  * a client holds deliveries and shard 1 has yet to apply a committed transaction.
  */
 final class FormatFixture {
-  static final int NODE_COUNT = 3;
+  static final int SERVER_COUNT = 3;
   static final String BACKUP_NAME = "cluster.backup";
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
@@ -38,7 +38,7 @@ final class FormatFixture {
   private static void configureCluster(LocalClusterOptions options) {
     options
         .setInProcess(false)
-        .setShardCount(NODE_COUNT)
+        .setShardCount(SERVER_COUNT)
         .setReplicaCount(1)
         .setProperty("failure-timeout-ms", "2000")
         .setProperty(Setting.WAL_SEGMENT_SIZE.getKey(), "64KiB")
@@ -49,9 +49,9 @@ final class FormatFixture {
     try (TestCluster cluster = TestCluster.start(FormatFixture::configureCluster);
         SampleClient client = new SampleClient(cluster)) {
       client.call("write-data!");
-      client.call("create-counters!", NODE_COUNT);
+      client.call("create-counters!", SERVER_COUNT);
       client.call("increment-counters!");
-      for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
         while (!hasSnapshot(cluster.getDataDirectory(nodeId))) {
           client.call("rotate-balances!");
         }
@@ -60,14 +60,14 @@ final class FormatFixture {
       runCommand("backup", "--servers", cluster.getServerList(), "--output", backup)
           .requireOutput();
       commitWithoutShardOne(cluster, client);
-      for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
         cluster.kill(nodeId);
       }
       Files.createDirectories(fixture.getParent());
       Files.deleteIfExists(fixture);
       try (FileSystem archive = FileSystems.newFileSystem(fixture, Map.of("create", "true"))) {
         Files.copy(backup, archive.getPath(BACKUP_NAME));
-        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+        for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
           Directories.copyTree(cluster.getDataDirectory(nodeId), archive.getPath("node-" + nodeId));
         }
       }

@@ -54,7 +54,7 @@ class FormatFixtureTest {
   /** Returns a stopped cluster on free ports, whose data directories are those of the fixture. */
   private TestCluster installDirectories() throws IOException {
     TestCluster cluster = TestCluster.start();
-    for (int nodeId = 0; nodeId < FormatFixture.NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < FormatFixture.SERVER_COUNT; nodeId++) {
       cluster.kill(nodeId);
       FileTrees.deleteRecursively(cluster.getDataDirectory(nodeId));
       Files.move(directory.resolve("node-" + nodeId), cluster.getDataDirectory(nodeId));

@@ -46,8 +46,9 @@ public record DispatchSettings(
   /** How a worker applies a task. */
   public enum Mode {
     TRANSACTION,
- /** As {@link #TRANSACTION}, with futures instead of blocking calls. */
- ASYNC, STEPS
+    /** As {@link #TRANSACTION}, with futures instead of blocking calls. */
+    ASYNC,
+    STEPS
   }
 
   /** What a worker does wrong with one task, without recording it. */

@@ -25,7 +25,7 @@ import lockstep.local.LocalCluster;
  * and the cluster must heal by itself when the other holder of the writes is back.
  */
 public final class DiskDamageScenario implements Scenario {
-  private static final int NODE_COUNT = 3;
+  private static final int SERVER_COUNT = 3;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
   private static final List<OperationKind> KINDS =
       List.of(OperationKind.READ, OperationKind.SWAP, OperationKind.TRANSACTION);
@@ -47,7 +47,7 @@ public final class DiskDamageScenario implements Scenario {
   @Override
   public void execute(ScenarioRun run) throws Exception {
     Relay relay = run.addResource(new Relay());
-    LocalCluster cluster = run.startCluster(NODE_COUNT, relay);
+    LocalCluster cluster = run.startCluster(SERVER_COUNT, relay);
     Keys atoms = run.createKeys(Keys.ofAtoms(0, run.getSettings().selectSize(500, 10_000)));
     Activity load =
         new Activity.Load(run.getSettings().selectRate(100, 1000), KINDS, List.of(atoms, atoms));
@@ -75,9 +75,9 @@ public final class DiskDamageScenario implements Scenario {
   private static Outage runOutage(
       ScenarioRun run, LocalCluster cluster, Relay relay, Damage damage, Activity load)
       throws IOException, InterruptedException, ExecutionException {
-    int damaged = damage.ordinal() % NODE_COUNT;
-    int holder = (damaged + 1) % NODE_COUNT;
-    int lagging = (damaged + 2) % NODE_COUNT;
+    int damaged = damage.ordinal() % SERVER_COUNT;
+    int holder = (damaged + 1) % SERVER_COUNT;
+    int lagging = (damaged + 2) % SERVER_COUNT;
     long phaseMillis = run.getSettings().selectDurationSeconds(3, 6) * 1000L;
     DataDirectory directory = new DataDirectory(cluster.getDataDirectory(damaged));
     DataDirectory.Backup backup = null;

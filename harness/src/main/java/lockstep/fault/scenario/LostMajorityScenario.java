@@ -23,7 +23,7 @@ import lockstep.local.LocalCluster;
  * both kinds of shard are pending.
  */
 public final class LostMajorityScenario implements Scenario {
-  private static final int NODE_COUNT = 5;
+  private static final int SERVER_COUNT = 5;
   private static final int KEY_COUNT = 1000;
   private static final long FAILOVER_MILLIS = 2000;
   private static final double MAX_LATENCY_FACTOR = 2;
@@ -39,7 +39,7 @@ public final class LostMajorityScenario implements Scenario {
   @Override
   public void execute(ScenarioRun run) throws Exception {
     Report report = run.getReport();
-    LocalCluster cluster = run.startCluster(run.createClusterOptions(NODE_COUNT));
+    LocalCluster cluster = run.startCluster(run.createClusterOptions(SERVER_COUNT));
     ClientProcess liveProcess = run.getStableProcess();
     ClientProcess deadProcess = run.startProcess();
     Keys atoms = run.createKeys(Keys.ofAtoms(0, KEY_COUNT));

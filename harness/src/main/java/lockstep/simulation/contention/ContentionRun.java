@@ -33,7 +33,7 @@ import org.HdrHistogram.Histogram;
  * the latencies show what the protocol alone costs.
  */
 final class ContentionRun {
-  private static final int NODE_COUNT = 5;
+  private static final int SERVER_COUNT = 5;
 
   /** The transactions that were submitted in one virtual second, with latencies in microseconds. */
   record Window(long submittedCount, Histogram latencies) {}
@@ -57,7 +57,7 @@ final class ContentionRun {
     // A round trip averages two thirds of commitNanos, and waiting for the disk the rest.
     ClusterProfile profile =
         new ClusterProfile(
-            NODE_COUNT,
+            SERVER_COUNT,
             3,
             shardCount,
             1,

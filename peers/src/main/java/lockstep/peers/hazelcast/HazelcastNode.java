@@ -44,8 +44,8 @@ public final class HazelcastNode {
     Increment.registerFactory(config.getSerializationConfig());
     config
         .getCPSubsystemConfig()
-        .setCPMemberCount(Servers.NODE_COUNT)
-        .setGroupSize(Servers.NODE_COUNT)
+        .setCPMemberCount(Servers.SERVER_COUNT)
+        .setGroupSize(Servers.SERVER_COUNT)
         .getRaftAlgorithmConfig()
         .setUncommittedEntryCountToRejectNewAppends(4096)
         .setAppendRequestMaxEntryCount(1024)

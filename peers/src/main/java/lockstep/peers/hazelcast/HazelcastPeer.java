@@ -34,7 +34,7 @@ public final class HazelcastPeer implements Peer {
 
   @Override
   public void start() throws Exception {
-    List<Integer> ports = Servers.findFreePorts(Servers.NODE_COUNT);
+    List<Integer> ports = Servers.findFreePorts(Servers.SERVER_COUNT);
     servers.startJavaNodes(Servers.getClassPath(), HazelcastNode.class, ports);
     while (clients.size() < CLIENT_COUNT) {
       clients.add(

@@ -60,8 +60,8 @@ public final class NatsPeer implements Peer {
 
   @Override
   public void start() throws Exception {
-    List<Integer> ports = Servers.findFreePorts(2 * Servers.NODE_COUNT);
-    for (int node = 0; node < Servers.NODE_COUNT; node++) {
+    List<Integer> ports = Servers.findFreePorts(2 * Servers.SERVER_COUNT);
+    for (int node = 0; node < Servers.SERVER_COUNT; node++) {
       servers.startNode(node, List.of(program, "-c", writeConfiguration(node, ports).toString()));
     }
     Connection administrator = connect(ports.get(0));
@@ -71,7 +71,7 @@ public final class NatsPeer implements Peer {
         StreamConfiguration.builder()
             .name(STREAM)
             .subjects(STREAM)
-            .replicas(Servers.NODE_COUNT)
+            .replicas(Servers.SERVER_COUNT)
             .storageType(StorageType.File)
             .retentionPolicy(RetentionPolicy.WorkQueue)
             .build();
@@ -100,7 +100,7 @@ public final class NatsPeer implements Peer {
   }
 
   private Path writeConfiguration(int node, List<Integer> ports) throws IOException {
-    List<Integer> routePorts = ports.subList(Servers.NODE_COUNT, ports.size());
+    List<Integer> routePorts = ports.subList(Servers.SERVER_COUNT, ports.size());
     String configuration =
         """
         server_name: "%d"

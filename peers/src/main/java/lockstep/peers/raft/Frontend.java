@@ -85,7 +85,7 @@ final class Frontend {
 
   /** Returns the port of {@code node}. The first three of {@code ports} are the library's. */
   static int getPort(List<Integer> ports, int node) {
-    return ports.get(Servers.NODE_COUNT + node);
+    return ports.get(Servers.SERVER_COUNT + node);
   }
 
   /** Balances the leaders, then serves clients until the process ends. */

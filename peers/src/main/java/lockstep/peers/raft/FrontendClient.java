@@ -32,7 +32,7 @@ public final class FrontendClient implements Peer {
   private final Servers servers;
   private final Counters counters;
   private final List<BufferedSender> senders = new ArrayList<>();
-  private final AtomicIntegerArray disconnectedFlags = new AtomicIntegerArray(Servers.NODE_COUNT);
+  private final AtomicIntegerArray disconnectedFlags = new AtomicIntegerArray(Servers.SERVER_COUNT);
   private final AtomicIntegerArray leaders = new AtomicIntegerArray(Counters.GROUP_COUNT);
   private final AtomicReferenceArray<@Nullable Attempt> attempts =
       new AtomicReferenceArray<>(Protocol.MAX_CALLER_COUNT);
@@ -46,13 +46,13 @@ public final class FrontendClient implements Peer {
 
   @Override
   public void start() throws Exception {
-    List<Integer> ports = Servers.findFreePorts(2 * Servers.NODE_COUNT);
+    List<Integer> ports = Servers.findFreePorts(2 * Servers.SERVER_COUNT);
     servers.startJavaNodes(selectClassPath(), nodeClass, ports);
-    for (int node = 0; node < Servers.NODE_COUNT; node++) {
+    for (int node = 0; node < Servers.SERVER_COUNT; node++) {
       connect(node, Frontend.getPort(ports, node));
     }
     for (int group = 0; group < Counters.GROUP_COUNT; group++) {
-      leaders.set(group, group % Servers.NODE_COUNT);
+      leaders.set(group, group % Servers.SERVER_COUNT);
     }
     readCounts(0, Counters.GROUP_COUNT);
   }
@@ -106,7 +106,7 @@ public final class FrontendClient implements Peer {
       counters.recordRetry();
     }
     leaders.compareAndSet(
-        attempt.key % Counters.GROUP_COUNT, node, (node + 1) % Servers.NODE_COUNT);
+        attempt.key % Counters.GROUP_COUNT, node, (node + 1) % Servers.SERVER_COUNT);
     RETRY_EXECUTOR.execute(
         () -> sendAttempt(caller, attempt.key, attempt.operation, attempt.result));
   }

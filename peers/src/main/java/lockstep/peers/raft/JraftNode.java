@@ -56,7 +56,7 @@ public final class JraftNode {
     NodeArguments arguments = NodeArguments.parse(commandLine);
     List<PeerId> members =
         arguments.ports().stream()
-            .limit(Servers.NODE_COUNT)
+            .limit(Servers.SERVER_COUNT)
             .map(port -> new PeerId(Servers.HOST, port))
             .toList();
     PeerId self = members.get(arguments.node());

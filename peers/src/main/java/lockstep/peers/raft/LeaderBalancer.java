@@ -28,7 +28,7 @@ final class LeaderBalancer {
           while (!isStopped) {
             boolean isBalanced = true;
             for (int group = 0; group < Counters.GROUP_COUNT; group++) {
-              isBalanced &= groups.requestLeader(group, group % Servers.NODE_COUNT);
+              isBalanced &= groups.requestLeader(group, group % Servers.SERVER_COUNT);
             }
             if (isBalanced) {
               balanced.countDown();

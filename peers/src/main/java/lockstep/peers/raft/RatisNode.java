@@ -55,7 +55,7 @@ public final class RatisNode {
   private final RaftServer server;
 
   private RatisNode(NodeArguments arguments) throws IOException {
-    for (int node = 0; node < Servers.NODE_COUNT; node++) {
+    for (int node = 0; node < Servers.SERVER_COUNT; node++) {
       String address = Servers.HOST + ":" + arguments.ports().get(node);
       members.add(RaftPeer.newBuilder().setId("server-" + node).setAddress(address).build());
     }

@@ -18,7 +18,7 @@ import lockstep.local.JavaExecutable;
 /** The server processes of one run: pinned, on free loopback ports, and ended with the run. */
 public final class Servers {
   public static final String HOST = "127.0.0.1";
-  public static final int NODE_COUNT = 3;
+  public static final int SERVER_COUNT = 3;
 
   private static final int START_TIMEOUT_SECONDS = 60;
   private static final int RETRY_INTERVAL_MILLIS = 50;
@@ -90,7 +90,7 @@ public final class Servers {
   public void startJavaNodes(List<String> classPath, Class<?> mainClass, List<Integer> ports)
       throws IOException {
     String portList = ports.stream().map(String::valueOf).collect(Collectors.joining(","));
-    for (int node = 0; node < NODE_COUNT; node++) {
+    for (int node = 0; node < SERVER_COUNT; node++) {
       Path nodeDirectory = Files.createDirectory(directory.resolve("node-" + node));
       List<String> options = new ArrayList<>(SERVER_JVM_OPTIONS);
       options.add("-Djava.io.tmpdir=" + nodeDirectory);
