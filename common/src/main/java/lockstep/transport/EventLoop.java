@@ -28,6 +28,9 @@ public interface EventLoop extends Executor {
   /** Tells the loop, on its thread, that it has sent a frame. It adapts how it polls. */
   default void countFrame(Connection connection, int messageCount) {}
 
+  /** Tells the loop, on its thread, that it serves several operations at once. */
+  default void reportConcurrency() {}
+
   /** Sets, on the loop's thread, for how long it may collect inputs when it is busy. */
   default void setPollInterval(long nanos) {}
 }

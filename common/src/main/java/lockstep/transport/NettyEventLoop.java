@@ -45,6 +45,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void reportConcurrency() {
+    executor.traffic.reportConcurrency();
+  }
+
+  @Override
   public void setPollInterval(long nanos) {
     executor.pacer.setInterval(nanos);
   }

@@ -30,6 +30,7 @@ final class TrafficMeter {
   private long windowStartNanos = System.nanoTime();
   private long messageCount;
   private long frameCount;
+  private boolean isConcurrent;
   private Pattern pattern = Pattern.OTHER;
 
   void countFrame(Connection connection, int frameMessageCount) {
@@ -40,12 +41,17 @@ final class TrafficMeter {
     }
   }
 
+  void reportConcurrency() {
+    isConcurrent = true;
+  }
+
   Pattern getPattern(long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       pattern = classifyWindow(nowNanos - windowStartNanos);
       windowStartNanos = nowNanos;
       messageCount = 0;
       frameCount = 0;
+      isConcurrent = false;
       connections.clear();
     }
     return pattern;
@@ -59,7 +65,7 @@ final class TrafficMeter {
     }
     // Heartbeats add a few messages to the frames of a serial caller.
     boolean areFramesSingle = messageCount <= frameCount + Math.max(frameCount / 4, 16);
-    return areFramesSingle && connections.size() <= MAX_SERIAL_CONNECTION_COUNT
+    return areFramesSingle && !isConcurrent && connections.size() <= MAX_SERIAL_CONNECTION_COUNT
         ? Pattern.SERIAL
         : Pattern.OTHER;
   }

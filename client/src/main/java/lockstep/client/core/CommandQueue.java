@@ -35,6 +35,9 @@ final class CommandQueue {
   private volatile @Nullable RequestFailure shutdownFailure;
   private long releasedBytes;
 
+  /** The bounded commands that have started and not completed. */
+  private int runningCount;
+
   CommandQueue(Scheduler scheduler, Consumer<Command> consumer) {
     this.scheduler = scheduler;
     this.consumer = consumer;
@@ -115,6 +118,7 @@ final class CommandQueue {
 
   /** Returns the capacity that {@code command} used. Idempotent. */
   void release(Command command) {
+    runningCount -= command.reservedBytes > 0 ? 1 : 0;
     releasedBytes += command.reservedBytes;
     command.reservedBytes = 0;
     if (releasedBytes >= RELEASE_BATCH_BYTES) {
@@ -146,6 +150,9 @@ final class CommandQueue {
       command.next = null;
       command.deadline = Scheduler.computeDeadline(now, command.timeoutNanos);
       scheduler.registerDeadline(command.deadline);
+      if (command.reservedBytes > 0 && ++runningCount > 1) {
+        scheduler.loop.reportConcurrency();
+      }
       consumer.accept(command);
     }
   }
