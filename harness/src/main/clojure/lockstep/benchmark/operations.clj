@@ -48,9 +48,7 @@
 (defn increment-counter! [counter]
   (ls/swap-async! counter inc))
 
-(def ^:private payload (create-text 178))
-
-(defn load-key! [client name]
+(defn load-key! [client name payload]
   (load-atom! (ls/atom client name) {:count 0 :payload payload}))
 
 (defn- increment-count [value]

@@ -54,23 +54,31 @@ abstract class OperationCommand extends WorkloadCommand {
     }
   }
 
-  @Command(name = "zipf", description = "Swap atoms of 200 bytes, chosen by a Zipf distribution.")
+  @Command(name = "zipf", description = "Swap atoms chosen by a Zipf distribution.")
   static final class ZipfCommand extends OperationCommand {
+    private static final int MAX_VALUE_BYTES = 1 << 20;
+
     @Option(names = "--keys", paramLabel = "N", description = "Atoms (default 100,000).")
     int keyCount = 100_000;
 
     @Option(names = "--exponent", paramLabel = "S", description = "0 is uniform (default 0.99).")
     double exponent = 0.99;
 
+    @Option(names = "--value-bytes", paramLabel = "N", description = "Atom size (default 200).")
+    int valueBytes = 200;
+
     @Override
     void validateOperationOptions() {
       requireOption(keyCount >= 1, "--keys must be at least 1");
       requireOption(exponent >= 0, "--exponent must not be negative");
+      requireOption(
+          valueBytes >= KeyUpdate.OVERHEAD_BYTES && valueBytes <= MAX_VALUE_BYTES,
+          "--value-bytes must be " + KeyUpdate.OVERHEAD_BYTES + " to " + MAX_VALUE_BYTES);
     }
 
     @Override
     AuditedOperation createOperation(RunContext context) {
-      return new KeyUpdate(context, keyCount, exponent);
+      return new KeyUpdate(context, keyCount, exponent, valueBytes);
     }
   }
 

@@ -10,20 +10,25 @@ import lockstep.benchmark.workload.ClojureApi;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Violations;
 
-/** Swaps one of many atoms of 200 bytes. Each must count exactly its acknowledged swaps. */
+/** Swaps one of many atoms. Each must count exactly its acknowledged swaps. */
 public final class KeyUpdate implements AuditedOperation {
+  /** The approximate encoded size of a value without its payload. */
+  public static final int OVERHEAD_BYTES = 22;
+
   private final IFn load = ClojureApi.loadFunction(NAMESPACE, "load-key!");
   private final IFn update = ClojureApi.loadFunction(NAMESPACE, "update-key!");
   private final IFn read = ClojureApi.loadFunction(NAMESPACE, "read-key-count");
   private final RunContext context;
   private final int keyCount;
+  private final Object payload;
   private final ZipfDistribution keys;
   private final KeyTally tally;
   private List<Object> clients = List.of();
 
-  public KeyUpdate(RunContext context, int keyCount, double exponent) {
+  public KeyUpdate(RunContext context, int keyCount, double exponent, int valueBytes) {
     this.context = context;
     this.keyCount = keyCount;
+    payload = ClojureApi.loadFunction(NAMESPACE, "create-text").invoke(valueBytes - OVERHEAD_BYTES);
     keys = new ZipfDistribution(keyCount, exponent);
     tally = new KeyTally(keyCount);
   }
@@ -40,7 +45,7 @@ public final class KeyUpdate implements AuditedOperation {
             context.machines(),
             "loading keys",
             keyCount,
-            (client, key) -> (CompletableFuture<?>) load.invoke(client, formatName(key)));
+            (client, key) -> (CompletableFuture<?>) load.invoke(client, formatName(key), payload));
   }
 
   @Override
