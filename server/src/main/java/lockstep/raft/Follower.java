@@ -97,7 +97,7 @@ final class Follower implements Role {
       log.truncate(index);
       state.host.handleTruncation(index);
     }
-    state.appendEntry(entry);
+    state.appendEntry(state.host.resolveEntry(index, entry));
   }
 
   private void sendAcknowledgement(ReplicaAddress target) {
