@@ -97,7 +97,7 @@ final class Follower implements Role {
       log.truncate(index);
       state.host.handleTruncation(index);
     }
-    state.appendEntry(state.host.resolveEntry(index, entry));
+    state.appendEntry(entry);
   }
 
   private void sendAcknowledgement(ReplicaAddress target) {

@@ -38,9 +38,4 @@ public interface RaftHost {
 
   /** Reports that the entries from {@code firstRemovedIndex} on were discarded. */
   void handleTruncation(long firstRemovedIndex);
-
-  /** Returns the entry that a follower stores at {@code index} for the received {@code entry}. */
-  default LogEntry resolveEntry(long index, LogEntry entry) {
-    return entry;
-  }
 }

@@ -1,9 +1,7 @@
 package lockstep.replica;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,9 +13,7 @@ import lockstep.protocol.ClientMessage.ShardMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.raft.Leader;
-import lockstep.raft.LogEntry;
 import lockstep.raft.Membership;
-import lockstep.raft.RaftMessage;
 import lockstep.raft.RaftReplica;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
@@ -54,8 +50,6 @@ public final class Leadership implements LeaderContext {
   private final LeaderOutputs outputs;
   private final ArrayDeque<Runnable> waitingInputs = new ArrayDeque<>();
 
-  private final Long2ObjectLinkedOpenHashMap<LogEntry> callForms =
-      new Long2ObjectLinkedOpenHashMap<>();
   private final long term;
   private @Nullable BackupPause backupPause;
 
@@ -221,13 +215,6 @@ public final class Leadership implements LeaderContext {
   /** Proposes the open entry. Must precede anything that can end the term or append an entry. */
   void closeEntry() {
     if (shardLeader.getEntryBytes() > 0) {
-      byte[] callForm = shardLeader.takeCallForm();
-      if (callForm != null) {
-        while (!callForms.isEmpty() && callForms.firstLongKey() <= leader.getReplicatedIndex()) {
-          callForms.removeFirst();
-        }
-        callForms.put(getOpenEntryIndex(), new LogEntry(term, null, callForm));
-      }
       byte[] entry = shardLeader.takeEntry();
       long index = leader.propose(entry);
       state.markApplied(index);
@@ -375,22 +362,5 @@ public final class Leadership implements LeaderContext {
       return read.highestIndex();
     }
     return message instanceof ClientMessage.Attach attach ? attach.highestIndex() : 0;
-  }
-
-  RaftMessage substituteCallForms(RaftMessage message) {
-    if (callForms.isEmpty() || !(message instanceof RaftMessage.Append append)) {
-      return message;
-    }
-    List<LogEntry> entries = new ArrayList<>(append.entries().size());
-    for (LogEntry entry : append.entries()) {
-      entries.add(callForms.getOrDefault(append.previousIndex() + 1 + entries.size(), entry));
-    }
-    return new RaftMessage.Append(
-        append.term(),
-        append.previousIndex(),
-        append.previousTerm(),
-        entries,
-        append.commitIndex(),
-        append.readRound());
   }
 }

@@ -9,7 +9,6 @@ import lockstep.admin.Survivor;
 import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.Leader;
-import lockstep.raft.LogEntry;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
 import lockstep.raft.RaftMessage;
@@ -18,7 +17,6 @@ import lockstep.raft.ReplicaAddress;
 import lockstep.raft.SavedState;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
-import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +44,6 @@ final class Replica {
   private final RaftLog log;
   private final ReplicaState state;
   private final Checkpointer checkpointer;
-  private final WireWriter valueFormBuffer = new WireWriter();
   private final long startNanos;
 
   private @Nullable Leadership leadership;
@@ -130,12 +127,6 @@ final class Replica {
 
   void handleRaftMessage(ReplicaAddress source, RaftMessage message) {
     if (isRecovering) {
-      return;
-    }
-    // A call needs the state. The leader resends the entries once a later message is rejected.
-    if (state.getMachine() == null
-        && message instanceof RaftMessage.Append append
-        && append.entries().stream().anyMatch(Replica::isCallForm)) {
       return;
     }
     if (message.term() > raft.getTerm()) {
@@ -398,26 +389,5 @@ final class Replica {
     }
     log.evict(evictedIndex);
     log.compact(context.getServices().wal().getStartPosition(), checkpointer.getSnapshotIndex());
-  }
-
-  RaftMessage substituteCallForms(RaftMessage message) {
-    return leadership == null ? message : leadership.substituteCallForms(message);
-  }
-
-  private static boolean isCallForm(LogEntry entry) {
-    return entry.payload().length > 0 && entry.payload()[0] == StateMachine.CALL_FORM_MARKER;
-  }
-
-  /** Evaluates and applies an entry in call form before it is appended. */
-  LogEntry resolveEntry(long index, LogEntry entry) {
-    if (!isCallForm(entry)) {
-      return entry;
-    }
-    stopLeadership();
-    state.applyThrough(index - 1, Long.MAX_VALUE);
-    byte[] valueForm =
-        Objects.requireNonNull(state.getMachine()).evaluateEntry(entry.payload(), valueFormBuffer);
-    state.markApplied(index);
-    return new LogEntry(entry.term(), null, valueForm);
   }
 }

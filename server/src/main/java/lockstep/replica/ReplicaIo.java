@@ -42,9 +42,7 @@ final class ReplicaIo implements RaftHost {
   @Override
   public void send(ReplicaAddress target, RaftMessage message) {
     context.sendToNode(
-        target.nodeId(),
-        new ReplicaMessage.Raft(
-            shard, replicaId, target.replicaId(), replica.substituteCallForms(message)));
+        target.nodeId(), new ReplicaMessage.Raft(shard, replicaId, target.replicaId(), message));
   }
 
   @Override
@@ -101,10 +99,5 @@ final class ReplicaIo implements RaftHost {
     } catch (NoSuchFileException e) {
       return List.of();
     }
-  }
-
-  @Override
-  public LogEntry resolveEntry(long index, LogEntry entry) {
-    return replica.resolveEntry(index, entry);
   }
 }

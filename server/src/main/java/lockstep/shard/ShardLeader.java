@@ -6,7 +6,6 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a leader's inputs into commands. Each command is applied to the state at once and added to
@@ -38,9 +37,4 @@ public interface ShardLeader {
 
   /** Ends the term. The open entry is empty. */
   void stop();
-
-  /** Returns the call form of the open entry, or null. Precedes {@link #takeEntry}. */
-  default byte @Nullable [] takeCallForm() {
-    return null;
-  }
 }

@@ -3,21 +3,12 @@ package lockstep.shard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import lockstep.wire.WireWriter;
 
 /**
  * The replicated state of one shard: a deterministic function of its log entries. It has no thread,
  * socket, file or clock, and one thread uses it at a time.
  */
 public interface StateMachine {
-  /** The first byte of an entry in call form; no command has this tag. */
-  byte CALL_FORM_MARKER = 127;
-
-  /** Applies an entry in call form, and returns its value form. */
-  default byte[] evaluateEntry(byte[] callForm, WireWriter buffer) {
-    throw new UnsupportedOperationException("this state machine has no call form");
-  }
-
   /** Applies an entry that {@link ShardLeader#takeEntry} produced. Never runs a function. */
   void applyEntry(long index, byte[] entry);
 

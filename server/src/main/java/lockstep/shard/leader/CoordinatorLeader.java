@@ -81,16 +81,9 @@ final class CoordinatorLeader {
           new TransactionView(state, scheduler, operation.deliveries(), null, List.of(), Map.of());
       evaluation = evaluateCall(operation.call(), view);
       if (evaluation instanceof Evaluation.Completed completed) {
-        Command commit =
+        log.appendCommand(
             Outcomes.createCommit(
-                session.getId(), sequence, Outcomes.createOutcome(completed, view));
-        if (CallForm.IS_ENABLED
-            && commit instanceof Command.Swap swap
-            && operation.deliveries().isEmpty()) {
-          log.appendSwap(swap, operation.call());
-        } else {
-          log.appendCommand(commit);
-        }
+                session.getId(), sequence, Outcomes.createOutcome(completed, view)));
         return;
       } else if (evaluation instanceof Evaluation.Failed failed) {
         log.appendCommand(new Command.Reject(session.getId(), sequence, failed.failure()));

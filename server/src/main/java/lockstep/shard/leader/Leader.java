@@ -21,7 +21,6 @@ import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
 import lockstep.shard.transaction.ClaimTable;
-import org.jspecify.annotations.Nullable;
 
 /** Routes the inputs of one term to the components that handle them. */
 public final class Leader implements ShardLeader {
@@ -245,10 +244,5 @@ public final class Leader implements ShardLeader {
     public void onSettled(Channel channel) {
       probeResponder.offerRoom(channel);
     }
-  }
-
-  @Override
-  public byte @Nullable [] takeCallForm() {
-    return log.takeCallForm();
   }
 }

@@ -1,12 +1,10 @@
 package lockstep.shard.leader;
 
 import java.util.ArrayDeque;
-import lockstep.protocol.Call;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /** The open log entry of a term, and the work that its commands make possible. */
 final class LeaderLog {
@@ -20,7 +18,6 @@ final class LeaderLog {
   private final WireWriter entry = new WireWriter();
   private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final CallForm callForm = new CallForm();
   private boolean isContinuationScheduled;
   private boolean isStopped;
 
@@ -100,14 +97,5 @@ final class LeaderLog {
 
   void stop() {
     isStopped = true;
-  }
-
-  void appendSwap(Command.Swap swap, Call call) {
-    callForm.appendSwap(entry, swap, call);
-    swap.applyTo(state);
-  }
-
-  byte @Nullable [] takeCallForm() {
-    return callForm.takeEntry(entry);
   }
 }

@@ -8,14 +8,12 @@ import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
-import lockstep.shard.leader.CallForm;
 import lockstep.shard.leader.Leader;
 import lockstep.shard.link.Link;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.state.StateRecovery;
 import lockstep.wire.WireReader;
-import lockstep.wire.WireWriter;
 
 /** Applies log entries to a {@link ShardState}, or lends it to a {@link Leader}. */
 record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evaluator)
@@ -80,10 +78,5 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
             + state.sessions.countDeferredRequests(),
         links.stream().mapToLong(link -> link.getOutbox().size()).sum(),
         state.bundles.getIds().size());
-  }
-
-  @Override
-  public byte[] evaluateEntry(byte[] callForm, WireWriter buffer) {
-    return CallForm.evaluateEntry(callForm, state, evaluator, buffer);
   }
 }
