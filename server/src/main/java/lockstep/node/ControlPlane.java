@@ -16,6 +16,7 @@ import lockstep.peer.PeerEvents;
 import lockstep.protocol.ServerMessage;
 import lockstep.replica.NodeServices;
 import lockstep.storage.NodeStorage;
+import lockstep.storage.WriteAheadLog;
 import lockstep.transport.EventLoop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,8 @@ final class ControlPlane implements PeerEvents {
   private final FailureDetector failureDetector;
   private final ResourceGuard resources;
   private final WalCompactor compactor;
+  private final List<WalCompactor> loopCompactors = new ArrayList<>();
+  private final List<WriteAheadLog> loopWals = new ArrayList<>();
   private final Balancer balancer;
 
   /** For each shard, the last tick at which it had a leader on a live node. */
@@ -82,10 +85,14 @@ final class ControlPlane implements PeerEvents {
     if (tick % TICKS_PER_UPKEEP == 0) {
       refreshReachability(tick);
       resources.handleTick();
-      compactor.handleTick(resources.getDiskSpace());
+      if (loopCompactors.isEmpty()) {
+        compactor.handleTick(resources.getDiskSpace());
+      }
+      loopCompactors.forEach(loopCompactor -> loopCompactor.handleTick(resources.getDiskSpace()));
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {
       services.wal().handleTick();
+      loopWals.forEach(WriteAheadLog::handleTick);
       deleteQuarantineIfHealed();
     }
     if (tick % FailureDetector.TICKS_PER_TIMEOUT == 0) {
@@ -237,5 +244,10 @@ final class ControlPlane implements PeerEvents {
             }
           });
     }
+  }
+
+  void addLoopWal(WriteAheadLog wal, WalCompactor loopCompactor) {
+    loopWals.add(wal);
+    loopCompactors.add(loopCompactor);
   }
 }

@@ -207,7 +207,8 @@ public final class Server implements Closeable {
               diskSpace,
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
-              this);
+              this,
+              threads.createLoopWalExecutors());
       try {
         node = Node.start(configuration.nodeOptions(), environment);
       } catch (IOException failure) {
