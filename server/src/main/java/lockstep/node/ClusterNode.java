@@ -1,6 +1,5 @@
 package lockstep.node;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
@@ -18,7 +17,6 @@ import lockstep.replica.RecoveredShard;
 import lockstep.replica.SeedSnapshot;
 import lockstep.replica.ShardHost;
 import lockstep.storage.NodeStorage;
-import lockstep.storage.WriteAheadLog;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.MessageSender;
@@ -41,8 +39,7 @@ final class ClusterNode implements ShardLoops {
       NodeEnvironment environment,
       NodeStorage storage,
       NodeLifecycle lifecycle,
-      ClusterDescriptor descriptor)
-      throws IOException {
+      ClusterDescriptor descriptor) {
     this.controlLoop = environment.controlLoop();
     this.lifecycle = lifecycle;
     Boot boot =
@@ -62,29 +59,9 @@ final class ClusterNode implements ShardLoops {
             options.logCacheBytes());
     clients = new ClientRegistry(services.directory(), services.routes(), options.limits());
     owners = new ShardLoop[descriptor.shardCount()];
-    List<WriteAheadLog> loopWals = LoopWals.openLogs(options, environment, loops::get);
     control = new ControlPlane(options, environment, this, storage, services);
     for (int index = 0; index < environment.shardLoops().size(); index++) {
-      NodeServices loopServices = services;
-      if (!loopWals.isEmpty()) {
-        control.addLoopWal(
-            loopWals.get(index),
-            new WalCompactor(
-                loopWals.get(index),
-                new LoopWals.SingleLoop(this, index),
-                options,
-                loopWals.size()));
-        loopServices =
-            new NodeServices(
-                services.directory(),
-                services.routes(),
-                loopWals.get(index),
-                services.snapshots(),
-                services.stateMachineFactory(),
-                services.timeouts(),
-                services.logCacheBytes());
-      }
-      loops.add(new ShardLoop(index, environment, this, loopServices));
+      loops.add(new ShardLoop(index, environment, this, services));
     }
     for (int shard = 0; shard < descriptor.shardCount(); shard++) {
       owners[shard] = loops.get(Placement.getLoopIndex(descriptor, shard, loops.size()));

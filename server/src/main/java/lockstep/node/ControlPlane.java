@@ -16,7 +16,6 @@ import lockstep.peer.PeerEvents;
 import lockstep.protocol.ServerMessage;
 import lockstep.replica.NodeServices;
 import lockstep.storage.NodeStorage;
-import lockstep.storage.WriteAheadLog;
 import lockstep.transport.EventLoop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +41,6 @@ final class ControlPlane implements PeerEvents {
   private final FailureDetector failureDetector;
   private final ResourceGuard resources;
   private final WalCompactor compactor;
-  private final List<WalCompactor> loopCompactors = new ArrayList<>();
-  private final List<WriteAheadLog> loopWals = new ArrayList<>();
   private final Balancer balancer;
 
   /** For each shard, the last tick at which it had a leader on a live node. */
@@ -85,14 +82,10 @@ final class ControlPlane implements PeerEvents {
     if (tick % TICKS_PER_UPKEEP == 0) {
       refreshReachability(tick);
       resources.handleTick();
-      if (loopCompactors.isEmpty()) {
-        compactor.handleTick(resources.getDiskSpace());
-      }
-      loopCompactors.forEach(loopCompactor -> loopCompactor.handleTick(resources.getDiskSpace()));
+      compactor.handleTick(resources.getDiskSpace());
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {
       services.wal().handleTick();
-      loopWals.forEach(WriteAheadLog::handleTick);
       deleteQuarantineIfHealed();
     }
     if (tick % FailureDetector.TICKS_PER_TIMEOUT == 0) {
@@ -244,10 +237,5 @@ final class ControlPlane implements PeerEvents {
             }
           });
     }
-  }
-
-  void addLoopWal(WriteAheadLog wal, WalCompactor loopCompactor) {
-    loopWals.add(wal);
-    loopCompactors.add(loopCompactor);
   }
 }

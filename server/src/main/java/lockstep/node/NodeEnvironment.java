@@ -31,32 +31,7 @@ public record NodeEnvironment(
     LongSupplier freeDiskBytes,
     RandomGenerator random,
     StateMachineFactory stateMachineFactory,
-    Supervisor supervisor,
-    List<Executor> loopWalExecutors) {
-  public NodeEnvironment(
-      EventLoop controlLoop,
-      List<EventLoop> shardLoops,
-      Executor walExecutor,
-      Executor backgroundExecutor,
-      Network network,
-      Disk disk,
-      LongSupplier freeDiskBytes,
-      RandomGenerator random,
-      StateMachineFactory stateMachineFactory,
-      Supervisor supervisor) {
-    this(
-        controlLoop,
-        shardLoops,
-        walExecutor,
-        backgroundExecutor,
-        network,
-        disk,
-        freeDiskBytes,
-        random,
-        stateMachineFactory,
-        supervisor,
-        List.of());
-  }
+    Supervisor supervisor) {
 
   /**
    * Owns the node's threads. Either call may come from any of them; the node then does nothing

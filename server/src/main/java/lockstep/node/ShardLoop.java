@@ -70,10 +70,6 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   private long nowNanos;
   private long nextRebalanceNanos;
   private long unsyncedBytes;
-
-  /** How far the loop's own WAL was ahead of the node's at the last tick; 0 without one. */
-  private long positionOffset;
-
   private boolean isGrowthPaused;
   private boolean isEndOfCycleQueued;
 
@@ -133,8 +129,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
 
   @Override
   public Codec<ReplicaMessage> createCodec() {
-    return WitnessedCodec.createForSender(
-        ReplicaMessage.CODEC, node.getServices().wal()::getSyncedPosition);
+    return WitnessedCodec.createForSender(ReplicaMessage.CODEC, services.wal()::getSyncedPosition);
   }
 
   @Override
@@ -162,9 +157,6 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
 
   void handleTick() {
     isGrowthPaused = false;
-    if (!services.equals(node.getServices())) {
-      positionOffset = services.wal().getEndPosition();
-    }
     unsyncedBytes = services.wal().getEndPosition() - services.wal().getSyncedPosition();
     commitLatency.handleTick();
     eventLoop.setPollInterval(
@@ -265,8 +257,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   public long save(ShardHost host, WalRecord record) {
     queueEndOfCycle();
     long position = logWriter.append(host, record);
-    isGrowthPaused =
-        position - positionOffset > node.getControl().getResources().getPositionLimit();
+    isGrowthPaused = position > node.getControl().getResources().getPositionLimit();
     return position;
   }
 

@@ -28,7 +28,6 @@ final class WalCompactor {
 
   private final WriteAheadLog wal;
   private final ShardLoops loops;
-  private final int logCount;
   private final long minWalBytes;
   private final long segmentBytes;
   private long lastCheckpointPosition;
@@ -40,11 +39,6 @@ final class WalCompactor {
   private int sweepDelayTicks;
 
   WalCompactor(WriteAheadLog wal, ShardLoops loops, NodeOptions options) {
-    this(wal, loops, options, 1);
-  }
-
-  WalCompactor(WriteAheadLog wal, ShardLoops loops, NodeOptions options, int logCount) {
-    this.logCount = logCount;
     this.wal = wal;
     this.loops = loops;
     minWalBytes = options.minWalBytes();
@@ -75,7 +69,7 @@ final class WalCompactor {
         oldest = host;
       }
     }
-    long preferredBytes = Math.max(minWalBytes / logCount, 2 * stateBytes);
+    long preferredBytes = Math.max(minWalBytes, 2 * stateBytes);
     long availableBytes = wal.getEndPosition() - wal.getStartPosition() + disk.spareBytes();
     long budgetBytes = Math.min(preferredBytes, Math.max(segmentBytes, availableBytes / 3));
     wal.setSpaceScarce(budgetBytes < preferredBytes || disk.isShort());

@@ -113,21 +113,4 @@ final class NodeThreads {
       throw new IOException("the threads " + namePrefix + "* did not stop");
     }
   }
-
-  /**
-   * Experiment: "thread" gives each loop a WAL with its own thread, and "inline" syncs that WAL on
-   * the loop. Off because these logs are not replayed; enable it only to repeat journal/wal.md.
-   */
-  List<Executor> createLoopWalExecutors() {
-    String mode = System.getProperty("lockstep.experiment.loop-wal", "");
-    List<Executor> executors = new ArrayList<>();
-    for (EventLoop loop : getShardLoops()) {
-      if (mode.equals("thread")) {
-        executors.add(addPool("wal-" + executors.size(), 1));
-      } else if (mode.equals("inline")) {
-        executors.add(loop::execute);
-      }
-    }
-    return executors;
-  }
 }

@@ -207,8 +207,7 @@ public final class Server implements Closeable {
               diskSpace,
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
-              this,
-              threads.createLoopWalExecutors());
+              this);
       try {
         node = Node.start(configuration.nodeOptions(), environment);
       } catch (IOException failure) {
