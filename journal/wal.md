@@ -76,6 +76,58 @@ Replaying 300 MB from the page cache took 90 to 340 ms.
 
 The WAL adds 85 to 180 µs to the raw sync. We attribute that to the two thread wake-ups, but have not isolated it.
 
+## One WAL per node or per event loop
+
+A shared WAL makes loops take one lock and wait for each other's syncs. Commit 5d22dd0, which the next commit reverts,
+gives each of a server's three loops its own WAL and compactor, with a third of the budget and segment size. With
+`--server-jvm-option=-Dlockstep.experiment.loop-wal=thread` each WAL has a thread. With `inline` the loop syncs it,
+which saves two thread hand-offs. These logs are never replayed.
+
+One 32-core AMD EPYC virtual machine, with one disk for all three servers;
+`--server-cores 0-3/4-7/8-11 --client-cores 12-23`. The variants alternated, and each cell lists the rounds. Every audit
+passed. *CPU wait* is the time that the virtual CPUs waited for the host during the round's runs of all variants. Device
+writes cover a whole run.
+
+`zipf --warmup-s 12 --duration-s 4` (CPU wait 3.6, 0.9, 3.8 s):
+
+| WAL | Swaps/s | Server µs per swap | p50 ms | p99 ms | Device writes, thousands |
+|---|---|---|---|---|---|
+| Per node (chosen) | 338,820; 440,230; 430,080 | 21.9, 17.5, 17.4 | 2.6, 2.2, 2.3 | 13.2, 5.6, 5.2 | 182, 234, 231 |
+| Per loop, thread | 386,467; 386,869; 348,634 | 18.5, 18.6, 20.8 | 2.6, 2.5, 2.8 | 5.1, 5.3, 7.8 | 483, 468, 410 |
+| Per loop, inline | 180,988; 174,598; 174,902 | 20.7, 20.8, 20.6 | 5.3, 5.4, 5.4 | 11.8, 13.8, 14.1 | 511, 505, 445 |
+
+`hot-counter --in-flight 1 --clients 1 --warmup-s 7 --duration-s 3` (two rounds; CPU wait 0.1, 0.2 s):
+
+| WAL | Swaps/s | p50 ms | p99 ms |
+|---|---|---|---|
+| Per node | 1,961; 1,610 | 0.48, 0.59 | 0.88, 1.05 |
+| Per loop, thread | 1,815; 1,781 | 0.52, 0.54 | 1.12, 1.06 |
+| Per loop, inline | 1,346; 1,013 | 0.66, 0.92 | 1.80, 2.62 |
+
+`dispatch --rate 30000 --scale 0.25 --warmup-s 14 --duration-s 4`, one run per row. The CPU wait is each run's steal
+time; that of the whole first round was 23.9 s. A rate above 30,000 means that the run was draining a backlog.
+
+| WAL | Round | CPU wait, s | Tasks/s | Server µs per task | p50 ms | p99 ms | Device writes, thousands |
+|---|---|---|---|---|---|---|---|
+| Per node | 1 | 7.5 | 11,128 | 803 | 8,389 | 8,913 | 165 |
+| | 2 | 0.3 | 29,994 | 298 | 13.0 | 30.9 | 213 |
+| | 3 | 0.4 | 30,008 | 294 | 15.0 | 42.8 | 210 |
+| Per loop, thread | 1 | 1.1 | 35,382 | 242 | 79.9 | 705 | 314 |
+| | 2 | 0.2 | 30,038 | 286 | 15.4 | 30.1 | 434 |
+| | 3 | 2.2 | 20,837 | 445 | 3,981 | 4,555 | 240 |
+| Per loop, inline | 1 | 7.6 | 38,016 | 196 | 725 | 1,204 | 262 |
+| | 2 | 0.3 | 29,934 | 193 | 64.5 | 105 | 347 |
+| | 3 | 0.3 | 30,596 | 198 | 95.2 | 187 | 336 |
+
+The WAL stays shared. A thread per loop doubles the device writes and shows no gain: it won one Zipf round and lost
+two, and tied on one swap at a time and on the only undisturbed pair of dispatch runs. Every dispatch run with a CPU
+wait above 1 s had a backlog, whatever its WAL, so those runs decide nothing.
+
+**Wrong guess:** that syncing on the loop shortens a lone commit. It was slower in both rounds, and we did not isolate
+why. Under dispatch it uses a third less CPU, at four to seven times the median latency.
+
+Not measured: a disk per server, or more than three loops.
+
 ## Open: snapshots still slow commits
 
 Snapshots sync after every MiB, so that little dirty data accumulates. At full speed they still double the median
