@@ -103,10 +103,5 @@ literal. There is no unused option, and no history in docs or comments.
 | Area | Finding |
 |---|---|
 | `ShardHost` | It still both forwards inputs and creates and deletes the replica |
-| Result sizes | Computed in `Session.estimateBytes`, `RequestWindow.getPayloadBytes` and `ServerMessage.countValueBytes` |
-| Handshake | Its codecs are declared again in each class that uses them |
 | Handles | Printed in four places: `core.clj`, `async.clj`, `ValuePrinter`, `HandlePrinter`. `AtomHandle` and `RefHandle` repeat each other |
-| A put on an absent channel | Returns false outside a transaction and throws `not-found` inside one; the docs say that it behaves as closed |
-| Tests | `nackAsync` and `replaceValidator` have none; only tests call `getRefusedNames` |
 | A transaction without keys | It avoids a shard whose leader is down, but the first one can wait at a shard whose live leader has resigned |
-| `DispatchWorkload.REDELIVERY_TIMEOUT` | 7 s is less than a redelivery takes across a leader change |

@@ -1,4 +1,5 @@
 package lockstep.protocol;
+import lockstep.wire.Codec;
 
 /**
  * The first frame of every connection, alone in its frame. The server answers with a {@link
@@ -7,6 +8,8 @@ package lockstep.protocol;
  * @param clusterId the cluster that the sender expects, or 0 if it does not know the id yet
  */
 public record Handshake(int protocolVersion, Role role, long clusterId) {
+  public static final Codec<Handshake> CODEC = Codec.of(Handshake.class);
+
   /** Selects the messages that follow. */
   public enum Role {
     CLIENT,

@@ -1,9 +1,12 @@
 package lockstep.protocol;
+import lockstep.wire.Codec;
 
 import lockstep.wire.Tag;
 
 /** Answers a {@link Handshake}. */
 public sealed interface HandshakeReply {
+  Codec<HandshakeReply> CODEC = Codec.of(HandshakeReply.class);
+
   /**
    * The connection is open. Before the cluster is created, {@code clusterId} and {@code shardCount}
    * are 0, and clients are refused.

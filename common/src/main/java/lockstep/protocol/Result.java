@@ -5,6 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of an {@link Operation}. */
 public sealed interface Result {
+  /** Returns the size of the value, or of the message and the exception, that this carries. */
+  default int countPayloadBytes() {
+    if (this instanceof Returned returned) { return returned.value().length; }
+    else if (this instanceof Taken taken) { return taken.delivery().value().length; }
+    else if (this instanceof Watching watching) { return watching.value().length; }
+    else if (this instanceof Failed failed) { byte[] exception = failed.exception(); return failed.message().length() + (exception == null ? 0 : exception.length); }
+    return 0;
+  }
+
   /** The operation took effect and has no value. */
   @Tag(0)
   record Done() implements Result {}

@@ -13,7 +13,7 @@ public sealed interface ServerMessage {
   /** Returns the size of the value that a reply or a watch event carries. */
   default int countValueBytes() {
     if (this instanceof Reply reply) {
-      return reply.result() instanceof Result.Returned returned ? returned.value().length : 0;
+      return reply.result().countPayloadBytes();
     } else if (this instanceof ReadReply reply) {
       return reply.object() == null ? 0 : reply.object().countBytes();
     }

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Checks the handshake of an accepted connection, then passes its frames to a {@link Session}. */
 final class InboundConnection implements ConnectionHandler {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
-  private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
-  private static final Codec<HandshakeReply> REPLY_CODEC = Codec.of(HandshakeReply.class);
 
   private final Node node;
   private final int lane;
@@ -81,7 +79,7 @@ final class InboundConnection implements ConnectionHandler {
               + Limits.PROTOCOL_VERSION);
       return;
     }
-    Handshake handshake = HANDSHAKE_CODEC.read(frame);
+    Handshake handshake = Handshake.CODEC.read(frame);
     ClusterNode cluster = node.getCluster();
     long clusterId =
         cluster == null ? 0 : cluster.getServices().directory().getDescriptor().clusterId();
@@ -172,7 +170,7 @@ final class InboundConnection implements ConnectionHandler {
   }
 
   private void send(HandshakeReply reply) {
-    byte[] frame = REPLY_CODEC.encode(reply);
+    byte[] frame = HandshakeReply.CODEC.encode(reply);
     getConnection().send(frame, frame.length);
   }
 

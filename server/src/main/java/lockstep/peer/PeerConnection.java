@@ -17,8 +17,6 @@ public final class PeerConnection<M> implements ConnectionHandler {
   /** Unsent bytes at which the connection is closed; Raft and the links then resend. */
   private static final long MAX_QUEUED_BYTES = 256L << 20;
 
-  private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
-  private static final Codec<HandshakeReply> REPLY_CODEC = Codec.of(HandshakeReply.class);
 
   /** Receives the events of the connection, until it is closed from this side. */
   public interface Listener {
@@ -98,7 +96,7 @@ public final class PeerConnection<M> implements ConnectionHandler {
     }
     long clusterId = hello.descriptor().clusterId();
     byte[] handshake =
-        HANDSHAKE_CODEC.encode(
+        Handshake.CODEC.encode(
             new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.NODE, clusterId));
     opened.send(handshake, handshake.length);
     byte[] encodedHello = PeerHello.CODEC.encode(hello);
@@ -113,7 +111,7 @@ public final class PeerConnection<M> implements ConnectionHandler {
     }
     if (sender != null) {
       listener.handleFrame(reader);
-    } else if (REPLY_CODEC.read(reader) instanceof HandshakeReply.Refused refused) {
+    } else if (HandshakeReply.CODEC.read(reader) instanceof HandshakeReply.Refused refused) {
       handleClose("refused: " + refused.reason());
     } else {
       sender = new MessageSender<>(loop, connection, codec);

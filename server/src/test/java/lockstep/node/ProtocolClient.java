@@ -32,7 +32,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   ProtocolClient(Address address) {
     new NettyNetwork().connect(address, 1, loop, this);
     byte[] frame =
-        Codec.of(Handshake.class)
+        Handshake.CODEC
             .encode(new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0));
     getConnection().send(frame, frame.length);
   }
@@ -81,7 +81,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   public void handleFrame(byte[] frame, int length) {
     WireReader reader = new WireReader(frame, 0, length);
     if (!handshake.isDone()) {
-      handshake.complete(Codec.of(HandshakeReply.class).read(reader));
+      handshake.complete(HandshakeReply.CODEC.read(reader));
     }
     while (reader.hasRemaining()) {
       messages.add(Codec.of(ServerMessage.class).read(reader));

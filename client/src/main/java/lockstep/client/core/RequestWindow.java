@@ -117,22 +117,8 @@ final class RequestWindow {
       parkedBytes -= request.encodedBytes;
     }
     retainedCount++;
-    retainedBytes += getPayloadBytes(result);
+    retainedBytes += result.countPayloadBytes();
     return request;
-  }
-
-  private static int getPayloadBytes(Result result) {
-    if (result instanceof Result.Returned returned) {
-      return returned.value().length;
-    } else if (result instanceof Result.Taken taken) {
-      return taken.delivery().value().length;
-    } else if (result instanceof Result.Watching watching) {
-      return watching.value().length;
-    } else if (result instanceof Result.Failed failed) {
-      byte[] exception = failed.exception();
-      return failed.message().length() + (exception == null ? 0 : exception.length);
-    }
-    return 0;
   }
 
   /** Returns the {@code releaseBelow} of a request that is about to be sent. */

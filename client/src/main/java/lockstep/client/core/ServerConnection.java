@@ -23,8 +23,6 @@ final class ServerConnection implements ConnectionHandler {
   /** The same for a socket that has not opened; a new attempt avoids TCP's growing backoff. */
   private static final int MAX_CONNECTING_INTERVALS = 2;
 
-  private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
-  private static final Codec<HandshakeReply> REPLY_CODEC = Codec.of(HandshakeReply.class);
   private static final Codec<ClientMessage> CLIENT_CODEC = Codec.of(ClientMessage.class);
   private static final Codec<ServerMessage> SERVER_CODEC = Codec.of(ServerMessage.class);
 
@@ -72,7 +70,7 @@ final class ServerConnection implements ConnectionHandler {
     connection = opened;
     sender = new MessageSender<>(loop, opened, CLIENT_CODEC);
     WireWriter frame = new WireWriter();
-    HANDSHAKE_CODEC.write(
+    Handshake.CODEC.write(
         frame, new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, expectedClusterId));
     opened.send(frame.getBuffer(), frame.size());
   }
@@ -82,7 +80,7 @@ final class ServerConnection implements ConnectionHandler {
     silentIntervalCount = 0;
     WireReader reader = new WireReader(frame, 0, length);
     if (server == null && !isClosed) {
-      handleHandshakeReply(REPLY_CODEC.read(reader));
+      handleHandshakeReply(HandshakeReply.CODEC.read(reader));
     }
     while (!isClosed && reader.hasRemaining()) {
       ServerMessage message = SERVER_CODEC.read(reader);

@@ -221,7 +221,7 @@ final class ScriptedCluster implements EventLoop, Network {
 
       private void answerHandshake() {
         HandshakeReply reply = new HandshakeReply.Accepted(clusterId, nodeId, shardCount);
-        deliver(Codec.of(HandshakeReply.class).encode(reply));
+        deliver(HandshakeReply.CODEC.encode(reply));
         ServerMessage view =
             new ServerMessage.ClusterView(
                 NODE_IDS.stream().map(id -> new NodeAddress(id, getAddress(id))).toList(),

@@ -18,7 +18,6 @@ final class RelayedConnection {
   private static final int PREAMBLE_BYTES = 4;
   private static final int BUFFER_BYTES = 256 << 10;
   private static final long CUT_POLL_NANOS = 5_000_000;
-  private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
 
   private final Relay relay;
   private final Socket inbound;
@@ -56,7 +55,7 @@ final class RelayedConnection {
     DataOutputStream copy = new DataOutputStream(opening);
     copy.write(input.readNBytes(PREAMBLE_BYTES));
     initiator =
-        switch (HANDSHAKE_CODEC.decode(copyFrame(input, copy)).role()) {
+        switch (Handshake.CODEC.decode(copyFrame(input, copy)).role()) {
           case CLIENT -> Relay.CLIENTS;
           case ADMINISTRATOR -> Relay.ADMINISTRATORS;
           case NODE -> PeerHello.CODEC.decode(copyFrame(input, copy)).boot().nodeId();

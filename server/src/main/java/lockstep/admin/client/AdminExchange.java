@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that carries one request at a time. Runs on one event loop. */
 public final class AdminExchange implements ConnectionHandler {
-  private static final Codec<Handshake> HANDSHAKE_CODEC = Codec.of(Handshake.class);
-  private static final Codec<HandshakeReply> HANDSHAKE_REPLY_CODEC = Codec.of(HandshakeReply.class);
   private static final Codec<AdminRequest> REQUEST_CODEC = Codec.of(AdminRequest.class);
   private static final Codec<AdminReply> REPLY_CODEC = Codec.of(AdminReply.class);
 
@@ -53,7 +51,7 @@ public final class AdminExchange implements ConnectionHandler {
       return;
     }
     byte[] handshake =
-        HANDSHAKE_CODEC.encode(
+        Handshake.CODEC.encode(
             new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.ADMINISTRATOR, 0));
     opened.send(handshake, handshake.length);
     flushRequest();
@@ -64,7 +62,7 @@ public final class AdminExchange implements ConnectionHandler {
     byte[] message = Arrays.copyOf(frame, length);
     if (isAccepted) {
       Objects.requireNonNull(reply).complete(REPLY_CODEC.decode(message));
-    } else if (HANDSHAKE_REPLY_CODEC.decode(message) instanceof HandshakeReply.Refused refused) {
+    } else if (HandshakeReply.CODEC.decode(message) instanceof HandshakeReply.Refused refused) {
       handleClose(refused.reason());
     } else {
       isAccepted = true;

@@ -154,17 +154,6 @@ public final class Session {
   }
 
   private static int estimateBytes(Result result) {
-    if (result instanceof Result.Returned returned) {
-      return RESULT_OVERHEAD_BYTES + returned.value().length;
-    } else if (result instanceof Result.Taken taken) {
-      return RESULT_OVERHEAD_BYTES + taken.delivery().value().length;
-    } else if (result instanceof Result.Watching watching) {
-      return RESULT_OVERHEAD_BYTES + watching.value().length;
-    } else if (result instanceof Result.Failed failed) {
-      byte[] exception = failed.exception();
-      int exceptionBytes = exception == null ? 0 : exception.length;
-      return RESULT_OVERHEAD_BYTES + failed.message().length() + exceptionBytes;
-    }
-    return RESULT_OVERHEAD_BYTES;
+    return RESULT_OVERHEAD_BYTES + result.countPayloadBytes();
   }
 }
