@@ -62,10 +62,44 @@ The 12,000/s rows had 400 clients and the old transaction protocol; the others 1
   folios. A 16 KiB write and `fdatasync` then cost 113–117 µs of CPU, against 95–97 µs. `O_DIRECT` cost
   84–96 µs, which did not justify a second I/O path.
 
+## Second round
+
+The machine was a virtual AMD EPYC whose host had other load: the same commit gave a median of 12 ms on one occasion and 65 ms on
+another, at 30,000/s. A miss to memory took 190 to 225 ns, moving a cache line between cores 170 to 400 ns, and waking a thread
+30 to 35 µs. Figures are single runs unless a range is given, so small differences mean nothing.
+
+| Change | Effect |
+|---|---|
+| Values overwritten in place; followers apply 16 KiB at a time; one table of claims (measured together) | Card refinement fell from 13–15% of server CPU to 2.7%, promotion per collection from 30–50 MB to 5–10 MB, and young pauses from 25–40 ms to 11–30 ms. Applying fell from 22% of the loops' time to 18% |
+| A loop spins while it serves one caller | Median of one swap at a time: 1.17 ms before, 0.64 ms after. The servers then use 4.8 cores instead of 1.4 |
+| No pacing when frames hold 32 messages or more | Within the noise of seven machines on the hot counter |
+| Flushing at the end of a cycle; no pause while tasks wait | The channel's loop was saturated, and its commits took 10 ms against 2 ms on the other loops. The median at 30,000/s went from 35–77 ms (three runs) to 27 ms (two runs). The hot counter is unchanged, at 300,000 to 360,000/s |
+| Nested record codecs inlined | Not measurable |
+| Futures instead of a thread per task (`--mode async`) | Client CPU fell from about 370 to 260 µs per task; latency did not improve |
+
+### What did not help
+
+| Tried | Result |
+|---|---|
+| Transparent huge pages | Made the default, then removed. The first touch of a huge page took about 4.5 ms, and the hot counter fell from 288,000–308,000/s to 164,000–177,000/s. With a pre-touched heap it made 260,000–355,000/s |
+| Pinning each loop to a core | 356 against 358 µs per task at 20,000/s |
+| JDK 25, on the guess that interface type checks contend for a cache line | 255 against 303 µs in one pair of runs, and 366 against 358 µs in another |
+| The parallel collector | 243 against 303 µs before values were overwritten in place, with the same pauses, and a full collection would stop a server for too long |
+| ZGC, Shenandoah | The host was too disturbed to conclude anything |
+| A memory file system | No faster. A disk flush takes 0.1 ms |
+| 6 loops per server instead of 4 | A median of 20 against 35 ms in one pair of runs, and 36 against 27 ms in the next |
+| Netty's `FlushConsolidationHandler` | Its flush is one more task behind the queue. Replaced by the end-of-cycle flush |
+| Spinning in any lightly loaded loop | Load machines burned two cores each. It now needs single messages on few connections |
+
+The cost per task is mostly cost per cycle: 7.2 server cores carried 20,000/s, and 7.7 carried 30,000/s. One loop per server
+needed 194 µs per task, and three needed 358 µs.
+
 ## Not yet tried
 
+- Moving shards between loops. The loop that hosts a busy channel saturates on every replica while the others are 60% busy.
 - One Raft message and one WAL record per loop cycle for all shards, in place of one per shard.
+- Forwarding bytes between loops instead of decoded messages.
 - Sending a coordinator's proposals before its own commit, which removes one of the four commits.
-- Logging a participant's write once; it is now in the coordinator's outbox too.
-- A rate limit on snapshot writes, which double the WAL's median sync time.
-- Running a blocking caller's request on its own thread when the client's loop is idle.
+- Logging a participant's write once, or as a difference; it is now in the coordinator's outbox too.
+- Encoded outboxes. Their objects are probably most of what a young collection still copies.
+- Running a blocking caller's request on its own thread when the client's loop is idle. Parking and unparking are half of a worker's CPU time.

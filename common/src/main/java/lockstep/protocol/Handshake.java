@@ -1,4 +1,5 @@
 package lockstep.protocol;
+
 import lockstep.wire.Codec;
 
 /**

@@ -1,6 +1,6 @@
 package lockstep.protocol;
-import lockstep.wire.Codec;
 
+import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 
 /** Answers a {@link Handshake}. */

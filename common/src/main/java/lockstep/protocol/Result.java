@@ -7,10 +7,16 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Result {
   /** Returns the size of the value, or of the message and the exception, that this carries. */
   default int countPayloadBytes() {
-    if (this instanceof Returned returned) { return returned.value().length; }
-    else if (this instanceof Taken taken) { return taken.delivery().value().length; }
-    else if (this instanceof Watching watching) { return watching.value().length; }
-    else if (this instanceof Failed failed) { byte[] exception = failed.exception(); return failed.message().length() + (exception == null ? 0 : exception.length); }
+    if (this instanceof Returned returned) {
+      return returned.value().length;
+    } else if (this instanceof Taken taken) {
+      return taken.delivery().value().length;
+    } else if (this instanceof Watching watching) {
+      return watching.value().length;
+    } else if (this instanceof Failed failed) {
+      byte[] exception = failed.exception();
+      return failed.message().length() + (exception == null ? 0 : exception.length);
+    }
     return 0;
   }
 

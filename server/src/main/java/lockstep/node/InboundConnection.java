@@ -12,7 +12,6 @@ import lockstep.protocol.Limits;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
-import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 

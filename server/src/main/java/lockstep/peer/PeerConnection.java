@@ -17,7 +17,6 @@ public final class PeerConnection<M> implements ConnectionHandler {
   /** Unsent bytes at which the connection is closed; Raft and the links then resend. */
   private static final long MAX_QUEUED_BYTES = 256L << 20;
 
-
   /** Receives the events of the connection, until it is closed from this side. */
   public interface Listener {
     /** The peer has accepted the handshake. */

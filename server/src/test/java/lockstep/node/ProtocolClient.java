@@ -32,8 +32,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   ProtocolClient(Address address) {
     new NettyNetwork().connect(address, 1, loop, this);
     byte[] frame =
-        Handshake.CODEC
-            .encode(new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0));
+        Handshake.CODEC.encode(new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0));
     getConnection().send(frame, frame.length);
   }
 

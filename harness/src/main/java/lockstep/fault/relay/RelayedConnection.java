@@ -11,7 +11,6 @@ import java.util.concurrent.locks.LockSupport;
 import lockstep.peer.PeerHello;
 import lockstep.protocol.Handshake;
 import lockstep.transport.Address;
-import lockstep.wire.Codec;
 
 /** One connection through a {@link Relay}. Its handshake tells which endpoint opened it. */
 final class RelayedConnection {
