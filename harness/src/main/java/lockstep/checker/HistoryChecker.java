@@ -10,10 +10,9 @@ public final class HistoryChecker {
   /**
    * Checks linearizability, exactly-once, atomicity, strict serializability, watches and channels.
    *
-   * @param minWatchSkipDistance how many versions a watch must be behind to skip to the current one
    * @throws ViolationException describing the first violation found
    */
-  public static void checkHistory(List<HistoryEvent> events, long minWatchSkipDistance) {
+  public static void checkHistory(List<HistoryEvent> events, WatchSkipRule watchSkipRule) {
     // Both indexes mark the operations whose effects they see, so the checks come after both.
     History history = new History(events);
     Collection<KeyHistory> keys = KeyHistory.groupByKey(history);
@@ -22,7 +21,7 @@ public final class HistoryChecker {
     keys.forEach(ExactlyOnceChecker::checkKey);
     keys.forEach(LinearizabilityChecker::checkKey);
     StrictSerializabilityChecker.checkHistory(history, keys);
-    WatchChecker.checkHistory(history, keys, minWatchSkipDistance);
+    WatchChecker.checkHistory(history, keys, watchSkipRule);
     channelChecker.checkChannels();
   }
 }

@@ -3,6 +3,7 @@ package lockstep.checker;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,7 +16,7 @@ final class WatchChecker {
 
   private WatchChecker() {}
 
-  static void checkHistory(History history, Collection<KeyHistory> keys, long minSkipDistance) {
+  static void checkHistory(History history, Collection<KeyHistory> keys, WatchSkipRule skipRule) {
     ClientFaults faults = new ClientFaults(history);
     Set<Long> finishedWatchIds =
         history.getEvents(WatchFinished.class).stream()
@@ -29,10 +30,10 @@ final class WatchChecker {
         long distance =
             previous == null ? 1 : event.version().number() - previous.version().number();
         // A watch also skips when the session of a failed client has expired.
-        boolean canSkip =
-            distance >= minSkipDistance
-                || faults.hasFault(event.clientId(), event.requestTime(), event.time());
-        if (distance < 1 || (distance > 1 && !canSkip)) {
+        if (distance < 1
+            || (distance > 1
+                && !skipRule.allowsSkip(distance, listWriterIds(key, event, distance))
+                && !faults.hasFault(event.clientId(), event.requestTime(), event.time()))) {
           throw new ViolationException(GUARANTEE, event + " directly follows " + previous);
         }
       }
@@ -45,5 +46,13 @@ final class WatchChecker {
         }
       }
     }
+  }
+
+  /** Returns the known writers of the {@code distance} versions that end at {@code event}. */
+  private static List<Long> listWriterIds(KeyHistory key, WatchNotified event, long distance) {
+    long number = event.version().number();
+    return key.writers.subMap(number - distance, false, number, true).values().stream()
+        .map(writer -> writer.invocation.operationId())
+        .toList();
   }
 }

@@ -21,8 +21,6 @@ public final class Simulation {
   /** Virtual time that each step after the end of the faults may take. */
   private static final long PROGRESS_TIMEOUT = 30 * SECOND;
 
-  private static final long MIN_WATCH_SKIP_DISTANCE = 64;
-
   /**
    * What a passing seed did.
    *
@@ -64,10 +62,10 @@ public final class Simulation {
       checkProgress();
     } catch (SimulationFailure failure) {
       // A violation in the history so far says more than the failure that it led to.
-      HistoryChecker.checkHistory(workload.getHistory(), MIN_WATCH_SKIP_DISTANCE);
+      HistoryChecker.checkHistory(workload.getHistory(), workload::allowsWatchSkip);
       throw failure;
     }
-    HistoryChecker.checkHistory(workload.getHistory(), MIN_WATCH_SKIP_DISTANCE);
+    HistoryChecker.checkHistory(workload.getHistory(), workload::allowsWatchSkip);
     checkNothingLeaked();
     return new Summary(
         scheduler.getFingerprint(),

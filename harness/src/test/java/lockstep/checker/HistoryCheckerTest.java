@@ -34,7 +34,7 @@ class HistoryCheckerTest {
   private static final long X = 1;
   private static final long Y = 2;
   private static final int CHANNEL = 1;
-  private static final int MIN_SKIP_DISTANCE = 3;
+  private static final WatchSkipRule SKIP_RULE = (distance, writerIds) -> distance >= 3;
 
   private final List<HistoryEvent> events = new ArrayList<>();
 
@@ -80,12 +80,11 @@ class HistoryCheckerTest {
   }
 
   private void assertValid() {
-    assertThatCode(() -> HistoryChecker.checkHistory(events, MIN_SKIP_DISTANCE))
-        .doesNotThrowAnyException();
+    assertThatCode(() -> HistoryChecker.checkHistory(events, SKIP_RULE)).doesNotThrowAnyException();
   }
 
   private void assertViolates(String guarantee) {
-    assertThatThrownBy(() -> HistoryChecker.checkHistory(events, MIN_SKIP_DISTANCE))
+    assertThatThrownBy(() -> HistoryChecker.checkHistory(events, SKIP_RULE))
         .isInstanceOf(ViolationException.class)
         .hasMessageStartingWith(guarantee + ":");
   }
@@ -189,6 +188,16 @@ class HistoryCheckerTest {
     assertValid();
     addNotification(102, 6);
     assertViolates("watch");
+  }
+
+  @Test
+  void passesTheWritersOfSkippedVersionsToTheSkipRule() {
+    addWrites(6);
+    addNotification(100, 1);
+    addNotification(101, 4);
+    List<Long> foundWriterIds = new ArrayList<>();
+    HistoryChecker.checkHistory(events, (distance, writerIds) -> foundWriterIds.addAll(writerIds));
+    assertThat(foundWriterIds).containsExactly(2L, 3L, 4L);
   }
 
   @Test

@@ -15,6 +15,7 @@ import lockstep.checker.HistoryChecker;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.HistoryEvent.ChannelEmptied;
 import lockstep.checker.HistoryEvent.Quiesced;
+import lockstep.checker.WatchSkipRule;
 import lockstep.fault.client.Activity;
 import lockstep.fault.client.ClientCommand;
 import lockstep.fault.client.Keys;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** The cluster and the client processes of one run of a scenario, and the checks that end it. */
 public final class ScenarioRun {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
-
-  /** A watch of these scenarios is never so far behind that it may skip a version. */
-  private static final long MIN_WATCH_SKIP_DISTANCE = Long.MAX_VALUE;
 
   private final ScenarioSettings settings;
   private final Report report;
@@ -206,7 +204,8 @@ public final class ScenarioRun {
       process.collectEvents(events);
     }
     report.logProgress("checking %,d events", events.size());
-    HistoryChecker.checkHistory(events, MIN_WATCH_SKIP_DISTANCE);
+    // A watch of these scenarios is never so far behind that it may skip a version.
+    HistoryChecker.checkHistory(events, WatchSkipRule.NEVER);
     Operations operations = Operations.fromEvents(events);
     Operations finalReads = operations.selectClients(finalReaders);
     report.checkCondition(

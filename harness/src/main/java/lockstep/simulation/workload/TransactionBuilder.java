@@ -137,7 +137,7 @@ final class TransactionBuilder {
     isWriteCertainByKey.forEach((key, isCertain) -> effects.add(new Effect.Write(key, isCertain)));
     byte[] bundle = usesBundle ? profile.selectBundle() : null;
     boolean isRefused = bundle != null && bundle[0] == ProgramEvaluator.REFUSED_BUNDLE_MARKER;
-    Program program = new Program(id, steps, profile.drawPaddingBytes());
+    Program program = new Program(id, steps, profile.drawPaddingBytes(id));
     Call call =
         new Call(bundle == null ? null : BundleId.compute(bundle), Program.CODEC.encode(program));
     Operation operation =

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.checker.HistoryEvent;
+import lockstep.shard.object.WatchTable;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The clients of a simulation, and the history that they record. */
 public final class Workload {
+  /** The watches of a shard share one buffer, so writes to other keys can evict a key's events. */
+  private static final long MIN_WATCH_SKIP_DISTANCE = 64;
+
   private static final int DRAIN_TAKES_PER_CHANNEL = 4;
 
   private final Scheduler scheduler;
@@ -46,6 +50,13 @@ public final class Workload {
 
   public List<HistoryEvent> getHistory() {
     return history.events;
+  }
+
+  /** The {@link lockstep.checker.WatchSkipRule} of this workload. */
+  public boolean allowsWatchSkip(long distance, List<Long> writerIds) {
+    return distance >= MIN_WATCH_SKIP_DISTANCE
+        || writerIds.stream().mapToLong(profile::getPaddingBytes).sum()
+            > WatchTable.MAX_BUFFERED_BYTES;
   }
 
   public List<SimulatedClient> getActiveClients() {

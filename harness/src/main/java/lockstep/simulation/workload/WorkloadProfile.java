@@ -5,7 +5,9 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import lockstep.client.core.ClientCore;
@@ -69,6 +71,7 @@ final class WorkloadProfile {
   private final double hotKeyProbability;
   private final int bundleCount;
   private final int maxPaddingBytes;
+  private final Map<Long, Integer> paddingBytesByOperation = new HashMap<>();
 
   WorkloadProfile(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -141,8 +144,14 @@ final class WorkloadProfile {
     return new byte[] {marker, (byte) random.nextInt(bundleCount)};
   }
 
-  int drawPaddingBytes() {
-    return random.nextInt(maxPaddingBytes);
+  int drawPaddingBytes(long operationId) {
+    int paddingBytes = random.nextInt(maxPaddingBytes);
+    paddingBytesByOperation.put(operationId, paddingBytes);
+    return paddingBytes;
+  }
+
+  int getPaddingBytes(long operationId) {
+    return paddingBytesByOperation.getOrDefault(operationId, 0);
   }
 
   /** Returns a timeout. Without one, an operation must complete once the faults have ended. */
