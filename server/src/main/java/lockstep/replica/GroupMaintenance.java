@@ -23,7 +23,7 @@ final class GroupMaintenance {
   private final Leader leader;
   private final ReplicaContext context;
   private final PeerDirectory directory;
-  private long nextTransferNanos;
+  private long lastTransferNanos;
 
   GroupMaintenance(int shard, RaftReplica raft, Leadership leadership, ReplicaContext context) {
     this.shard = shard;
@@ -32,7 +32,7 @@ final class GroupMaintenance {
     this.leader = leadership.getLeader();
     this.context = context;
     this.directory = context.getServices().directory();
-    nextTransferNanos = context.nanoTime();
+    lastTransferNanos = context.nanoTime() - getSettlingNanos();
   }
 
   void handleTick() {
@@ -42,7 +42,7 @@ final class GroupMaintenance {
     Membership repaired = findRepair(raft.getMembership());
     if (repaired != null) {
       leadership.changeMembership(repaired);
-    } else if (context.nanoTime() - nextTransferNanos >= 0) {
+    } else if (canStartTransfer()) {
       transferIfDue();
     }
   }
@@ -167,8 +167,18 @@ final class GroupMaintenance {
     LOGGER.info("shard {}: handing over to node {}, because {}", shard, target.nodeId(), reason);
     leadership.closeEntry();
     leader.startTransfer(target);
-    // A transfer stops the shard, so one that fails is not repeated at once.
-    nextTransferNanos = context.nanoTime() + getSettlingNanos();
+    lastTransferNanos = context.nanoTime();
+  }
+
+  /**
+   * A transfer stops the shard, so one that fails is repeated soon only if the node is stopping.
+   */
+  private boolean canStartTransfer() {
+    long delayNanos =
+        directory.isStopping()
+            ? 2 * context.getServices().timeouts().getTransferNanos()
+            : getSettlingNanos();
+    return context.nanoTime() - lastTransferNanos >= delayNanos;
   }
 
   private long getSettlingNanos() {
