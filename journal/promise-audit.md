@@ -99,3 +99,80 @@ first version missed the last one, because the deposed leader fetched a newer sn
 | A replica that lost its disk; a late witness; power loss on all; speculative reads, results and snapshots; a stalled disk; a pinned WAL; logged or per-shard heartbeats | `NodeRecoveryTest` |
 
 [design-review.md](design-review.md) lists the tests that were added later.
+
+## Final audit
+
+A second model, which also wrote none of the system, repeated the audit on 2e71df5. Rows marked * ran on 3a31f12.
+Each figure is from one run, on virtual machines of 8 cores with a tunnelled network. Its round trip is at least 2 ms, and
+speeds vary between runs and machines.
+
+**No run lost or doubled an operation, or gave a wrong answer. The limit of 1 s per task was missed.**
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| Acknowledged writes survive, and apply once | `hot-counter`, `lost-replies`, `kill-all`, power loss on one and on all servers | Held |
+| Atoms and refs are linearizable; transactions are atomic and strictly serializable | Every completed scenario, and the simulator | Held |
+| Channels are FIFO, with one holder | `worker-failure`, `random-faults`; no redelivery in any dispatch run on separate machines | Held |
+| A shard without a majority serves nothing, and others keep running | `lost-majority` | Held |
+| An old, empty or damaged disk catches up first | `disk-damage` | Held |
+| State is bounded | `churn` | Held |
+| No task is later than 1 s when a server fails or restarts | Leader faults, `membership` | **Missed** |
+| A calm p99 of 25 ms | Calm runs | **Missed** on this network |
+| A function cannot crash or diverge a replica; backups; certificate renewal | | Not audited on processes |
+
+### Scenarios at full size, one per machine
+
+| Scenario | Result |
+|---|---|
+| `hot-counter` | Held. 19,999 swaps/s; exactly 1 to 1,768,705; longest swap 217 to 313 ms per fault |
+| `lost-replies` | Held. 2,935,618 operations; 6 failovers with 8,959 retained results on the killed leaders |
+| `churn` | Held. 30 minutes, 920 killed clients. Peaks in the middle and last thirds: 10,832 and 13,036 sessions (13,347 in the first), 159 and 164 MiB of live heap, 882 and 885 MiB of disk. All sessions then expired |
+| `worker-failure` | Held. 1.4 s after the kill, 5.3 s after the freeze; 5,000 late acks refused |
+| `lost-majority` | Held. 0 of 8,927 answered. Elsewhere p50/p99 were 1.2/6.6 ms before and 1.4/8.8 during |
+| `disk-damage` | Held. 0 of 71,515 answered; healed in 1.9 to 3.8 s |
+| `kill-all` | Held. 6 crashes, 223,488 operations, no redelivery; healthy after at most 14.4 s |
+| `random-faults` | Held. Seed 346081860, 27 rounds, 605,752 operations |
+| `membership` | **Aborted while shrinking, with no history check.** Seven servers and 30,000 tasks/s kept the 8 cores 94% busy. One server's state passed its `max-state-size` of 867 MiB, probably through the backlog, and the load generator does not survive refused puts |
+| `membership --rate 2000` | **Missed the limit of 1 s**; audit and history clean. 112,271 tasks were late during and after the growth to seven servers, by up to 13.2 s, and 521 during the restarts |
+
+### Simulator
+
+99,999 of seeds 1 to 100,000 passed. In seed 5992 a watch skipped 31 versions, and the checker allowed a skip only at 64.
+Those values total 4,238,872 bytes, above the documented resume buffer of 4 MiB, so the checker was wrong. It now also allows
+a skip when the skipped values alone exceed the buffer. With that, all 100,000 passed*.
+
+### The dispatch job on separate machines
+
+Five servers, eight load machines, the full data and 400 clients, which were never restarted. Every audit was clean.
+
+| Run | Tasks/s | p50, p99 (ms) | Later than 1 s |
+|---|---|---|---|
+| Calm, 120 s, no TLS | 30,018 | 135, 297 | 0 |
+| Calm, 120 s, TLS | 30,013 | 166, 324 | 0 |
+| TLS; SIGKILL, a freeze of 10 s and a power loss on the channel's leader, about 25 s apart | 19,941 | 264, 938 | 4,871, 5,179 and 5,071, by up to 2.1, 3.4 and 2.7 s. Tasks were still late at the end |
+| TLS; two two-way and two one-way partitions of 12 s, then a power loss on one server and on all | 19,882 | 7,766, 20,185 | 3,682,749 of 4,800,000 |
+| TLS; one server receives nothing from its peers for 12 s | 19,992 | 128, 430 | 0 |
+| No TLS; 3 servers grow to 7 and shrink to 5 | 20,492 | 225, 11,534 | 1,844,848. Three servers did not hold the offered 20,000/s; 547 were late from 140 s on, while shrinking |
+| No TLS; the same, then one is destroyed and rebuilt, and each is restarted* | 10,000 | 89, 664 | 3,105, by up to 2.4 s, all during the restarts |
+
+The partition run stalled three times, and kept a backlog from the first stall on:
+
+- A split of two servers against three left the shards' majorities on different sides, so transactions between them waited.
+- One server was cut off from its peers 16 s after another had returned, and the job stalled for 8 s. The first guess was a
+  fault in handling that cut. Alone, the same cut made no task late, so the other server was probably still catching up.
+- After the power loss on all servers, no task completed for about 11 s.
+
+### Late tasks in a rolling restart
+
+Leaders move to a server a few seconds after its start. On one machine, those transfers took up to 1.1 s or failed. A failed
+transfer also blocked the next one for 5 s, so two of four servers stopped without handing over all their shards.
+On separate machines every hand-over completed. There, 3,087 tasks were late when the last server stopped and 24 shards moved to one
+that had started 13 s earlier. Code that is not yet compiled is the likely cause; no profile was taken.
+
+### Second reading
+
+| Subject | Finding |
+|---|---|
+| `ChannelTest.frozenTakerLosesItsValuesAndDemandInOneSmallCommand` | As strict as before: exact log sizes at 2 s, 5 s and the expiry, and now also an unchanged epoch at 5 s |
+| `ChannelTest.takersAreServedInTurnsOfAtMostEightValues` | Strict enough: a turn of 7 or 9 values, or no rotation, changes the expected lists. It covers one rotation |
+| `RecordTable`, `RecordCapture`, `PeerLane`, `Replica`, `WalBatch`, `CycleExecutor`, `NettyConnection` | No path to a wrong answer was found |
