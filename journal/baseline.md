@@ -3,11 +3,18 @@
 Later commits are timed against **2f7e9b5**, the first with the present `bench` defaults. Time both
 commits alternately on an idle machine; do not compare with the figures below.
 
-Every figure here comes from a 32-vCPU virtual machine with one virtual disk (OpenJDK 17, three servers
+Every figure for it comes from a 32-vCPU virtual machine with one virtual disk (OpenJDK 17, three servers
 with default settings, disk sync on) that was **shared with builds, simulations and other clusters**. It
 typically had 50 to 150 runnable threads. Each row is a single run.
 
-## Acceptance criteria
+## The first commit that meets every criterion
+
+**ac85042** is the first commit on which the five-minute run was seen to hold, on the same machine with no other local load:
+10,001/s, p50 11.1 ms and p99 44.8 ms, no task later than 191 ms, 924 µs of server CPU per task, and a clean audit. Its worst
+10 s had a p99 of 100 ms. `bench hot-counter` held 20,000/s at a p50 of 1.0 ms and a p99 of 2.4 ms. The demo took 81 s in a
+fresh clone of 2e71df5, build included. The earlier commit stays the baseline for speed, because it precedes the speed work.
+
+## Acceptance criteria at 2f7e9b5
 
 | Criterion | Result |
 |---|---|

@@ -70,5 +70,5 @@ not measured separately.
 | A transaction on two shards costs about ten swaps of server CPU time at 256 in flight | Three commits and their messages, spread over 64 shards with little to batch |
 | One client takes one value per round trip from a channel with `alts!` | See [alts.md](alts.md) |
 | A swap of 1 MiB delays its shard's other requests by tens of ms | It runs on the event loop, and is copied on each hop |
-| In three runs, a blocking 1 MiB row took 120 to 180 ms per swap, not 10 to 18, and the following rows had a normal median | Unknown. A backlog of the JIT compiler is likely: a profile showed the evaluator's entry points still in first-tier code. One run without the value cache, on busier cores, took 59 ms, so the cache is not ruled out. |
+| In three runs, a blocking 1 MiB row took 120 to 180 ms per swap, not 10 to 18, and the following rows had a normal median | Unknown. A backlog of the JIT compiler is likely: a profile showed the evaluator's entry points still in first-tier code. One run without the value cache, on busier cores, took 59 ms, so the cache is not ruled out. It did not recur in one run on an idle machine. |
 | `status` and `locate` take 0.7 s, and `inspect` 1.3 s | Not profiled. Each starts a JVM, and `inspect value` loads Clojure. |

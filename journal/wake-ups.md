@@ -89,6 +89,8 @@ another, at 30,000/s. A miss to memory took 190 to 225 ns, moving a cache line b
 | A memory file system | No faster. A disk flush takes 0.1 ms |
 | 6 loops per server instead of 4 | A median of 20 against 35 ms in one pair of runs, and 36 against 27 ms in the next |
 | Netty's `FlushConsolidationHandler` | Its flush is one more task behind the queue. Replaced by the end-of-cycle flush |
+| Capping the poll interval at half the ping time, on the guess that pacing amplifies a busy host's delays | A median of 122 and 91 ms, against 82 and 78 ms without the cap |
+| No spacing of client frames, on the same guess | A backlog, in one run |
 | Spinning in any lightly loaded loop | Load machines burned two cores each. It now needs single messages on few connections |
 
 The cost per task is mostly cost per cycle: 7.2 server cores carried 20,000/s, and 7.7 carried 30,000/s. One loop per server
