@@ -14,7 +14,7 @@ import lockstep.benchmark.workload.Workload;
 import lockstep.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
 
-/** Kills, freezes and recovers processes at the times that {@link FaultOptions} gives. */
+/** Injects faults and recovers from them at the times that {@link FaultOptions} gives. */
 final class FaultInjector {
   private interface Action {
     void run() throws Exception;
@@ -50,6 +50,7 @@ final class FaultInjector {
     }
     addSteps(options.workerKillTimes, this::killWorker);
     addSteps(options.workerFreezeTimes, this::freezeWorker);
+    addSteps(options.reconnectTimes, this::closeConnections);
   }
 
   private void addSteps(List<Double> timesS, Action action) {
@@ -117,6 +118,11 @@ final class FaultInjector {
           SystemCommands.sendSignal("CONT", worker.pid());
           frozenWorkers.remove(worker);
         });
+  }
+
+  private void closeConnections() {
+    addEvent("closed all client connections");
+    workload.closeConnections();
   }
 
   private void addRecovery(String description, Action recovery) {

@@ -31,6 +31,13 @@ final class FaultOptions {
   List<Double> workerFreezeTimes = new ArrayList<>();
 
   @Option(
+      names = "--reconnect-at",
+      paramLabel = "T",
+      split = ",",
+      description = "Close every connection of every client.")
+  List<Double> reconnectTimes = new ArrayList<>();
+
+  @Option(
       names = "--target-server",
       paramLabel = "ID",
       description = "The server to fault (default: the leader of the busiest object).")
@@ -44,7 +51,12 @@ final class FaultOptions {
 
   void validate(RunOptions run, ClusterOptions cluster, int workerProcessCount) {
     requireOption(
-        Stream.of(serverKillTimes, serverFreezeTimes, workerKillTimes, workerFreezeTimes)
+        Stream.of(
+                serverKillTimes,
+                serverFreezeTimes,
+                workerKillTimes,
+                workerFreezeTimes,
+                reconnectTimes)
             .flatMap(List::stream)
             .allMatch(time -> time >= 0 && time < run.durationS),
         "the time of a fault must be at least 0 and less than --duration-s");

@@ -58,6 +58,7 @@ class BenchCommandTest {
       strings = {
         "hot-counter --rate 100",
         "hot-counter --in-flight 8",
+        "hot-counter --in-flight 8 --reconnect-at 0.3,0.6",
         "zipf --keys 50 --rate 100",
         "transfer --refs 20 --pattern hub --in-flight 8",
         "channel --rate 100",
@@ -90,6 +91,21 @@ class BenchCommandTest {
   }
 
   @Test
+  void everyClientOfEveryMachineReconnects() throws Exception {
+    String arguments =
+        SMALL_DISPATCH
+            + " --reconnect-at 0.5 --run-id reconnect --machine-count 2 --machine-index ";
+    CompletableFuture<BenchRun> second =
+        CompletableFuture.supplyAsync(() -> runBench(arguments + 1));
+    JsonObject result = runBench(arguments + 0).assertExitCode(0).parseResult();
+    second.get().assertExitCode(0);
+    assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(50);
+    assertThat(result.get("closed_connection_count").getAsInt())
+        .isEqualTo(8 * cluster.getNodeCount());
+    assertThat(result.get("events").toString()).contains("closed all client", "calm_p99_ms");
+  }
+
+  @Test
   void workersConnectToStartedClusterWithTls() {
     BenchRun run =
         BenchRun.execute(
@@ -105,6 +121,7 @@ class BenchCommandTest {
     "hot-counter --kill-worker-at 0, dispatch worker process",
     "dispatch --kill-server-at 0, cannot be used with --servers",
     "dispatch --rate 10 --in-flight 10, not both",
+    "dispatch --reconnect-at 1, less than --duration-s",
     "dispatch --clients 2, --clients must provide",
     "zipf --tls, use --credential FILE",
     "zipf --machine-count 2, needs --run-id",

@@ -173,6 +173,11 @@ public final class ClientCore {
     loop.schedule(delayNanos, task);
   }
 
+  /** Closes all connections, as a network failure does; the future has their number. */
+  public CompletableFuture<Integer> closeConnections(String reason) {
+    return CompletableFuture.supplyAsync(() -> router.pool.closeConnections(reason), loop);
+  }
+
   /** Finishes submitted requests, ends all sessions and disconnects, within two seconds. */
   public CompletableFuture<Void> close() {
     if (!closed.isDone()) {

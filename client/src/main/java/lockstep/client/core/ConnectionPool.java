@@ -3,6 +3,7 @@ package lockstep.client.core;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -113,11 +114,18 @@ final class ConnectionPool {
 
   void close() {
     isClosed = true;
-    for (Server server : serversByAddress.values()) {
-      if (server.connection != null) {
-        server.connection.close("the client is closed");
-      }
-    }
+    closeConnections("the client is closed");
+  }
+
+  /** Closes the connections that exist now, and returns their number. */
+  int closeConnections(String reason) {
+    List<ServerConnection> connections =
+        serversByAddress.values().stream()
+            .map(server -> server.connection)
+            .filter(Objects::nonNull)
+            .toList();
+    connections.forEach(connection -> connection.close(reason));
+    return connections.size();
   }
 
   /** An address, and the state of connecting to it. */

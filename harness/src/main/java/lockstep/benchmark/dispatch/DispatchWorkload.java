@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -20,6 +23,7 @@ import lockstep.benchmark.workload.ClojureApi;
 import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
+import lockstep.client.ClientFaults;
 
 /** The dispatch job: producers in this process, and the example application in worker processes. */
 public final class DispatchWorkload implements Workload {
@@ -38,6 +42,9 @@ public final class DispatchWorkload implements Workload {
   private final WorkerProcesses workers = new WorkerProcesses();
   private final List<Closeable> clients = new ArrayList<>();
   private final List<DispatchProducer> producers = new ArrayList<>();
+
+  /** This machine's count during {@link #run}, and that of all machines after it. */
+  private final LongAdder closedConnectionCount = new LongAdder();
 
   private DispatchPlan plan;
   private IntToLongFunction putTimes;
@@ -113,6 +120,8 @@ public final class DispatchWorkload implements Workload {
     clockOrigins = machines.exchange("clock-origin", clock.originEpochMicros());
     awaitDrain(clock);
     workers.stop();
+    long ownCount = closedConnectionCount.sumThenReset() + workers.getClosedConnectionCount();
+    machines.exchange("closed-connections", ownCount).forEach(closedConnectionCount::add);
   }
 
   /**
@@ -166,7 +175,11 @@ public final class DispatchWorkload implements Workload {
     Measurements measurements =
         DispatchLatencies.measure(
             putTimes, context.load().durationMicros(), recordFiles, clockOrigins);
-    return new Outcome(measurements, verdict, audit.getCounts());
+    Map<String, Number> counts = new LinkedHashMap<>(audit.getCounts());
+    if (closedConnectionCount.sum() > 0) {
+      counts.put("closed_connection_count", closedConnectionCount.sum());
+    }
+    return new Outcome(measurements, verdict, counts);
   }
 
   @Override
@@ -182,6 +195,12 @@ public final class DispatchWorkload implements Workload {
   @Override
   public List<ProcessHandle> getWorkerProcesses() {
     return workers.getHandles();
+  }
+
+  @Override
+  public void closeConnections() {
+    workers.closeConnections();
+    closedConnectionCount.add(ClientFaults.closeConnections(clients));
   }
 
   @Override

@@ -3,19 +3,22 @@ package lockstep.benchmark.dispatch;
 import com.google.gson.Gson;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.benchmark.workload.ClojureApi;
 import lockstep.benchmark.workload.ClusterAccess;
+import lockstep.client.ClientFaults;
 
 /**
  * A worker process of the dispatch job. It prints {@link #READY_LINE} once its consumers run, and
- * drains them and exits when its standard input ends, so it never outlives its parent.
+ * drains them and exits when its standard input ends, so it never outlives its parent. For each
+ * byte of input it closes its clients' connections, and prints {@link #CLOSED_PREFIX} and their
+ * number.
  */
 public final class WorkerMain {
   static final String READY_LINE = "ready";
+  static final String CLOSED_PREFIX = "closed connections: ";
 
   /** The process's argument, as JSON. It has one client per element of {@code channelsByClient}. */
   record Assignment(
@@ -53,7 +56,9 @@ public final class WorkerMain {
       }
     }
     System.out.println(READY_LINE);
-    System.in.transferTo(OutputStream.nullOutputStream());
+    while (System.in.read() >= 0) {
+      System.out.println(CLOSED_PREFIX + ClientFaults.closeConnections(clients));
+    }
     ClojureApi.closeAll(consumers);
     ClojureApi.closeAll(clients);
   }

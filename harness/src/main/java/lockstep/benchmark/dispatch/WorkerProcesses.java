@@ -2,6 +2,7 @@ package lockstep.benchmark.dispatch;
 
 import com.google.gson.Gson;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class WorkerProcesses implements AutoCloseable {
 
   private final List<Process> processes = new ArrayList<>();
   private final List<AttemptLog> logs = new ArrayList<>();
+  private long closedConnectionCount;
 
   /** Starts the processes, without waiting for them. */
   void start(RunContext context, DispatchPlan plan, List<String> channelNames) throws IOException {
@@ -100,13 +102,39 @@ final class WorkerProcesses implements AutoCloseable {
     return logs;
   }
 
-  /** Lets the processes finish the tasks that they hold, then kills any that remain. */
-  void stop() throws IOException, InterruptedException {
+  /** Tells each process to close its clients' connections, without waiting for it. */
+  void closeConnections() {
     for (Process process : processes) {
-      process.getOutputStream().close();
+      PrintStream input = wrapInput(process);
+      input.write(0);
+      input.flush();
     }
+  }
+
+  /** A {@link PrintStream} ignores the broken pipe of a process that a fault has killed. */
+  private static PrintStream wrapInput(Process process) {
+    return new PrintStream(process.getOutputStream());
+  }
+
+  /** Returns the sum that the processes had reported at {@link #stop}. */
+  long getClosedConnectionCount() {
+    return closedConnectionCount;
+  }
+
+  /** Lets the processes finish the tasks that they hold, then kills any that remain. */
+  void stop() throws InterruptedException {
+    processes.forEach(process -> wrapInput(process).close());
     for (Process process : processes) {
-      process.waitFor(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      if (process.waitFor(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        closedConnectionCount +=
+            process
+                .inputReader()
+                .lines()
+                .filter(line -> line.startsWith(WorkerMain.CLOSED_PREFIX))
+                .mapToLong(
+                    line -> Long.parseLong(line.substring(WorkerMain.CLOSED_PREFIX.length())))
+                .sum();
+      }
     }
     close();
   }

@@ -20,6 +20,7 @@ import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Violations;
 import lockstep.benchmark.workload.Workload;
+import lockstep.client.ClientFaults;
 import lockstep.wire.Codec;
 
 /** Measures an {@link AuditedOperation}, which starts and completes in this process. */
@@ -111,6 +112,12 @@ public final class OperationWorkload implements Workload {
   @Override
   public String getBusiestObjectName() {
     return operation.getBusiestObjectName();
+  }
+
+  @Override
+  public void closeConnections() {
+    int connectionCount = ClientFaults.closeConnections(clients);
+    context.log().println("closed " + connectionCount + " connections");
   }
 
   @Override

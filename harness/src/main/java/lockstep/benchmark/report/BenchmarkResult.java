@@ -3,11 +3,13 @@ package lockstep.benchmark.report;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Map;
 import lockstep.benchmark.measurement.IntervalSummary;
 import lockstep.benchmark.measurement.Measurements;
+import lockstep.benchmark.measurement.RecoveryTimes;
 import lockstep.benchmark.workload.Violations;
 
 /**
@@ -46,7 +48,7 @@ public record BenchmarkResult(
       json.add("series", GSON.toJsonTree(measurements.series()));
     }
     json.add("windows", GSON.toJsonTree(measurements.windows()));
-    json.add("events", GSON.toJsonTree(events));
+    json.add("events", formatEvents());
     figures.forEach(json::addProperty);
     IntervalSummary total = measurements.total();
     json.addProperty("operation_count", total.operationCount());
@@ -60,6 +62,25 @@ public record BenchmarkResult(
     json.addProperty("max_ms", total.maxMs());
     json.addProperty("audit", audit);
     return GSON.toJson(json);
+  }
+
+  /** Requires an event: the latency before the first one defines what is calm. */
+  RecoveryTimes createRecoveryTimes() {
+    return new RecoveryTimes(measurements.series(), events.get(0).timeS());
+  }
+
+  private JsonArray formatEvents() {
+    JsonArray array = new JsonArray();
+    for (Event event : events) {
+      RecoveryTimes recovery = createRecoveryTimes();
+      JsonObject json = GSON.toJsonTree(event).getAsJsonObject();
+      json.addProperty("calm_p99_ms", recovery.getCalmP99Ms());
+      recovery
+          .findRecoveryS(event.timeS())
+          .ifPresent(time -> json.addProperty("calm_after_s", time));
+      array.add(json);
+    }
+    return array;
   }
 
   private double findWorstWindowP99Ms() {

@@ -1,7 +1,9 @@
 package lockstep.benchmark.report;
 
 import java.util.Locale;
+import java.util.OptionalDouble;
 import lockstep.benchmark.measurement.IntervalSummary;
+import lockstep.benchmark.measurement.RecoveryTimes;
 
 /** Formats a result for a terminal. */
 public final class TextReport {
@@ -19,6 +21,7 @@ public final class TextReport {
     for (BenchmarkResult.Event event : result.events()) {
       text.append(
           formatLine(String.format(Locale.ROOT, "at %.1f s", event.timeS()), event.description()));
+      text.append(formatLine("", describeRecovery(result.createRecoveryTimes(), event.timeS())));
     }
     text.append(
         formatLine("throughput", String.format(Locale.ROOT, "%,.0f/s", total.throughput())));
@@ -32,6 +35,16 @@ public final class TextReport {
     String verdict =
         result.isAuditClean() ? "ok: nothing lost or doubled" : "FAILED: " + result.audit();
     return text.append(formatLine("audit", verdict)).toString();
+  }
+
+  private static String describeRecovery(RecoveryTimes recovery, double eventS) {
+    OptionalDouble recoveryS = recovery.findRecoveryS(eventS);
+    return (recoveryS.isPresent()
+            ? "calm after " + formatNumber(recoveryS.getAsDouble()) + " s"
+            : "not calm by the end of the run")
+        + " (calm is a p99 of at most "
+        + formatNumber(recovery.getCalmP99Ms())
+        + " ms)";
   }
 
   private static String formatRow(String label, IntervalSummary summary) {

@@ -41,6 +41,9 @@ public interface Workload extends AutoCloseable {
     return List.of();
   }
 
+  /** Closes every connection of this machine's clients, which then reconnect by themselves. */
+  void closeConnections();
+
   @Override
   void close() throws IOException;
 }
