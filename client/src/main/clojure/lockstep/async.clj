@@ -5,7 +5,8 @@
   fails first, another taker gets it. consume and auto-ack acknowledge by themselves."
   (:require [clojure.core.async :as a]
             [lockstep.async.adapter :as adapter]
-            [lockstep.core.arguments :refer [check-argument check-client-and-name]])
+            [lockstep.core.arguments :refer [check-argument check-client-and-name]]
+            [lockstep.core.printing])
   (:import [clojure.lang Var]
            [java.time Duration]
            [java.util.concurrent CompletionStage]
@@ -150,6 +151,3 @@
     (.consume channel
               (wrap-handler handler)
               (reduce-kv set-option ConsumerOptions/DEFAULTS (merge defaults given)))))
-
-(defmethod print-method RemoteChannel [^RemoteChannel channel ^java.io.Writer writer]
-  (.write writer (str "#lockstep/channel " (pr-str (str (.getName channel))))))

@@ -8,12 +8,11 @@
   An operation resends itself across failovers and takes effect at most once. Lockstep's own errors
   are `ex-info` with a `:type`. After any of them but `:lockstep/outcome-unknown`, nothing changed."
   (:refer-clojure :exclude [atom dosync ref])
-  (:require [clojure.pprint :as pprint]
-            [clojure.string :as string]
+  (:require [clojure.string :as string]
             [lockstep.core.arguments :refer [check-argument check-client-and-name]]
-            [lockstep.core.prediction :as prediction])
-  (:import (java.io Writer)
-           (java.time Duration)
+            [lockstep.core.prediction :as prediction]
+            [lockstep.core.printing])
+  (:import (java.time Duration)
            (java.util.concurrent CompletableFuture)
            (lockstep.client ClientOptions ClientTransactions LockstepClient)
            (lockstep.client.runtime OutcomeUnknownException)
@@ -189,16 +188,3 @@
     (if (.isApplied outcome)
       (.result outcome)
       :lockstep/not-applied)))
-
-;; The default methods for references dereference them, which would block.
-
-(defn- print-handle [tag ^ReferenceHandle handle ^Writer writer]
-  (.write writer (str tag " " (pr-str (str (.getName handle))))))
-
-(doseq [[handle-class tag] {AtomHandle "#lockstep/atom" RefHandle "#lockstep/ref"}]
-  (defmethod print-method handle-class [handle writer]
-    (print-handle tag handle writer))
-  (defmethod pprint/simple-dispatch handle-class [handle]
-    (print-handle tag handle *out*))
-  (defmethod pprint/code-dispatch handle-class [handle]
-    (print-handle tag handle *out*)))

@@ -90,6 +90,8 @@
         handles [(ls/atom closed "a") (ls/ref closed "r")]]
     (is (= "[#lockstep/atom \"a\" #lockstep/ref \"r\"]"
            (pr-str handles)
+           (string/trim (with-out-str (pprint/with-pprint-dispatch pprint/code-dispatch
+                                        (pprint/pprint handles))))
            (string/trim (with-out-str (pprint/pprint handles)))))
     (is (= :lockstep/unavailable (catch-error-type @(first handles))))
     (is (= :lockstep/unavailable (catch-error-type (swap! (first handles) inc))))))

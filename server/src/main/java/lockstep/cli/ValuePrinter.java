@@ -1,5 +1,6 @@
 package lockstep.cli;
 
+import lockstep.handle.HandlePrinter;
 import clojure.lang.AFn;
 import clojure.lang.MultiFn;
 import clojure.lang.RT;
@@ -17,36 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints encoded values as Clojure does, without loading or running any application code. */
 final class ValuePrinter implements HandleResolver, CodeResolver {
-  private record PrintedHandle(ObjectKind kind, ObjectName name) implements Handle {
-    @Override
-    public ObjectName getName() {
-      return name;
-    }
-
-    @Override
-    public ObjectKind getKind() {
-      return kind;
-    }
-
-    @Override
-    public String toString() {
-      return "#lockstep/"
-          + kind.name().toLowerCase(Locale.ROOT)
-          + " "
-          + RT.printString(name.toString());
-    }
-  }
+  private record PrintedHandle(ObjectKind getKind, ObjectName getName) implements Handle {}
 
   static {
     ((MultiFn) RT.var("clojure.core", "print-method").deref())
-        .addMethod(
-            PrintedHandle.class,
-            new AFn() {
-              @Override
-              public Object invoke(Object handle, Object writer) {
-                return RT.var("clojure.core", "print-simple").invoke(handle, writer);
-              }
-            });
+        .addMethod(PrintedHandle.class, HandlePrinter.INSTANCE);
   }
 
   private ValuePrinter() {}

@@ -1,5 +1,6 @@
 package lockstep.sandbox.runtime;
 
+import lockstep.handle.HandlePrinter;
 import clojure.lang.AFn;
 import clojure.lang.AFunction;
 import clojure.lang.IFn;
@@ -131,23 +132,6 @@ final class ExtensionDispatch {
               ? null
               : findExtension(point, dispatchValue, extensions, getMethodTable());
       return extension != null ? extension : super.getMethod(dispatchValue);
-    }
-  }
-
-  /** Prints a handle as a client does. The default method would read its value. */
-  private static final class HandlePrinter extends AFn {
-    static final HandlePrinter INSTANCE = new HandlePrinter();
-
-    @Override
-    public @Nullable Object invoke(Object value, Object writer) {
-      Handle handle = (Handle) value;
-      String kind = handle.getKind().name().toLowerCase(Locale.ROOT);
-      try {
-        ((Writer) writer).write("#lockstep/" + kind + " ");
-      } catch (IOException e) {
-        throw Util.sneakyThrow(e);
-      }
-      return RT.var("clojure.core", "print-method").invoke(handle.getName().toString(), writer);
     }
   }
 
