@@ -95,6 +95,7 @@ literal. There is no unused option, and no history in docs or comments.
 | `ShardUsage` and `StateSizeEstimate` out of `ShardHost` | 464 to 418 |
 | `SessionExpiry` out of `SessionGateway` | |
 | The simulator uses `AdminExchange`; one function sends the harness's signals; `DeliveryId.isPromised`; `Disk.getFreeBytes` removed | |
+| Later: one `HandlePrinter` for the client, the sandbox and `inspect`; `TalliedOperation` under `zipf` and `transfer`; one `AtomInput` | |
 
 400 simulator seeds gave identical counts of operations and events before and after the first three.
 
@@ -103,5 +104,6 @@ literal. There is no unused option, and no history in docs or comments.
 | Area | Finding |
 |---|---|
 | `ShardHost` | It still both forwards inputs and creates and deletes the replica |
-| Handles | Printed in four places: `core.clj`, `async.clj`, `ValuePrinter`, `HandlePrinter`. `AtomHandle` and `RefHandle` repeat each other |
+| `AtomHandle`, `RefHandle` | Their behaviour is in `ReferenceHandle`. Both still declare two fields, their getters and the three methods of `Object`: `RefHandle` must extend `Ref`, an atom must not, and an interface can supply neither |
+| The varint loop | It is in both `ValueOutput` and `WireWriter`, on the request path |
 | A transaction without keys | It avoids a shard whose leader is down, but the first one can wait at a shard whose live leader has resigned |

@@ -1,12 +1,10 @@
 package lockstep.cli;
 
-import lockstep.handle.HandlePrinter;
-import clojure.lang.AFn;
 import clojure.lang.MultiFn;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import java.util.Comparator;
-import java.util.Locale;
+import lockstep.handle.HandlePrinter;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.value.CodeResolver;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clojure.java.api.Clojure;
 import clojure.lang.IDeref;
-import java.util.List;
 import java.util.concurrent.FutureTask;
+import lockstep.evaluation.AtomInput;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.Bundle;
@@ -15,11 +15,9 @@ import lockstep.function.CodeVerifier;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.Call;
-import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
-import lockstep.protocol.StoredObject;
 import lockstep.sandbox.transaction.TransactionRunner;
 import lockstep.value.ValueCodec;
 
@@ -107,33 +105,6 @@ final class SandboxFixture {
   }
 
   static TransactionInput createInput(Object atomValue) {
-    return new AtomInput(new StoredObject(ObjectKind.ATOM, CODEC.encode(atomValue), null, null));
-  }
-
-  private record AtomInput(StoredObject atom) implements TransactionInput {
-    @Override
-    public boolean isAvailable(ObjectName name) {
-      return true;
-    }
-
-    @Override
-    public StoredObject getObject(ObjectName name) {
-      return atom;
-    }
-
-    @Override
-    public List<DeliveryId> getDeliveries() {
-      return List.of();
-    }
-
-    @Override
-    public boolean isDeliveryRevoked(int index) {
-      return false;
-    }
-
-    @Override
-    public PutAccess getPutAccess(ObjectName channel) {
-      return PutAccess.NOT_FOUND;
-    }
+    return new AtomInput(CODEC.encode(atomValue));
   }
 }

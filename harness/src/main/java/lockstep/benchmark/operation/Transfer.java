@@ -1,18 +1,14 @@
 package lockstep.benchmark.operation;
 
 import clojure.lang.IFn;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import lockstep.benchmark.measurement.ZipfDistribution;
-import lockstep.benchmark.workload.Bulk;
 import lockstep.benchmark.workload.ClojureApi;
 import lockstep.benchmark.workload.RunContext;
-import lockstep.benchmark.workload.Violations;
 
 /** Moves an amount between two refs. Each must end with the sum of its acknowledged transfers. */
-public final class Transfer implements AuditedOperation {
+public final class Transfer extends TalliedOperation {
   private static final long INITIAL_BALANCE = 1_000_000_000_000L;
 
   /** How the two refs of a transfer are chosen. */
@@ -30,19 +26,13 @@ public final class Transfer implements AuditedOperation {
   private final IFn load = ClojureApi.loadFunction(NAMESPACE, "load-account!");
   private final IFn transfer = ClojureApi.loadFunction(NAMESPACE, "transfer!");
   private final IFn read = ClojureApi.loadFunction(NAMESPACE, "read-balance");
-  private final RunContext context;
   private final Pattern pattern;
-  private final int refCount;
   private final ZipfDistribution refs;
-  private final KeyTally tally;
-  private List<Object> clients = List.of();
 
   public Transfer(RunContext context, Pattern pattern, int refCount) {
-    this.context = context;
+    super(context, pattern == Pattern.PAIR ? 2 : refCount);
     this.pattern = pattern;
-    this.refCount = pattern == Pattern.PAIR ? 2 : refCount;
-    refs = new ZipfDistribution(this.refCount, pattern == Pattern.ZIPF ? 0.99 : 0);
-    tally = new KeyTally(this.refCount);
+    refs = new ZipfDistribution(keyCount, pattern == Pattern.ZIPF ? 0.99 : 0);
   }
 
   /** The tag makes a ref's shard independent of the prefix. */
@@ -50,20 +40,20 @@ public final class Transfer implements AuditedOperation {
     return prefix + "{account-" + ref + "}";
   }
 
-  private String formatName(int ref) {
+  @Override
+  String formatName(int ref) {
     return formatName(context.prefix(), ref);
   }
 
   @Override
-  public void load(List<Object> clients) throws InterruptedException, ExecutionException {
-    this.clients = clients;
-    new Bulk<>(clients, context.log())
-        .runShare(
-            context.machines(),
-            "loading refs",
-            refCount,
-            (client, ref) ->
-                (CompletableFuture<?>) load.invoke(client, formatName(ref), INITIAL_BALANCE));
+  CompletableFuture<?> loadKey(Object client, String name) {
+    return (CompletableFuture<?>) load.invoke(client, name, INITIAL_BALANCE);
+  }
+
+  @Override
+  CompletableFuture<Long> readChange(Object client, String name) {
+    return ((CompletableFuture<?>) read.invoke(client, name))
+        .thenApply(balance -> (Long) balance - INITIAL_BALANCE);
   }
 
   @Override
@@ -73,8 +63,8 @@ public final class Transfer implements AuditedOperation {
     int second = refs.drawOtherIndex(random, first);
     long amount = random.nextLong(1, 100);
     return random.nextBoolean()
-        ? startTransfer(clients.get(clientIndex), first, second, amount)
-        : startTransfer(clients.get(clientIndex), second, first, amount);
+        ? startTransfer(getClient(clientIndex), first, second, amount)
+        : startTransfer(getClient(clientIndex), second, first, amount);
   }
 
   private CompletableFuture<?> startTransfer(Object client, int from, int to, long amount) {
@@ -85,30 +75,5 @@ public final class Transfer implements AuditedOperation {
               tally.add(from, -amount);
               tally.add(to, amount);
             });
-  }
-
-  @Override
-  public byte[] exportTally() {
-    return tally.export();
-  }
-
-  @Override
-  public void audit(List<byte[]> tallies, long successCount, Violations violations)
-      throws InterruptedException, ExecutionException {
-    KeyTally expected = KeyTally.merge(tallies);
-    new Bulk<>(clients, context.log())
-        .run(
-            "auditing refs",
-            refCount,
-            (client, ref) ->
-                ((CompletableFuture<?>) read.invoke(client, formatName(ref)))
-                    .thenAccept(
-                        balance ->
-                            expected.check(ref, (Long) balance - INITIAL_BALANCE, violations)));
-  }
-
-  @Override
-  public String getBusiestObjectName() {
-    return formatName(0);
   }
 }

@@ -1,7 +1,5 @@
 package lockstep.sandbox.runtime;
 
-import lockstep.handle.HandlePrinter;
-import clojure.lang.AFn;
 import clojure.lang.AFunction;
 import clojure.lang.IFn;
 import clojure.lang.ILookup;
@@ -12,15 +10,12 @@ import clojure.lang.MultiFn;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.RT;
 import clojure.lang.Seqable;
-import clojure.lang.Util;
 import clojure.lang.Var;
-import java.io.IOException;
-import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import lockstep.function.ExtensionPoints;
+import lockstep.handle.HandlePrinter;
 import lockstep.sandbox.guard.Guard;
 import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;

@@ -7,9 +7,9 @@ import clojure.lang.RT;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import lockstep.evaluation.AtomInput;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
-import lockstep.evaluation.TransactionInput;
 import lockstep.function.Bundle;
 import lockstep.function.LinkedBundle;
 import lockstep.function.verifier.MemberAllowlist;
@@ -17,12 +17,9 @@ import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
-import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.StoredObject;
 import lockstep.sandbox.transaction.TransactionRunner;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a bundle, runs a swap and initializes the allowed JDK classes. That shortens the first
@@ -78,33 +75,6 @@ final class WarmUp {
     @Override
     public Object invoke(Object value) {
       return String.valueOf(value).repeat(2);
-    }
-  }
-
-  private record AtomInput(byte[] value) implements TransactionInput {
-    @Override
-    public boolean isAvailable(ObjectName name) {
-      return true;
-    }
-
-    @Override
-    public @Nullable StoredObject getObject(ObjectName name) {
-      return new StoredObject(ObjectKind.ATOM, value, null, null);
-    }
-
-    @Override
-    public List<DeliveryId> getDeliveries() {
-      return List.of();
-    }
-
-    @Override
-    public boolean isDeliveryRevoked(int index) {
-      return false;
-    }
-
-    @Override
-    public PutAccess getPutAccess(ObjectName channel) {
-      return PutAccess.NOT_FOUND;
     }
   }
 }
