@@ -40,6 +40,15 @@ public final class ContentionCommand implements Runnable {
   @Option(names = "--commit-ms", paramLabel = "MS", description = "Approximate time of a commit.")
   double commitMillis = 5;
 
+  @Option(names = "--servers", paramLabel = "N", description = "Number of servers.")
+  int serverCount = 5;
+
+  @Option(
+      names = "--in-flight",
+      paramLabel = "N",
+      description = "Transactions in flight at which further ones wait in the load generator.")
+  int maxInFlightCount = 1_000_000;
+
   @Option(names = "--shards", paramLabel = "N", description = "Number of shards.")
   int shardCount = 64;
 
@@ -49,7 +58,7 @@ public final class ContentionCommand implements Runnable {
   @Option(
       names = "--power-loss-at",
       paramLabel = "S",
-      description = "Cut the power of one of the five servers as second S begins; 0 is never.")
+      description = "Cut the power of the channel's leader as second S begins; 0 is never.")
   int powerLossSecond;
 
   @Option(names = "--seed", paramLabel = "S", description = "The seed.")
@@ -60,14 +69,17 @@ public final class ContentionCommand implements Runnable {
     if (!(commitMillis >= 0.01 && commitMillis <= 50)) {
       throw new ParameterException(spec.commandLine(), "--commit-ms must be from 0.01 to 50");
     }
-    if (shardCount < 1 || clientCount < 1 || rates.stream().anyMatch(rate -> rate < 1)) {
+    if (serverCount < 3) {
+      throw new ParameterException(spec.commandLine(), "--servers must be at least 3");
+    }
+    if (shardCount < 1 || clientCount < 1 || maxInFlightCount < 1 || rates.stream().anyMatch(rate -> rate < 1)) {
       throw new ParameterException(
-          spec.commandLine(), "--shards, --clients and each of --rates must be at least 1");
+          spec.commandLine(), "--shards, --clients, --in-flight and each of --rates must be at least 1");
     }
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
     ContentionRun run =
         new ContentionRun(
-            seed, pattern, (long) (commitMillis * MILLISECOND), shardCount, clientCount);
+            seed, pattern, (long) (commitMillis * MILLISECOND), new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount));
     List<ContentionRun.Window> windows = new ArrayList<>();
     List<Long> pendingCounts = new ArrayList<>();
     for (int rate : rates) {
@@ -79,21 +91,22 @@ public final class ContentionCommand implements Runnable {
     }
     run.finishTransactions(DRAIN_TIMEOUT);
     PrintWriter output = spec.commandLine().getOut();
-    output.println("second  submitted  pending  unfinished   p50 ms   p99 ms   max ms");
+    output.println("second  submitted  pending  unfinished   p50 ms   p99 ms   max ms  over 1 s");
     for (int index = 0; index < windows.size(); index++) {
       ContentionRun.Window window = windows.get(index);
       Histogram latencies = window.latencies();
       output.println(
           String.format(
               Locale.ROOT,
-              "%6d %10d %8d %11d %8.1f %8.1f %8.1f",
+              "%6d %10d %8d %11d %8.1f %8.1f %8.1f %9d",
               index + 1,
               window.submittedCount(),
               pendingCounts.get(index),
               window.submittedCount() - latencies.getTotalCount(),
               latencies.getValueAtPercentile(50) / 1e3,
               latencies.getValueAtPercentile(99) / 1e3,
-              latencies.getMaxValue() / 1e3));
+              latencies.getMaxValue() / 1e3,
+ latencies.getCountBetweenValues(1_000_000, Long.MAX_VALUE)));
     }
   }
 }

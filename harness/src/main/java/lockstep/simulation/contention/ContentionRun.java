@@ -4,6 +4,7 @@ import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
@@ -33,7 +35,8 @@ import org.HdrHistogram.Histogram;
  * the latencies show what the protocol alone costs.
  */
 final class ContentionRun {
-  private static final int SERVER_COUNT = 5;
+  /** The size of the cluster and of its load. */
+  record Size(int serverCount, int shardCount, int clientCount, int maxInFlightCount) {}
 
   /** The transactions that were submitted in one virtual second, with latencies in microseconds. */
   record Window(long submittedCount, Histogram latencies) {}
@@ -41,25 +44,30 @@ final class ContentionRun {
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final KeyPattern pattern;
+  private final Size size;
   private final SimulatedCluster cluster;
   private final List<ClientCore> clients = new ArrayList<>();
 
   /** The counter values that each key has returned. Each must occur once. */
   private final Map<ObjectName, BitSet> valuesByKey = new HashMap<>();
 
+  /** The transactions that wait until fewer than {@link Size#maxInFlightCount} are in flight. */
+  private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+
   private long submittedCount;
   private long completedCount;
 
-  ContentionRun(long seed, KeyPattern pattern, long commitNanos, int shardCount, int clientCount) {
+  ContentionRun(long seed, KeyPattern pattern, long commitNanos, Size size) {
+    this.size = size;
     this.pattern = pattern;
     scheduler = new Scheduler(seed, null);
     random = new SplittableRandom(seed);
     // A round trip averages two thirds of commitNanos, and waiting for the disk the rest.
     ClusterProfile profile =
         new ClusterProfile(
-            SERVER_COUNT,
+            size.serverCount(),
             3,
-            shardCount,
+            size.shardCount(),
             1,
             8 << 20,
             32 << 20,
@@ -80,7 +88,7 @@ final class ContentionRun {
             30 * SECOND,
             new ShardStateMachineFactory(ShardOptions.DEFAULTS, new CounterEvaluator()));
     cluster.createCluster();
-    for (int index = 0; index < clientCount; index++) {
+    for (int index = 0; index < size.clientCount(); index++) {
       String name = "client" + index;
       SimulatedProcess process = new SimulatedProcess(scheduler, name, 10 * MICROSECOND);
       ClientCore client =
@@ -95,9 +103,17 @@ final class ContentionRun {
     scheduler.runFor(500 * MILLISECOND);
   }
 
-  /** Cuts the power of one server for the rest of the run. */
+  /** Cuts the power of the server that leads the channel's shard, for the rest of the run. */
   void stopServer() {
-    cluster.getServers().get(1).startOutage(true);
+    int shard = ObjectName.of(KeyPattern.CHANNEL_TAG).getShard(size.shardCount());
+    cluster.requestStatus(
+        status ->
+            status.nodes().stream()
+                .filter(
+                    node ->
+                        node.replicas().stream()
+                            .anyMatch(replica -> replica.shard() == shard && replica.role() == ReplicaRole.LEADER))
+                .forEach(node -> cluster.getServers().get(node.nodeId()).startOutage(true)));
   }
 
   /** Submits transactions at Poisson times for one second. The latencies fill in later. */
@@ -150,6 +166,7 @@ final class ContentionRun {
           @Override
           public void handleResult(Result result) {
             completedCount++;
+            startTransactions();
             latencies.recordValue((scheduler.getTime() - startTime) / MICROSECOND);
             recordValues(keys, (Result.Returned) result);
           }
@@ -159,13 +176,16 @@ final class ContentionRun {
             scheduler.fail(new SimulationFailure("a transaction failed: " + failure));
           }
         };
-    clients
-        .get(random.nextInt(clients.size()))
-        .submit(
-            new Operation.Transact(call, keys, List.of(), List.of()),
-            null,
-            ClientCore.NO_TIMEOUT,
-            handler);
+    ClientCore client = clients.get(random.nextInt(clients.size()));
+    Operation operation = new Operation.Transact(call, keys, List.of(), List.of());
+    backlog.add(() -> client.submit(operation, null, ClientCore.NO_TIMEOUT, handler));
+    startTransactions();
+  }
+
+  private void startTransactions() {
+    while (!backlog.isEmpty() && getPendingCount() - backlog.size() < size.maxInFlightCount()) {
+      backlog.remove().run();
+    }
   }
 
   private void recordValues(List<ObjectName> keys, Result.Returned result) {

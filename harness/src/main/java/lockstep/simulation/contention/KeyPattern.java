@@ -18,6 +18,8 @@ public enum KeyPattern {
   HUB,
   PAIR;
 
+  static final String CHANNEL_TAG = "{tasks}";
+
   private static final int PARCEL_COUNT = 1_800_000;
   private static final int ACCOUNT_COUNT = 50_000;
   private static final ZipfDistribution DRIVERS = new ZipfDistribution(200_000, 0.8);
@@ -49,7 +51,7 @@ public enum KeyPattern {
       keys.add(ObjectName.of("intake-" + index));
       keys.add(ObjectName.of("delivered-" + index));
     }
-    keys.add(ObjectName.of("{tasks}" + index));
+    keys.add(ObjectName.of(CHANNEL_TAG + index));
     return keys;
   }
 
