@@ -34,11 +34,28 @@ public sealed interface Operation {
    * @param keys the atoms and refs that the call is predicted to use; it may use others
    * @param deliveries the deliveries that the call may acknowledge; it can acknowledge no others
    * @param putChannels the channels that the call is predicted to put on; it may put on others
+   * @param canRedirect whether the result may be {@link Result.Redirected}
    */
   @Tag(0)
   record Transact(
-      Call call, List<ObjectName> keys, List<DeliveryId> deliveries, List<ObjectName> putChannels)
-      implements Operation {}
+      Call call,
+      List<ObjectName> keys,
+      List<DeliveryId> deliveries,
+      List<ObjectName> putChannels,
+      boolean canRedirect)
+      implements Operation {
+    public Transact(
+        Call call,
+        List<ObjectName> keys,
+        List<DeliveryId> deliveries,
+        List<ObjectName> putChannels) {
+      this(call, keys, deliveries, putChannels, false);
+    }
+
+    public Transact withRedirect(boolean isAllowed) {
+      return new Transact(call, keys, deliveries, putChannels, isAllowed);
+    }
+  }
 
   /**
    * Subscribes the session to {@link ServerMessage.WatchEvent}s of an atom or a ref. Idempotent.

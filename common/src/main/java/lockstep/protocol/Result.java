@@ -63,4 +63,11 @@ public sealed interface Result {
   /** The watch starts after {@code version}, at which the object had the encoded {@code value}. */
   @Tag(8)
   record Watching(long version, byte[] value) implements Result {}
+
+  /**
+   * The transaction had no effect and never will under this sequence number, because another shard
+   * should coordinate it. The reply has the loads of its keys. The client submits it again.
+   */
+  @Tag(9)
+  record Redirected() implements Result {}
 }

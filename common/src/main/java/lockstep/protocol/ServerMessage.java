@@ -119,5 +119,11 @@ public sealed interface ServerMessage {
    *
    * @param isContended whether it is too busy to be locked for one coordinator after another
    */
-  record KeyLoad(ObjectName name, int load, boolean isContended) {}
+  record KeyLoad(ObjectName name, int load, boolean isContended) {
+    /**
+     * The shard for transactions with several contended keys, so that they share their locks. It is
+     * fixed because clients that disagree on it make two coordinators take turns on every hot key.
+     */
+    public static final int COMMON_COORDINATOR = 0;
+  }
 }

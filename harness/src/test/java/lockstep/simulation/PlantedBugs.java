@@ -105,6 +105,16 @@ final class PlantedBugs {
             "|| report.receivedCount() < part.commandCount",
             ""),
         new PlantedBug(
+            "a redirected transaction keeps its attempt",
+            "shard.leader.CoordinatorLeader",
+            "rejectTransaction(transaction, new Result.Redirected());",
+            """
+            log.context.sendToClient(
+                transaction.session.client,
+                new lockstep.protocol.ServerMessage.Reply(
+                    state.shard, transaction.session.getId(), transaction.sequence, 0,
+                    new Result.Redirected(), List.of()));"""),
+        new PlantedBug(
             "a transaction acknowledges a revoked delivery",
             "shard.leader.TransactionView",
             "return !state.channels.isDeliveryValid(delivery);",

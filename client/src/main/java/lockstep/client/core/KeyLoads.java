@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
-import org.jspecify.annotations.Nullable;
 
 /** What servers said about busy keys. A load halves with age until it is forgotten. */
 final class KeyLoads {
@@ -16,7 +15,8 @@ final class KeyLoads {
   /** A load falls to 0 no faster than this, because a new leader starts counting from 0. */
   private static final long MIN_FALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private record Sample(int load, boolean isContended, long time) {
+  /** {@code contendedUntil} outlasts reports that the key is not contended. */
+  private record Sample(int load, long contendedUntil, long time) {
     long getLoad(long now) {
       return load >> Math.min((now - time) / HALF_LIFE_NANOS, 31);
     }
@@ -25,43 +25,34 @@ final class KeyLoads {
   /** Least recently reported first. */
   private final Map<ObjectName, Sample> samples = new LinkedHashMap<>();
 
-  /** The contended key with the highest load, if its sample is still present. */
-  private @Nullable ObjectName busiestContendedKey;
-
   void record(List<ServerMessage.KeyLoad> keyLoads, long now) {
     for (ServerMessage.KeyLoad keyLoad : keyLoads) {
       Sample previous = samples.remove(keyLoad.name());
-      long remainingNanos =
-          previous == null ? 0 : Math.max(0, MIN_FALL_NANOS - (now - previous.time()));
-      int minLoad =
-          previous == null ? 0 : (int) (previous.load() * remainingNanos / MIN_FALL_NANOS);
-      Sample sample = new Sample(Math.max(keyLoad.load(), minLoad), keyLoad.isContended(), now);
-      samples.put(keyLoad.name(), sample);
-      if (sample.isContended()) {
-        Sample busiest = samples.get(busiestContendedKey);
-        if (busiest == null || sample.load() > busiest.getLoad(now)) {
-          busiestContendedKey = keyLoad.name();
-        }
+      int load = keyLoad.load();
+      long contendedUntil = now;
+      if (previous != null) {
+        long remainingNanos = Math.max(0, MIN_FALL_NANOS - (now - previous.time()));
+        load = Math.max(load, (int) (previous.load() * remainingNanos / MIN_FALL_NANOS));
+        contendedUntil = previous.contendedUntil();
       }
+      samples.put(
+          keyLoad.name(),
+          new Sample(load, keyLoad.isContended() ? now + HALF_LIFE_NANOS : contendedUntil, now));
       if (samples.size() > MAX_KEY_COUNT) {
         samples.remove(samples.keySet().iterator().next());
       }
     }
   }
 
-  /**
-   * Returns the busiest of all contended keys if two or more of {@code keys} are contended, and
-   * otherwise null. Transactions that one shard coordinates share their locks.
-   */
-  @Nullable ObjectName findCommonCoordinator(List<ObjectName> keys, long now) {
+  boolean hasSeveralContendedKeys(List<ObjectName> keys, long now) {
     int contendedCount = 0;
-    for (int index = 0; busiestContendedKey != null && index < keys.size(); index++) {
+    for (int index = 0; index < keys.size(); index++) {
       Sample sample = samples.get(keys.get(index));
-      if (sample != null && sample.isContended() && now - sample.time() < HALF_LIFE_NANOS) {
+      if (sample != null && now < sample.contendedUntil()) {
         contendedCount++;
       }
     }
-    return contendedCount >= 2 ? busiestContendedKey : null;
+    return contendedCount >= 2;
   }
 
   /** Returns the first of the keys with the highest load. */
@@ -70,12 +61,10 @@ final class KeyLoads {
     long highestLoad = 0;
     for (ObjectName key : keys) {
       Sample sample = samples.get(key);
-      if (sample != null) {
-        long load = sample.getLoad(now);
-        if (load > highestLoad) {
-          highestLoad = load;
-          busiestKey = key;
-        }
+      long load = sample == null ? 0 : sample.getLoad(now);
+      if (load > highestLoad) {
+        highestLoad = load;
+        busiestKey = key;
       }
     }
     return busiestKey;

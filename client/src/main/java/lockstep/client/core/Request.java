@@ -21,6 +21,7 @@ final class Request extends Command implements Cancellable {
 
   private @Nullable CompletableFuture<Result> resolution;
 
+  private @Nullable Router router;
   @Nullable Session session;
 
   /** 0 until the request is first sent. */
@@ -58,7 +59,22 @@ final class Request extends Command implements Cancellable {
 
   @Override
   void start(Router router) {
+    this.router = router;
+    if (operation instanceof Operation.Transact transact && transact.keys().size() > 1) {
+      operation = transact.withRedirect(true);
+    }
     router.selectShard(operation).getSession().submit(this);
+  }
+
+  /** Submits a redirected transaction again, to {@code currentSession} if that is closing. */
+  void followRedirect(Session currentSession, boolean isClosing) {
+    if (isAbandoned || router == null || !(operation instanceof Operation.Transact transact)) {
+      complete(new Result.NotApplied());
+      return;
+    }
+    operation = transact.withRedirect(false);
+    sequence = 0;
+    (isClosing ? currentSession : router.selectShard(operation).getSession()).submit(this);
   }
 
   @Override

@@ -76,9 +76,9 @@ final class Router implements ConnectionPool.Listener {
       return getShard(keys.get(0));
     } else if (!keys.isEmpty()) {
       long now = commands.scheduler.getTime();
-      ObjectName common = keyLoads.findCommonCoordinator(keys, now);
-      return common != null && getShard(common).isReachable()
-          ? getShard(common)
+      ShardClient common = shards.get(ServerMessage.KeyLoad.COMMON_COORDINATOR);
+      return keyLoads.hasSeveralContendedKeys(keys, now) && common.isReachable()
+          ? common
           : getShard(keyLoads.findBusiestKey(keys, now));
     } else if (!transact.putChannels().isEmpty()) {
       return getShard(transact.putChannels().get(0));

@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 
 /**
@@ -208,7 +209,11 @@ final class Session {
     if (window.isReleaseDue()) {
       sendRelease();
     }
-    request.complete(reply.result());
+    if (reply.result() instanceof Result.Redirected) {
+      request.followRedirect(this, isClosing);
+    } else {
+      request.complete(reply.result());
+    }
     sendAdmissible();
   }
 

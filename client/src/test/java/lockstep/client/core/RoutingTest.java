@@ -158,24 +158,78 @@ class RoutingTest {
   }
 
   @Test
-  void transactionsOnTwoContendedKeysShareTheCoordinatorOfTheBusiest() {
+  void transactionsOnTwoContendedKeysGoToTheCommonCoordinator() {
     ScriptedCluster sharded = ScriptedCluster.connect(3);
     ScriptedCluster.Server server = sharded.servers.get(0);
-    List<ObjectName> names = IntStream.range(0, 3).mapToObj(RoutingTest::findNameOnShard).toList();
-    Operation transact =
-        new Operation.Transact(
-            new Call(null, new byte[0]), names.subList(0, 2), List.of(), List.of());
+    List<ObjectName> names = List.of(findNameOnShard(1), findNameOnShard(2));
     for (boolean isSecondContended : List.of(false, true)) {
       server.send(
           new ServerMessage.BusyKeys(
               List.of(
                   new ServerMessage.KeyLoad(names.get(0), 500, true),
-                  new ServerMessage.KeyLoad(names.get(1), 100, isSecondContended),
-                  new ServerMessage.KeyLoad(names.get(2), 900, true))));
+                  new ServerMessage.KeyLoad(names.get(1), 100, isSecondContended))));
       server.drain();
-      sharded.client.submit(transact, null, NO_TIMEOUT, handler);
-      assertThat(server.acceptAttach().shard()).isEqualTo(isSecondContended ? 2 : 0);
+      sharded.client.submit(createTransaction(names), null, NO_TIMEOUT, handler);
+      assertThat(server.acceptAttach().shard()).isEqualTo(isSecondContended ? 0 : 1);
     }
+  }
+
+  @Test
+  void redirectedTransactionGoesOnceToTheShardOfItsBusiestKey() {
+    ScriptedCluster sharded = ScriptedCluster.connect(3);
+    ScriptedCluster.Server server = sharded.servers.get(0);
+    Operation.Transact transact =
+        createTransaction(List.of(findNameOnShard(0), findNameOnShard(2)));
+    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+    server.acceptAttach();
+    assertThat(server.drain())
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(new ClientMessage.Request(0, 1, 1, transact.withRedirect(true)));
+
+    server.send(
+        new ServerMessage.BusyKeys(
+            List.of(new ServerMessage.KeyLoad(transact.keys().get(1), 500, true))));
+    server.reply(1, new Result.Redirected());
+
+    assertThat(server.acceptAttach().shard()).isEqualTo(2);
+    assertThat(server.drain())
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(new ClientMessage.Request(2, 1, 1, transact));
+    assertThat(handler.events).isEmpty();
+  }
+
+  @Test
+  void redirectedTransactionIsNotSubmittedAgainAfterItsCancellation() {
+    Cancellable request =
+        client.submit(
+            createTransaction(List.of(NAME, ObjectName.of("other"))), null, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    request.cancel();
+    leader.drain();
+
+    leader.reply(1, new Result.Redirected());
+
+    assertThat(leader.drain()).isEmpty();
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
+  }
+
+  @Test
+  void redirectedTransactionFinishesWhileTheClientCloses() {
+    client.submit(
+        createTransaction(List.of(NAME, ObjectName.of("other"))), null, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    var unused = client.close();
+    leader.drain();
+
+    leader.reply(1, new Result.Redirected());
+    assertThat(leader.drain()).hasExactlyElementsOfTypes(ClientMessage.Request.class);
+    leader.reply(2, DONE);
+
+    assertThat(handler.events).containsExactly(DONE);
+  }
+
+  private static Operation.Transact createTransaction(List<ObjectName> keys) {
+    return new Operation.Transact(new Call(null, new byte[0]), keys, List.of(), List.of());
   }
 
   @Test

@@ -72,14 +72,21 @@ public final class ContentionCommand implements Runnable {
     if (serverCount < 3) {
       throw new ParameterException(spec.commandLine(), "--servers must be at least 3");
     }
-    if (shardCount < 1 || clientCount < 1 || maxInFlightCount < 1 || rates.stream().anyMatch(rate -> rate < 1)) {
+    if (shardCount < 1
+        || clientCount < 1
+        || maxInFlightCount < 1
+        || rates.stream().anyMatch(rate -> rate < 1)) {
       throw new ParameterException(
-          spec.commandLine(), "--shards, --clients, --in-flight and each of --rates must be at least 1");
+          spec.commandLine(),
+          "--shards, --clients, --in-flight and each of --rates must be at least 1");
     }
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
     ContentionRun run =
         new ContentionRun(
-            seed, pattern, (long) (commitMillis * MILLISECOND), new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount));
+            seed,
+            pattern,
+            (long) (commitMillis * MILLISECOND),
+            new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount));
     List<ContentionRun.Window> windows = new ArrayList<>();
     List<Long> pendingCounts = new ArrayList<>();
     for (int rate : rates) {
@@ -106,7 +113,7 @@ public final class ContentionCommand implements Runnable {
               latencies.getValueAtPercentile(50) / 1e3,
               latencies.getValueAtPercentile(99) / 1e3,
               latencies.getMaxValue() / 1e3,
- latencies.getCountBetweenValues(1_000_000, Long.MAX_VALUE)));
+              latencies.getCountBetweenValues(1_000_000, Long.MAX_VALUE)));
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
@@ -19,7 +20,6 @@ import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
-import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
@@ -112,7 +112,10 @@ final class ContentionRun {
                 .filter(
                     node ->
                         node.replicas().stream()
-                            .anyMatch(replica -> replica.shard() == shard && replica.role() == ReplicaRole.LEADER))
+                            .anyMatch(
+                                replica ->
+                                    replica.shard() == shard
+                                        && replica.role() == ReplicaRole.LEADER))
                 .forEach(node -> cluster.getServers().get(node.nodeId()).startOutage(true)));
   }
 

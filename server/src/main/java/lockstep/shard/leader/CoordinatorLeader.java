@@ -16,6 +16,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage.KeyLoad;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.state.Command;
@@ -227,6 +228,10 @@ final class CoordinatorLeader {
       runCall(transaction, claim, remoteValues);
       return;
     }
+    if ((remoteValues != null || transaction.isBlockedRemotely()) && isMisrouted(transaction)) {
+      rejectTransaction(transaction, new Result.Redirected());
+      return;
+    }
     // An attempt that waits only for reports in transit keeps its recalled keys.
     boolean hasYielded =
         (remoteValues != null || transaction.isBlockedRemotely())
@@ -237,6 +242,16 @@ final class CoordinatorLeader {
     } else {
       scheduler.removeWaiter(claim);
     }
+  }
+
+  /** Returns whether the attempt would make a contended key take turns between coordinators. */
+  private boolean isMisrouted(RunningTransaction transaction) {
+    return transaction.operation.canRedirect()
+        && !transaction.hasRun
+        && state.shard != KeyLoad.COMMON_COORDINATOR
+        && transaction.hasAllLoads()
+        && transaction.getBusyKeys().stream()
+            .anyMatch(key -> key.isContended() && !state.isLocal(key.name()));
   }
 
   private void runCall(
@@ -263,6 +278,9 @@ final class CoordinatorLeader {
       Outcome outcome = Outcomes.createOutcome(completed, view);
       if (outcome.validatorBundle() != null) {
         bundles.installBundle(outcome.validatorBundle(), requireNonNull(transaction.bundle));
+      }
+      if (!remoteValues.isEmpty()) {
+        scheduler.closeTimestamp(claim.getTimestamp());
       }
       attempts.forgetAttempt(transaction);
       log.appendCommand(new Command.Execute(claim.getAttemptId(), outcome));
@@ -340,9 +358,9 @@ final class CoordinatorLeader {
     log.appendCommand(new Command.Cancel(attemptId));
   }
 
-  private void rejectTransaction(RunningTransaction transaction, Result.Failed failure) {
+  private void rejectTransaction(RunningTransaction transaction, Result result) {
     log.appendCommand(
-        new Command.Reject(transaction.session.getId(), transaction.sequence, failure));
+        new Command.Reject(transaction.session.getId(), transaction.sequence, result));
   }
 
   private void forgetTransaction(RunningTransaction transaction) {

@@ -11,6 +11,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.KeyLoad;
 import lockstep.shard.LeaderContext;
+import lockstep.shard.transaction.Claim;
 
 /**
  * Estimates how many attempts use each key of this shard, so that clients can send a transaction to
@@ -30,8 +31,11 @@ final class KeyLoadTracker {
   /** The list is broadcast when a load has risen by half and by this much. */
   private static final int MIN_BROADCAST_INCREASE = 32;
 
-  /** Load times commit latency at which locks would occupy a key for most of the time. */
+  /** Load times lock duration at which locks would occupy a key for a tenth of the time. */
   private static final long CONTENDED_LOAD_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** A lock lasts for two commits and a round trip. */
+  private static final int COMMITS_PER_LOCK = 3;
 
   private static final int MAX_TRACKED_KEYS = 4096;
   private static final int MAX_LISTED_KEYS = 32;
@@ -47,6 +51,9 @@ final class KeyLoadTracker {
   private long lastVersionNanos;
   private long lastDecayNanos;
 
+  /** Follows the median duration of a lock, which includes the queueing delays of busy servers. */
+  private long lockNanos;
+
   KeyLoadTracker(LeaderContext context) {
     this.context = context;
     lastDecayNanos = context.nanoTime();
@@ -59,6 +66,15 @@ final class KeyLoadTracker {
 
   void countParticipation(List<ObjectName> keys) {
     addLoad(keys, PARTICIPANT_WEIGHT);
+  }
+
+  /** Called when the release of {@code claim} ends. */
+  void recordLockDuration(Claim claim) {
+    if (claim.releaseNanos != 0) {
+      long durationNanos = context.nanoTime() - claim.releaseNanos;
+      long maxStepNanos = lockNanos == 0 ? durationNanos : lockNanos / 256 + 1;
+      lockNanos += Math.max(-maxStepNanos, Math.min(durationNanos - lockNanos, maxStepNanos));
+    }
   }
 
   private void addLoad(List<ObjectName> keys, int weight) {
@@ -107,6 +123,8 @@ final class KeyLoadTracker {
       return;
     }
     lastDecayNanos = nowNanos;
+    // The estimate must not outlive the last lock.
+    lockNanos -= lockNanos / 16;
     busiestKeys = decayLoads();
     boolean hasRisen = busiestKeys.stream().anyMatch(this::hasRisenSharply);
     if (hasRisen) {
@@ -121,7 +139,8 @@ final class KeyLoadTracker {
   }
 
   private KeyLoad createKeyLoad(ObjectName key, int load) {
-    return new KeyLoad(key, load, load * context.getCommitLatencyNanos() >= CONTENDED_LOAD_NANOS);
+    long nanos = Math.max(lockNanos, COMMITS_PER_LOCK * context.getCommitLatencyNanos());
+    return new KeyLoad(key, load, load * nanos >= CONTENDED_LOAD_NANOS);
   }
 
   private boolean hasRisenSharply(KeyLoad key) {

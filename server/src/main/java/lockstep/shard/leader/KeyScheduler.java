@@ -1,5 +1,6 @@
 package lockstep.shard.leader;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ final class KeyScheduler {
   /** Each holder of a lock gets a copy of the value; this bounds the total size of the copies. */
   private static final long MAX_SHARED_BYTES = 8 << 20;
 
+  /** Bounds the time for which new attempts can extend a lock if none of them executes. */
+  private static final long MAX_OPEN_TIMESTAMP_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final Comparator<Waiter> WAITER_ORDER =
       (first, second) -> Claim.ORDER.compare(first.claim, second.claim);
 
@@ -38,6 +42,14 @@ final class KeyScheduler {
     void onReleased(Claim claim);
 
     void onRecalled(Claim claim);
+  }
+
+  /** Why a remote claim asks for its keys. */
+  enum RequestKind {
+    PROPOSED,
+    EXTENDED,
+    /** It has yielded them, or an earlier leader did not grant them. */
+    REPEATED
   }
 
   private static final class Waiter {
@@ -83,6 +95,11 @@ final class KeyScheduler {
   /** A Lamport clock. Its values affect only fairness, so each term starts a new one. */
   private long clock;
 
+  /** The timestamp that new attempts get, or 0 if the next one advances the clock. */
+  private long openTimestamp;
+
+  private long openTimestampNanos;
+
   KeyScheduler(LeaderLog log, Listener listener) {
     this.log = log;
     this.listener = listener;
@@ -93,8 +110,21 @@ final class KeyScheduler {
     return clock;
   }
 
+  /** Returns the timestamp for a new attempt, which those of about one round trip share. */
   long takeTimestamp() {
-    return ++clock;
+    long nowNanos = log.context.nanoTime();
+    if (openTimestamp == 0 || nowNanos - openTimestampNanos > MAX_OPEN_TIMESTAMP_NANOS) {
+      openTimestamp = ++clock;
+      openTimestampNanos = nowNanos;
+    }
+    return openTimestamp;
+  }
+
+  /** Gives {@code timestamp} to no further attempt. */
+  void closeTimestamp(long timestamp) {
+    if (timestamp == openTimestamp) {
+      openTimestamp = 0;
+    }
   }
 
   void raiseClock(long timestamp) {
@@ -128,12 +158,12 @@ final class KeyScheduler {
   }
 
   /** Releases the remote {@code claim} without telling the listener, or else enqueues it. */
-  void requestLocks(Claim claim, boolean isExtended) {
+  void requestLocks(Claim claim, RequestKind kind) {
     raiseClock(claim.getTimestamp());
-    if (canRelease(claim)) {
+    if (canRelease(claim, kind == RequestKind.PROPOSED)) {
       releaseClaim(claim);
     } else {
-      addWaiter(claim, false, isExtended);
+      addWaiter(claim, false, kind == RequestKind.EXTENDED);
     }
   }
 
@@ -217,7 +247,8 @@ final class KeyScheduler {
     Waiter oldest = queue.waiters.first();
     if (barrier != null && barrier.isReady && canRun(barrier.claim)) {
       listener.onRunnable(barrier.claim);
-    } else if (oldest.claim.getCoordinator() != log.state.shard && canRelease(oldest.claim)) {
+    } else if (oldest.claim.getCoordinator() != log.state.shard
+        && canRelease(oldest.claim, false)) {
       releaseBatch(oldest);
     } else if (!queue.unrecalledHolders.isEmpty()
         && Claim.ORDER.compare(oldest.claim, queue.unrecalledHolders.first()) < 0
@@ -227,12 +258,18 @@ final class KeyScheduler {
     }
   }
 
-  private boolean canRelease(Claim claim) {
+  /** A claim that {@code isNew} may overtake older waiters to join holders of its timestamp. */
+  private boolean canRelease(Claim claim, boolean isNew) {
     for (Object key : claim.getFootprint().listLockKeys()) {
       KeyLock lock = claims.findLock(key);
+      if (lock != null && !canShare(key, lock, claim)) {
+        return false;
+      }
       KeyQueue queue = findQueue(key);
-      if ((lock != null && !canShare(key, lock, claim))
-          || (queue != null && !queue.isBatchOpen && hasOlderWaiter(queue, claim))) {
+      if (queue != null
+          && !queue.isBatchOpen
+          && hasOlderWaiter(queue, claim)
+          && !(isNew && lock != null && lock.getLastTimestamp() >= claim.getTimestamp())) {
         return false;
       }
     }
@@ -262,7 +299,7 @@ final class KeyScheduler {
           waiter != null;
           waiter = queue.waiters.higher(waiter)) {
         if (waiter.claim.getCoordinator() == oldest.claim.getCoordinator()) {
-          if (canRelease(waiter.claim)) {
+          if (canRelease(waiter.claim, false)) {
             releaseClaim(waiter.claim);
             listener.onReleased(waiter.claim);
           } else if (waiter.queues.size() == 1) {
@@ -277,11 +314,13 @@ final class KeyScheduler {
 
   private void releaseClaim(Claim claim) {
     removeWaiter(claim);
+    claim.releaseNanos = log.context.nanoTime();
     log.appendCommand(new Command.Grant(claim.getCoordinator(), claim.getAttemptId()));
     for (Object key : claim.getFootprint().listLockKeys()) {
       KeyQueue queue = findQueue(key);
       if (queue != null) {
         queue.unrecalledHolders.add(claim);
+        scheduleQueue(queue);
       }
     }
   }

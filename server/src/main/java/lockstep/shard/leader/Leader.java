@@ -212,6 +212,7 @@ public final class Leader implements ShardLeader {
   private final class ClaimEvents implements ClaimTable.Listener {
     @Override
     public void onReleaseEnded(Claim claim) {
+      loads.recordLockDuration(claim);
       releaseWaiters.resumeWaiters(claim);
       scheduler.handleReleaseEnded(claim);
     }

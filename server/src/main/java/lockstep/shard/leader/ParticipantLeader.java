@@ -8,6 +8,7 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.leader.KeyScheduler.RequestKind;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.state.Command;
@@ -73,7 +74,7 @@ final class ParticipantLeader {
   void start() {
     for (Claim claim : state.claims.findRemoteClaims().sorted(Claim.ORDER).toList()) {
       if (!claim.isReleased()) {
-        scheduler.requestLocks(claim, false);
+        scheduler.requestLocks(claim, RequestKind.REPEATED);
       }
       sendReport(claim.getCoordinator(), claim.getAttemptId());
     }
@@ -99,8 +100,12 @@ final class ParticipantLeader {
     if (claim != null && !(command instanceof LinkCommand.Recovery)) {
       if (command instanceof LinkCommand.Propose) {
         loads.countParticipation(claim.getFootprint().keys());
+        scheduler.requestLocks(claim, RequestKind.PROPOSED);
+      } else {
+        scheduler.requestLocks(
+            claim,
+            command instanceof LinkCommand.Extend ? RequestKind.EXTENDED : RequestKind.REPEATED);
       }
-      scheduler.requestLocks(claim, command instanceof LinkCommand.Extend);
     }
     sendReport(source, command.attemptId());
   }

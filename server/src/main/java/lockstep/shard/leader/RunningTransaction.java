@@ -159,6 +159,11 @@ final class RunningTransaction implements RunningRequest {
     return false;
   }
 
+  /** Returns whether every participant has reported the loads of its keys. */
+  boolean hasAllLoads() {
+    return parts.values().stream().allMatch(part -> part.hasReported);
+  }
+
   /** Returns the values of all participants, or null if one has not released them. */
   @Nullable List<LinkMessage.ReleasedValues> findRemoteValues() {
     List<LinkMessage.ReleasedValues> remoteValues = new ArrayList<>(parts.size());

@@ -32,6 +32,9 @@ public final class Claim {
   /** The {@link ClaimTable#getReleaseCount} just after the last release of this claim. */
   long releaseNumber;
 
+  /** When the leader last released this claim, or 0. It is not replicated. */
+  public long releaseNanos;
+
   Claim(int coordinator, long attemptId, long timestamp) {
     this.coordinator = coordinator;
     this.attemptId = attemptId;

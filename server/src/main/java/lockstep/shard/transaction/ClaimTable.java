@@ -47,7 +47,7 @@ public final class ClaimTable {
   private record ClaimId(int coordinator, long attemptId) {
     @Override
     public int hashCode() {
-      return (int) HashCommon.mix(attemptId * 1024 + coordinator);
+      return (int) HashCommon.murmurHash3(attemptId * 1024 + coordinator);
     }
   }
 

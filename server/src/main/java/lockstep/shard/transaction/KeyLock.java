@@ -22,6 +22,11 @@ public final class KeyLock {
     return holders;
   }
 
+  /** Returns the timestamp of the holder that was released last. */
+  public long getLastTimestamp() {
+    return holders.last().getTimestamp();
+  }
+
   /** Returns whether a holder is among the first {@code releaseCount} releases of the shard. */
   public boolean isHeldSince(long releaseCount) {
     return holders.first().releaseNumber <= releaseCount;
