@@ -127,7 +127,8 @@ class TransactionTest {
   void waitingTransactionsAreReleasedInBatchesByCoordinator() {
     fixture.holdMessages(envelope -> envelope.target() == 0);
     client.append("t", first, second);
-    fixture.settle();
+    // Later attempts get another timestamp, so they do not join the lock.
+    fixture.advanceTime(Duration.ofMillis(300));
     for (int count = 0; count < 3; count++) {
       clients.get(2).append("x", third, second);
       fixture.settle();
