@@ -16,8 +16,7 @@
            (java.util.concurrent CompletableFuture)
            (lockstep.client ClientOptions ClientTransactions LockstepClient)
            (lockstep.client.runtime OutcomeUnknownException)
-           (lockstep.handle AtomHandle ChannelHandle Procedure RefHandle ReferenceHandle Store
-                            Transactions)))
+           (lockstep.handle AtomHandle ChannelHandle Procedure ReferenceHandle Store Transactions)))
 
 (set! *warn-on-reflection* true)
 
