@@ -227,7 +227,7 @@ final class BackupClient {
                       link.getFirstOutboxSequence(),
                       link.getSentCount()));
         }
-        link.getOutbox().stream()
+        link.copyOutbox().stream()
             .skip(receivedCount - link.getFirstOutboxSequence())
             .toList()
             .forEach(command -> new Command.Receive(source.shard, command).applyTo(target));

@@ -156,7 +156,7 @@ final class CoordinatorLeader {
       if (transaction.hasRun) {
         scheduler.waitLocally(claim, false);
       }
-    } else if (claim.getFootprint().listLockKeys().isEmpty()) {
+    } else if (claim.getLockKeys().length == 0) {
       scheduleAttempt(transaction);
     } else {
       // Enqueued at once, so that the session's next request cannot overtake it.
@@ -313,7 +313,7 @@ final class CoordinatorLeader {
       parkTransaction(transaction, null);
     } else {
       log.appendCommand(new Command.Extend(claim.getAttemptId(), addition));
-      attempts.trackKeys(transaction);
+      remoteWrites.addKeys(addition.keys(), transaction.remoteKeys);
       scheduler.waitLocally(claim, false);
       attempts.awaitReports(transaction, additionsByShard.keySet());
       scheduleAttempt(transaction);

@@ -144,7 +144,7 @@ final class KeyScheduler {
 
   /** Returns whether the local {@code claim} may use all its keys. */
   boolean canRun(Claim claim) {
-    for (Object key : claim.getFootprint().listLockKeys()) {
+    for (Object key : claim.getLockKeys()) {
       if (!isAvailable(key, claim)) {
         return false;
       }
@@ -171,7 +171,7 @@ final class KeyScheduler {
     removeWaiter(claim);
     Waiter waiter = new Waiter(claim, isReady);
     waitersByClaim.put(claim, waiter);
-    for (Object key : claim.getFootprint().listLockKeys()) {
+    for (Object key : claim.getLockKeys()) {
       KeyQueue queue = queues.computeIfAbsent(key, this::createQueue);
       queue.waiters.add(waiter);
       if (isBarrier) {
@@ -191,7 +191,7 @@ final class KeyScheduler {
   private void addHolders(KeyQueue queue) {
     KeyLock lock = claims.findLock(queue.key);
     if (lock != null) {
-      queue.unrecalledHolders.addAll(lock.getHolders());
+      lock.forEachHolder(queue.unrecalledHolders::add);
     }
   }
 
@@ -208,7 +208,7 @@ final class KeyScheduler {
   }
 
   void handleReleaseEnded(Claim claim) {
-    for (Object key : claim.getFootprint().listLockKeys()) {
+    for (Object key : claim.getLockKeys()) {
       KeyQueue queue = findQueue(key);
       if (queue != null) {
         queue.unrecalledHolders.remove(claim);
@@ -260,7 +260,7 @@ final class KeyScheduler {
 
   /** A claim that {@code isNew} may overtake older waiters to join holders of its timestamp. */
   private boolean canRelease(Claim claim, boolean isNew) {
-    for (Object key : claim.getFootprint().listLockKeys()) {
+    for (Object key : claim.getLockKeys()) {
       KeyLock lock = claims.findLock(key);
       if (lock != null && !canShare(key, lock, claim)) {
         return false;
@@ -286,7 +286,7 @@ final class KeyScheduler {
     }
     StoredObject object = log.state.objects.findObject(name);
     return object == null
-        || (long) object.countBytes() * lock.getHolders().size() < MAX_SHARED_BYTES;
+        || (long) object.countBytes() * lock.getHolderCount() < MAX_SHARED_BYTES;
   }
 
   /** Releases {@code oldest}, and the claims of its coordinator that wait for the same keys. */
@@ -316,7 +316,7 @@ final class KeyScheduler {
     removeWaiter(claim);
     claim.releaseNanos = log.context.nanoTime();
     log.appendCommand(new Command.Grant(claim.getCoordinator(), claim.getAttemptId()));
-    for (Object key : claim.getFootprint().listLockKeys()) {
+    for (Object key : claim.getLockKeys()) {
       KeyQueue queue = findQueue(key);
       if (queue != null) {
         queue.unrecalledHolders.add(claim);

@@ -75,7 +75,7 @@ final class LinkTransport {
 
   boolean isCongested(int shard) {
     Link link = getPeer(shard).link;
-    return link.getSentCount() - link.getFirstOutboxSequence() >= MAX_OUTBOX_COMMANDS
+    return link.getOutboxSize() >= MAX_OUTBOX_COMMANDS
         || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
   }
 
@@ -98,7 +98,7 @@ final class LinkTransport {
     }
     if (message instanceof LinkMessage.Resend && count == peer.acknowledgedCount) {
       long sequence = peer.link.getFirstOutboxSequence();
-      for (LinkCommand command : peer.link.getOutbox()) {
+      for (LinkCommand command : peer.link.copyOutbox()) {
         if (sequence >= count) {
           log.context.sendToShard(source, new LinkMessage.Deliver(sequence, command));
         }

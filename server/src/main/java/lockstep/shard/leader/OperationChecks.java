@@ -119,6 +119,9 @@ final class OperationChecks {
   }
 
   private static boolean hasDuplicate(List<?> elements) {
-    return elements.size() > 1 && new HashSet<>(elements).size() < elements.size();
+    if (elements.size() == 2) {
+      return elements.get(0).equals(elements.get(1));
+    }
+    return elements.size() > 2 && new HashSet<>(elements).size() < elements.size();
   }
 }

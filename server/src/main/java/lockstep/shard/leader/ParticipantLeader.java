@@ -42,7 +42,7 @@ final class ParticipantLeader {
 
   /** Returns whether a key of {@code footprint} is released to a shard that is unreachable. */
   static boolean hasStuckKey(LeaderLog log, Footprint footprint) {
-    for (Object key : footprint.listLockKeys()) {
+    for (Object key : footprint.collectLockKeys()) {
       if (isStuck(log, key)) {
         return true;
       }
@@ -107,7 +107,7 @@ final class ParticipantLeader {
             command instanceof LinkCommand.Extend ? RequestKind.EXTENDED : RequestKind.REPEATED);
       }
     }
-    sendReport(source, command.attemptId());
+    sendReport(source, command.attemptId(), claim);
   }
 
   private LinkCommand.Apply removeInstalledBundle(LinkCommand.Apply apply) {
@@ -126,8 +126,11 @@ final class ParticipantLeader {
 
   /** Tells {@code coordinator} the current state of an attempt. */
   void sendReport(int coordinator, long attemptId) {
+    sendReport(coordinator, attemptId, state.claims.findClaim(coordinator, attemptId));
+  }
+
+  private void sendReport(int coordinator, long attemptId, @Nullable Claim claim) {
     long receivedCount = transport.reportReceivedCount(coordinator);
-    Claim claim = state.claims.findClaim(coordinator, attemptId);
     LinkMessage.ReleasedValues values =
         claim != null && claim.isReleased() ? readValues(claim) : null;
     LinkMessage report;
@@ -174,7 +177,7 @@ final class ParticipantLeader {
       }
     }
     return new LinkMessage.ReleasedValues(
-        objects, revokedDeliveries, List.copyOf(claim.getReservations()));
+        objects, revokedDeliveries, claim.getReservations());
   }
 
   /** Withdraws the unreleased claims of unreachable shards, and those that wait on stuck keys. */

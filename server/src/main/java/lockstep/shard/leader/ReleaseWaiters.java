@@ -74,7 +74,9 @@ final class ReleaseWaiters {
 
   void resumeWaiters(Claim claim) {
     if (!waitersByKey.isEmpty()) {
-      claim.getFootprint().listLockKeys().forEach(this::resumeWaitersOfKey);
+      for (Object key : claim.getLockKeys()) {
+resumeWaitersOfKey(key);
+}
     }
   }
 

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
+import org.jspecify.annotations.Nullable;
 import lockstep.shard.state.ShardState;
 
 /**
@@ -15,16 +17,17 @@ import lockstep.shard.state.ShardState;
  * one can write a key after its participant has reported the value to another.
  */
 final class RemoteWrites {
-  private static final class Entry {
-    int attemptCount;
+  static final class Entry {
+    private final ObjectName name;
+    private int attemptCount;
 
     /** The number of link commands up to and including the write, or 0 if there was none. */
-    long commandCount;
+    private long commandCount;
 
-    LinkMessage.KeyState written;
+    private @Nullable StoredObject writtenObject;
 
-    Entry(ObjectName name) {
-      written = new LinkMessage.KeyState(name, null);
+    private Entry(ObjectName name) {
+      this.name = name;
     }
   }
 
@@ -35,19 +38,25 @@ final class RemoteWrites {
     this.state = state;
   }
 
-  /** Starts tracking {@code keys}. Earlier writes precede the request for them on the link. */
-  void addKeys(List<ObjectName> keys) {
-    for (ObjectName key : keys) {
-      if (!state.isLocal(key)) {
-        entries.computeIfAbsent(key, Entry::new).attemptCount++;
+  /**
+   * Starts tracking the remote ones of {@code keys}, and adds them to {@code trackedKeys}. Earlier
+   * writes precede the request for them on the link.
+   */
+  void addKeys(List<ObjectName> keys, List<Entry> trackedKeys) {
+    for (int index = 0; index < keys.size(); index++) {
+      if (!state.isLocal(keys.get(index))) {
+        Entry entry = entries.computeIfAbsent(keys.get(index), Entry::new);
+        entry.attemptCount++;
+        trackedKeys.add(entry);
       }
     }
   }
 
-  void removeKeys(List<ObjectName> keys) {
-    for (ObjectName key : keys) {
-      if (!state.isLocal(key) && --requireNonNull(entries.get(key)).attemptCount == 0) {
-        entries.remove(key);
+  void removeKeys(List<Entry> trackedKeys) {
+    for (int index = 0; index < trackedKeys.size(); index++) {
+      Entry entry = trackedKeys.get(index);
+      if (--entry.attemptCount == 0) {
+        entries.remove(entry.name);
       }
     }
   }
@@ -55,11 +64,11 @@ final class RemoteWrites {
   /** Records the {@code writes} of the attempt that has just executed. */
   void recordWrites(List<Evaluation.Write> writes) {
     for (Evaluation.Write write : writes) {
-      Entry entry = entries.get(write.name());
+      Entry entry = state.isLocal(write.name()) ? null : entries.get(write.name());
       if (entry != null) {
         entry.commandCount =
             state.links.getLink(write.name().getShard(state.shardCount)).getSentCount();
-        entry.written = new LinkMessage.KeyState(write.name(), write.object());
+        entry.writtenObject = write.object();
       }
     }
   }
@@ -67,6 +76,8 @@ final class RemoteWrites {
   /** Returns the current state of a key that was {@code reported} as of {@code receivedCount}. */
   LinkMessage.KeyState getCurrentState(LinkMessage.KeyState reported, long receivedCount) {
     Entry entry = requireNonNull(entries.get(reported.name()));
-    return entry.commandCount > receivedCount ? entry.written : reported;
+    return entry.commandCount > receivedCount
+        ? new LinkMessage.KeyState(entry.name, entry.writtenObject)
+        : reported;
   }
 }

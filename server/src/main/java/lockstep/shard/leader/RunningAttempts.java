@@ -90,14 +90,8 @@ final class RunningAttempts {
     transaction.claim = claim;
     transaction.lastCheckNanos = log.context.nanoTime();
     attempts.put(claim.getAttemptId(), transaction);
-    trackKeys(transaction);
+    remoteWrites.addKeys(transaction.getFootprint().keys(), transaction.remoteKeys);
     awaitReports(transaction, transaction.getFootprintsByShard().keySet());
-  }
-
-  void trackKeys(RunningTransaction transaction) {
-    List<ObjectName> keys = transaction.getFootprint().keys();
-    remoteWrites.addKeys(keys.subList(transaction.trackedKeys.size(), keys.size()));
-    transaction.trackedKeys = keys;
   }
 
   /** Discards what {@code shards} reported before the command that each was just sent. */
@@ -150,7 +144,7 @@ final class RunningAttempts {
       for (IntIterator shards = transaction.parts.keySet().iterator(); shards.hasNext(); ) {
         attemptCountsByShard[shards.nextInt()]--;
       }
-      remoteWrites.removeKeys(transaction.trackedKeys);
+      remoteWrites.removeKeys(transaction.remoteKeys);
       transaction.resetAttempt();
     }
   }

@@ -1,6 +1,6 @@
 package lockstep.shard.leader;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -65,10 +65,10 @@ final class RunningTransaction implements RunningRequest {
   /** The local claim of the current attempt, or null if there is no attempt. */
   @Nullable Claim claim;
 
-  final Int2ObjectMap<Part> parts = new Int2ObjectLinkedOpenHashMap<>(2);
+  final Int2ObjectMap<Part> parts = new Int2ObjectArrayMap<>(2);
 
-  /** The keys of the current attempt on all shards, which {@link RemoteWrites} tracks. */
-  List<ObjectName> trackedKeys = List.of();
+  /** The keys of the current attempt on other shards. */
+  final List<RemoteWrites.Entry> remoteKeys = new ArrayList<>(0);
 
   /** Whether the call has run, so that the attempt keeps younger ones from its local keys. */
   boolean hasRun;
@@ -178,7 +178,9 @@ final class RunningTransaction implements RunningRequest {
 
   /** Records loads for the reply. */
   void addBusyKeys(List<KeyLoad> loads) {
-    if (!loads.isEmpty()) {
+    if (busyKeys.isEmpty()) {
+      busyKeys = loads;
+    } else if (!loads.isEmpty()) {
       busyKeys = new ArrayList<>(busyKeys);
       busyKeys.addAll(loads);
     }
@@ -188,7 +190,7 @@ final class RunningTransaction implements RunningRequest {
   void resetAttempt() {
     claim = null;
     parts.clear();
-    trackedKeys = List.of();
+    remoteKeys.clear();
     hasRun = false;
     isAwaitingBundle = false;
   }

@@ -1,6 +1,6 @@
 package lockstep.shard.link;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,38 +17,55 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
 
   /** Returns the part on each shard that has one. */
   public Int2ObjectMap<Effects> splitByShard(int shardCount) {
-    Int2ObjectMap<Effects> parts = new Int2ObjectLinkedOpenHashMap<>(4);
-    for (ObjectWrite write : writes) {
+    Int2ObjectMap<Effects> parts = new Int2ObjectArrayMap<>(4);
+    for (int index = 0; index < writes.size(); index++) {
+      ObjectWrite write = writes.get(index);
       getPart(parts, write.name().getShard(shardCount)).writes.add(write);
     }
-    for (DeliveryId delivery : acknowledgements) {
+    for (int index = 0; index < acknowledgements.size(); index++) {
+      DeliveryId delivery = acknowledgements.get(index);
       getPart(parts, delivery.channel().getShard(shardCount)).acknowledgements.add(delivery);
     }
-    for (Put put : puts) {
+    for (int index = 0; index < puts.size(); index++) {
+      Put put = puts.get(index);
       getPart(parts, put.channel().getShard(shardCount)).puts.add(put);
     }
     return parts;
   }
 
+  public boolean isEmpty() {
+    return writes.isEmpty() && acknowledgements.isEmpty() && puts.isEmpty();
+  }
+
   /** Returns the size of the values, validators and metadata. */
   public long countBytes() {
     long byteCount = 0;
-    for (ObjectWrite write : writes) {
+    for (int index = 0; index < writes.size(); index++) {
+      ObjectWrite write = writes.get(index);
       if (write instanceof ObjectWrite.SetValue setValue) {
         byteCount += setValue.value().length;
       } else if (write instanceof ObjectWrite.Replace replace) {
         byteCount += replace.object().countBytes();
       }
     }
-    for (Put put : puts) {
-      byteCount += put.value().length;
+    for (int index = 0; index < puts.size(); index++) {
+      byteCount += puts.get(index).value().length;
     }
     return byteCount;
   }
 
-  private static Effects getPart(Int2ObjectMap<Effects> parts, int shard) {
-    return parts.computeIfAbsent(
-        shard,
-        (int unused) -> new Effects(new ArrayList<>(1), new ArrayList<>(0), new ArrayList<>(0)));
+  private Effects getPart(Int2ObjectMap<Effects> parts, int shard) {
+    Effects part = parts.get(shard);
+    if (part == null) {
+      part =
+          new Effects(createPartList(writes), createPartList(acknowledgements), createPartList(puts));
+      parts.put(shard, part);
+    }
+    return part;
+  }
+
+  /** Returns an empty list to which the elements of {@code elements} can be added. */
+  static <T> List<T> createPartList(List<T> elements) {
+    return elements.isEmpty() ? List.of() : new ArrayList<>(0);
   }
 }

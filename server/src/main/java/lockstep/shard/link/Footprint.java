@@ -1,6 +1,6 @@
 package lockstep.shard.link;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +17,13 @@ public record Footprint(
   }
 
   /** Returns what a transaction locks: each {@link ObjectName} and {@link DeliveryId}. */
-  public List<?> listLockKeys() {
-    if (deliveries.isEmpty()) {
-      return keys;
+  public Object[] collectLockKeys() {
+    int keyCount = keys.size();
+    Object[] lockKeys = new Object[keyCount + deliveries.size()];
+    for (int index = 0; index < lockKeys.length; index++) {
+      lockKeys[index] = index < keyCount ? keys.get(index) : deliveries.get(index - keyCount);
     }
-    return keys.isEmpty() ? deliveries : Footprint.<Object>concatenate(keys, deliveries);
+    return lockKeys;
   }
 
   /** Returns the union with {@code other}, which must be disjoint from this footprint. */
@@ -34,23 +36,33 @@ public record Footprint(
 
   /** Returns the part on each shard that has one. */
   public Int2ObjectMap<Footprint> splitByShard(int shardCount) {
-    Int2ObjectMap<Footprint> parts = new Int2ObjectLinkedOpenHashMap<>(4);
-    for (ObjectName key : keys) {
+    Int2ObjectMap<Footprint> parts = new Int2ObjectArrayMap<>(4);
+    for (int index = 0; index < keys.size(); index++) {
+      ObjectName key = keys.get(index);
       getPart(parts, key.getShard(shardCount)).keys.add(key);
     }
-    for (DeliveryId delivery : deliveries) {
+    for (int index = 0; index < deliveries.size(); index++) {
+      DeliveryId delivery = deliveries.get(index);
       getPart(parts, delivery.channel().getShard(shardCount)).deliveries.add(delivery);
     }
-    for (ObjectName channel : putChannels) {
+    for (int index = 0; index < putChannels.size(); index++) {
+      ObjectName channel = putChannels.get(index);
       getPart(parts, channel.getShard(shardCount)).putChannels.add(channel);
     }
     return parts;
   }
 
-  private static Footprint getPart(Int2ObjectMap<Footprint> parts, int shard) {
-    return parts.computeIfAbsent(
-        shard,
-        (int unused) -> new Footprint(new ArrayList<>(1), new ArrayList<>(0), new ArrayList<>(0)));
+  private Footprint getPart(Int2ObjectMap<Footprint> parts, int shard) {
+    Footprint part = parts.get(shard);
+    if (part == null) {
+      part =
+          new Footprint(
+              Effects.createPartList(keys),
+              Effects.createPartList(deliveries),
+              Effects.createPartList(putChannels));
+      parts.put(shard, part);
+    }
+    return part;
   }
 
   private static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {

@@ -1,22 +1,34 @@
 package lockstep.shard.link;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Collections;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The permanent, ordered connection between this shard and one other, in both directions. */
 public final class Link {
   private static final int COMMAND_OVERHEAD_BYTES = 64;
 
+  /** A link is usually not in the CPU cache, so a list of these is cheaper than arrays. */
+  private static final class OutboxNode {
+    final LinkCommand command;
+    final long bytes;
+    @Nullable OutboxNode next;
+
+    OutboxNode(LinkCommand command) {
+      this.command = command;
+      bytes = estimateBytes(command);
+    }
+  }
+
   private final int shard;
 
-  /** The commands that the other shard may not have applied. */
-  final ArrayDeque<LinkCommand> outbox = new ArrayDeque<>();
+  /** The outbox: the commands that the other shard may not have applied. */
+  private @Nullable OutboxNode first;
 
-  /** The estimated size of each command, so that trimming need not visit the commands. */
-  private final IntArrayFIFOQueue commandSizes = new IntArrayFIFOQueue();
+  private @Nullable OutboxNode last;
+  private int outboxSize;
 
   long firstOutboxSequence;
   long receivedCount;
@@ -30,12 +42,20 @@ public final class Link {
     return shard;
   }
 
-  public Collection<LinkCommand> getOutbox() {
-    return Collections.unmodifiableCollection(outbox);
+  public List<LinkCommand> copyOutbox() {
+    List<LinkCommand> commands = new ArrayList<>(outboxSize);
+    for (OutboxNode node = first; node != null; node = node.next) {
+      commands.add(node.command);
+    }
+    return commands;
+  }
+
+  public int getOutboxSize() {
+    return outboxSize;
   }
 
   public LinkCommand getLastCommand() {
-    return outbox.getLast();
+    return requireNonNull(last).command;
   }
 
   public long getOutboxBytes() {
@@ -48,7 +68,7 @@ public final class Link {
 
   /** Returns the number of commands ever sent, which is also the sequence number of the next. */
   public long getSentCount() {
-    return firstOutboxSequence + outbox.size();
+    return firstOutboxSequence + outboxSize;
   }
 
   /** Returns the number of commands that were applied from the other shard. */
@@ -63,8 +83,15 @@ public final class Link {
   /** Drops the commands below {@code sequence}, which the other shard has applied. */
   public void trimOutbox(long sequence) {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
-      outbox.removeFirst();
-      outboxBytes -= commandSizes.dequeueInt();
+      OutboxNode node = requireNonNull(first);
+      first = node.next;
+      // A promoted node would otherwise keep its successors alive until an old collection.
+      node.next = null;
+      outboxSize--;
+      outboxBytes -= node.bytes;
+    }
+    if (first == null) {
+      last = null;
     }
   }
 
@@ -78,7 +105,7 @@ public final class Link {
    * sent again, and then the other shard drops whatever else it holds for this one.
    */
   public void restart(int epoch) {
-    List<LinkCommand> commands = List.copyOf(outbox);
+    List<LinkCommand> commands = copyOutbox();
     trimOutbox(getSentCount());
     firstOutboxSequence = Epochs.getBase(epoch);
     receivedCount = Epochs.getBase(epoch);
@@ -86,7 +113,7 @@ public final class Link {
       if (command instanceof LinkCommand.Replay) {
         addCommand(command);
       } else if (command instanceof LinkCommand.Apply apply
-          && !apply.effects().equals(Effects.NONE)) {
+          && !apply.effects().isEmpty()) {
         addCommand(new LinkCommand.Replay(apply));
       }
     }
@@ -94,10 +121,15 @@ public final class Link {
   }
 
   void addCommand(LinkCommand command) {
-    outbox.addLast(command);
-    int bytes = Math.toIntExact(estimateBytes(command));
-    commandSizes.enqueue(bytes);
-    outboxBytes += bytes;
+    OutboxNode node = new OutboxNode(command);
+    if (last == null) {
+      first = node;
+    } else {
+      last.next = node;
+    }
+    last = node;
+    outboxSize++;
+    outboxBytes += node.bytes;
   }
 
   private static long estimateBytes(LinkCommand command) {

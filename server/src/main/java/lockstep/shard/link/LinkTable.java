@@ -84,7 +84,7 @@ public final class LinkTable {
                 link ->
                     new LinkImage(link.getShard(), link.firstOutboxSequence, link.receivedCount))
             .toList());
-    usedLinks.forEach(link -> snapshot.addAll(COMMAND_CODEC, new ArrayList<>(link.outbox)));
+    usedLinks.forEach(link -> snapshot.addAll(COMMAND_CODEC, link.copyOutbox()));
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {

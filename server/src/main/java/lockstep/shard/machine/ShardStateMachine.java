@@ -76,7 +76,7 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
         state.claims.getClaimCount()
             + state.coordinator.getWithheldResults().size()
             + state.sessions.countDeferredRequests(),
-        links.stream().mapToLong(link -> link.getOutbox().size()).sum(),
+        links.stream().mapToLong(Link::getOutboxSize).sum(),
         state.bundles.getIds().size());
   }
 }

@@ -1,6 +1,5 @@
 package lockstep.shard.transaction;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import lockstep.evaluation.TransactionInput.PutAccess;
@@ -25,9 +24,14 @@ public final class Claim {
   private final int coordinator;
   private final long attemptId;
   private final long timestamp;
-  Footprint footprint = Footprint.EMPTY;
-  final List<Reservation> reservations = new ArrayList<>(0);
-  boolean isReleased;
+  private Footprint footprint;
+  private Object[] lockKeys;
+
+  /** Immutable. */
+  List<Reservation> reservations = List.of();
+
+  /** One per lock key while the claim is released, and otherwise null. */
+  KeyLock.Hold @Nullable [] holds;
 
   /** The {@link ClaimTable#getReleaseCount} just after the last release of this claim. */
   long releaseNumber;
@@ -35,10 +39,12 @@ public final class Claim {
   /** When the leader last released this claim, or 0. It is not replicated. */
   public long releaseNanos;
 
-  Claim(int coordinator, long attemptId, long timestamp) {
+  Claim(int coordinator, long attemptId, long timestamp, Footprint footprint) {
     this.coordinator = coordinator;
     this.attemptId = attemptId;
     this.timestamp = timestamp;
+    this.footprint = footprint;
+    lockKeys = footprint.collectLockKeys();
   }
 
   public int getCoordinator() {
@@ -53,6 +59,16 @@ public final class Claim {
     return footprint;
   }
 
+  /** Returns {@link Footprint#collectLockKeys}, which the caller must not modify. */
+  public Object[] getLockKeys() {
+    return lockKeys;
+  }
+
+  void addFootprint(Footprint addition) {
+    footprint = footprint.merge(addition);
+    lockKeys = footprint.collectLockKeys();
+  }
+
   public List<Reservation> getReservations() {
     return reservations;
   }
@@ -63,7 +79,7 @@ public final class Claim {
 
   /** Returns whether a remote coordinator may use the values, so that only it can end the claim. */
   public boolean isReleased() {
-    return isReleased;
+    return holds != null;
   }
 
   public @Nullable Reservation findOpenReservation(ObjectName channel) {

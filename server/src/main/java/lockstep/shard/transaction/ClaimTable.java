@@ -1,9 +1,8 @@
 package lockstep.shard.transaction;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +15,6 @@ import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.object.ObjectTable;
-import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
@@ -101,9 +99,9 @@ public final class ClaimTable {
 
   Claim addClaim(
       int coordinator, long attemptId, long timestamp, Footprint footprint, boolean canOverflow) {
-    Claim claim = new Claim(coordinator, attemptId, timestamp);
+    Claim claim = new Claim(coordinator, attemptId, timestamp, footprint);
     registerClaim(claim);
-    extendClaim(claim, footprint, canOverflow);
+    reserveRoom(claim, footprint.putChannels(), canOverflow);
     return claim;
   }
 
@@ -112,40 +110,51 @@ public final class ClaimTable {
   }
 
   /** Adds {@code footprint} to {@code claim}, and ends its release. */
-  void extendClaim(Claim claim, Footprint footprint, boolean canOverflow) {
+  void extendClaim(Claim claim, Footprint footprint) {
     endRelease(claim);
-    claim.footprint = claim.footprint.isEmpty() ? footprint : claim.footprint.merge(footprint);
-    for (ObjectName channel : footprint.putChannels()) {
-      claim.reservations.add(channels.reserveRoom(channel, canOverflow));
+    claim.addFootprint(footprint);
+    reserveRoom(claim, footprint.putChannels(), false);
+  }
+
+  private void reserveRoom(Claim claim, List<ObjectName> putChannels, boolean canOverflow) {
+    if (!putChannels.isEmpty()) {
+      List<Reservation> reservations = new ArrayList<>(claim.reservations);
+      putChannels.forEach(channel -> reservations.add(channels.reserveRoom(channel, canOverflow)));
+      claim.reservations = List.copyOf(reservations);
     }
   }
 
   /** Locks the keys of {@code claim} for its coordinator, which may then use their values. */
   void releaseClaim(Claim claim) {
     lockKeys(claim);
-    for (DeliveryId delivery : claim.footprint.deliveries()) {
-      channels.lockDelivery(delivery);
+    for (Object key : claim.getLockKeys()) {
+      if (key instanceof DeliveryId delivery) {
+        channels.lockDelivery(delivery);
+      }
     }
   }
 
   private void lockKeys(Claim claim) {
-    claim.isReleased = true;
-    claim.releaseNumber = ++releaseCount;
-    for (Object key : claim.footprint.listLockKeys()) {
-      KeyLock lock = locks.get(key);
+    Object[] keys = claim.getLockKeys();
+    KeyLock.Hold[] holds = new KeyLock.Hold[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      Object key = keys[index];
+      KeyLock newLock = new KeyLock(key, claim.getCoordinator());
+      KeyLock lock = locks.putIfAbsent(key, newLock);
       if (lock == null) {
-        lock = new KeyLock(claim.getCoordinator());
-        locks.put(key, lock);
+        lock = newLock;
       } else if (lock.getCoordinator() != claim.getCoordinator() || key instanceof DeliveryId) {
         throw createLockedException(key, lock);
       }
-      lock.holders.add(claim);
+      holds[index] = lock.addHolder(claim);
     }
+    claim.holds = holds;
+    claim.releaseNumber = ++releaseCount;
   }
 
   /** Throws if a key of {@code claim} is locked. */
   void checkUnlocked(Claim claim) {
-    for (Object key : claim.footprint.listLockKeys()) {
+    for (Object key : claim.getLockKeys()) {
       KeyLock lock = findLock(key);
       if (lock != null) {
         throw createLockedException(key, lock);
@@ -162,20 +171,21 @@ public final class ClaimTable {
     endRelease(claim);
     claims.remove(new ClaimId(claim.getCoordinator(), claim.getAttemptId()));
     listener.onRemoved(claim);
-    for (Reservation reservation : claim.reservations) {
-      channels.endReservation(reservation);
+    for (int index = 0; index < claim.reservations.size(); index++) {
+      channels.endReservation(claim.reservations.get(index));
     }
   }
 
   /** Installs the local {@code effects} of a transaction, which holds {@code claim} if any. */
   void applyEffects(Effects effects, @Nullable Claim claim) {
-    for (ObjectWrite write : effects.writes()) {
-      objects.applyWrite(write);
+    for (int index = 0; index < effects.writes().size(); index++) {
+      objects.applyWrite(effects.writes().get(index));
     }
-    for (DeliveryId delivery : effects.acknowledgements()) {
-      channels.acknowledgeDelivery(delivery);
+    for (int index = 0; index < effects.acknowledgements().size(); index++) {
+      channels.acknowledgeDelivery(effects.acknowledgements().get(index));
     }
-    for (Effects.Put put : effects.puts()) {
+    for (int index = 0; index < effects.puts().size(); index++) {
+      Effects.Put put = effects.puts().get(index);
       channels.putValue(
           put.channel(),
           put.value(),
@@ -185,19 +195,21 @@ public final class ClaimTable {
 
   /** Gives up the locks of {@code claim}, if it is released. */
   void endRelease(Claim claim) {
-    if (!claim.isReleased) {
+    KeyLock.Hold[] holds = claim.holds;
+    if (holds == null) {
       return;
     }
-    claim.isReleased = false;
-    for (Object key : claim.footprint.listLockKeys()) {
-      KeyLock lock = requireNonNull(locks.get(key));
-      lock.holders.remove(claim);
-      if (lock.holders.isEmpty()) {
-        locks.remove(key);
+    claim.holds = null;
+    for (KeyLock.Hold hold : holds) {
+      hold.lock.removeHold(hold);
+      if (hold.lock.getHolderCount() == 0) {
+        locks.remove(hold.lock.key);
       }
     }
-    for (DeliveryId delivery : claim.footprint.deliveries()) {
-      channels.unlockDelivery(delivery);
+    for (Object key : claim.getLockKeys()) {
+      if (key instanceof DeliveryId delivery) {
+        channels.unlockDelivery(delivery);
+      }
     }
     listener.onReleaseEnded(claim);
   }
@@ -213,17 +225,14 @@ public final class ClaimTable {
                         claim.getCoordinator(),
                         claim.getAttemptId(),
                         claim.getTimestamp(),
-                        claim.isReleased,
-                        claim.footprint,
-                        List.copyOf(claim.reservations)))
+                        claim.isReleased(), claim.getFootprint(), claim.reservations))
             .toList());
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
     for (ClaimImage image : snapshot.readAll(CLAIM_CODEC)) {
-      Claim claim = new Claim(image.coordinator(), image.attemptId(), image.timestamp());
-      claim.footprint = image.footprint();
-      claim.reservations.addAll(image.reservations());
+      Claim claim = new Claim(image.coordinator(), image.attemptId(), image.timestamp(), image.footprint());
+      claim.reservations = List.copyOf(image.reservations());
       registerClaim(claim);
       if (image.isReleased()) {
         lockKeys(claim);

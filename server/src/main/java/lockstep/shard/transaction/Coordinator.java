@@ -172,7 +172,7 @@ public final class Coordinator {
         footprint.splitByShard(shardCount).int2ObjectEntrySet()) {
       int partShard = part.getIntKey();
       if (partShard == shard) {
-        claims.extendClaim(attempt.claim, part.getValue(), false);
+        claims.extendClaim(attempt.claim, part.getValue());
         continue;
       }
       if (!attempt.participants.contains(partShard)) {

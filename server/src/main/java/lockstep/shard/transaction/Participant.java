@@ -25,8 +25,7 @@ public final class Participant {
    * but a deposed leader can receive a command that is based on what its successor reported.
    */
   public boolean canApply(int coordinator, LinkCommand command) {
-    Claim claim = claims.findClaim(coordinator, command.attemptId());
-    if (!(command instanceof LinkCommand.Apply apply) || apply.effects().equals(Effects.NONE)) {
+    if (!(command instanceof LinkCommand.Apply apply) || apply.effects().isEmpty()) {
       return true;
     }
     for (ObjectWrite write : apply.effects().writes()) {
@@ -34,6 +33,7 @@ public final class Participant {
         return false;
       }
     }
+    Claim claim = claims.findClaim(coordinator, command.attemptId());
     return claim != null && claim.isReleased();
   }
 
@@ -88,7 +88,7 @@ public final class Participant {
   }
 
   private void finishClaim(int coordinator, @Nullable Claim claim, LinkCommand.Apply apply) {
-    if (!apply.effects().equals(Effects.NONE)) {
+    if (!apply.effects().isEmpty()) {
       if (claim == null || !claim.isReleased()) {
         throw new IllegalStateException(
             "shard "
@@ -114,7 +114,7 @@ public final class Participant {
       claims.addClaim(
           coordinator, extend.attemptId(), extend.timestamp(), extend.footprint(), false);
     } else {
-      claims.extendClaim(claim, extend.footprint(), false);
+      claims.extendClaim(claim, extend.footprint());
     }
   }
 }
