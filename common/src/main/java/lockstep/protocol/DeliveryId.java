@@ -1,5 +1,7 @@
 package lockstep.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One hand-over of a channel value to a taker.
  *
@@ -12,5 +14,19 @@ public record DeliveryId(ObjectName channel, long valueId, int attempt) {
 
   public boolean isPromised() {
     return attempt == PROMISE_ATTEMPT;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DeliveryId id
+        && valueId == id.valueId
+        && attempt == id.attempt
+        && channel.equals(id.channel);
+  }
+
+  /** Consecutive values get adjacent buckets of a hash table, which saves cache misses. */
+  @Override
+  public int hashCode() {
+    return channel.hashCode() + (int) valueId + attempt * 0x9E3779B9;
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.shard.channel;
 
+import lockstep.shard.collection.IdTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -28,8 +29,7 @@ public final class Channel {
   final PriorityQueue<BufferedValue> returnedValues =
       new PriorityQueue<>(1, Comparator.comparingLong(BufferedValue::id));
 
-  final Long2ObjectLinkedOpenHashMap<HeldDelivery> deliveries =
-      new Long2ObjectLinkedOpenHashMap<>(0);
+  final IdTable<HeldDelivery> deliveries = new IdTable<>();
   final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
@@ -95,7 +95,7 @@ public final class Channel {
         isClosed,
         countValues(),
         parkedWrites.size(),
-        deliveries.size(),
+        deliveries.getSize(),
         byteCount,
         holders);
   }
@@ -171,8 +171,8 @@ public final class Channel {
   }
 
   @Nullable HeldDelivery findDelivery(DeliveryId deliveryId) {
-    HeldDelivery held = deliveries.get(deliveryId.valueId());
-    return held != null && held.delivery.id().attempt() == deliveryId.attempt() ? held : null;
+    HeldDelivery held = deliveries.findEntry(deliveryId.valueId());
+    return held != null && held.attempt == deliveryId.attempt() ? held : null;
   }
 
   /** Adds a new value, or drops one as the buffer kind demands. */
@@ -190,7 +190,7 @@ public final class Channel {
   /** Ends {@code held} and discards its value. */
   void acknowledgeDelivery(HeldDelivery held) {
     removeDelivery(held);
-    byteCount -= held.delivery.value().length;
+    byteCount -= held.valueBytes;
   }
 
   /** Ends {@code held} and puts its value back in its original position. */
@@ -200,11 +200,11 @@ public final class Channel {
     int failureCount = delivery.deliveryCount() - (isFailure ? 0 : 1);
     returnedValues.add(
         new BufferedValue(
-            held.getValueId(), delivery.id().attempt(), failureCount, delivery.value()));
+            held.getId(), delivery.id().attempt(), failureCount, delivery.value()));
   }
 
   private void removeDelivery(HeldDelivery held) {
-    deliveries.remove(held.getValueId());
+    deliveries.removeEntry(held.getId());
     if (held.holder == null) {
       orphanCount--;
     } else {

@@ -127,7 +127,7 @@ final class ChannelMatcher {
     HeldDelivery held =
         new HeldDelivery(
             new DeliveredValue(id, taker.epoch, next.failureCount() + 1, next.value()), number);
-    channel.deliveries.put(next.id(), held);
+    channel.deliveries.addEntry(held);
     channel.matchCount++;
     taker.subscribe(channel).addDelivery(held);
     return held.delivery;

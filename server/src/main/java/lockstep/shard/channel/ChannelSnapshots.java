@@ -105,11 +105,16 @@ public final class ChannelSnapshots {
     }
     snapshot.addAll(DEMAND_CODEC, demands);
     List<DeliveryImage> deliveries = new ArrayList<>();
-    for (HeldDelivery held : channel.deliveries.values()) {
+    for (HeldDelivery held : channel.deliveries.copyEntries()) {
       Long sessionId = held.holder == null ? null : held.holder.taker.sessionId;
       deliveries.add(new DeliveryImage(sessionId, held.delivery, held.number, held.isLocked));
     }
-    snapshot.addAll(DELIVERY_CODEC, deliveries);
+    snapshot.addLazily(
+        DELIVERY_CODEC,
+        () ->
+            deliveries.stream()
+                .sorted(Comparator.comparingLong(image -> image.delivery().id().valueId()))
+                .toList());
     List<RequestImage> requests = new ArrayList<>();
     for (Set<ParkedRequest> queue :
         List.of(channel.parkedWrites, channel.parkedAwaits, channel.parkedCloses)) {
@@ -161,7 +166,7 @@ public final class ChannelSnapshots {
     for (DeliveryImage image : snapshot.readAll(DELIVERY_CODEC)) {
       HeldDelivery held = new HeldDelivery(image.delivery(), image.number());
       held.isLocked = image.isLocked();
-      channel.deliveries.put(held.getValueId(), held);
+      channel.deliveries.addEntry(held);
       channel.byteCount += image.delivery().value().length;
       if (image.sessionId() == null) {
         channel.orphanCount++;

@@ -88,7 +88,7 @@ public final class ChannelTable {
       for (long sequence : subscription.reservations.toLongArray()) {
         subscription.removeReservation(sequence);
       }
-      for (HeldDelivery held : List.copyOf(subscription.deliveries.values())) {
+      for (HeldDelivery held : List.copyOf(subscription.deliveries)) {
         if (held.isLocked) {
           subscription.removeDelivery(held);
           channel.orphanCount++;
@@ -117,7 +117,7 @@ public final class ChannelTable {
     long firstNumber = Math.max(lastDeliveryNumber, 0);
     Map<Long, DeliveredValue> deliveries = new TreeMap<>();
     for (Subscription subscription : taker.subscriptions.values()) {
-      for (HeldDelivery held : subscription.deliveries.values()) {
+      for (HeldDelivery held : subscription.deliveries) {
         if (held.number > firstNumber) {
           deliveries.put(held.number, held.delivery);
         }
@@ -231,7 +231,7 @@ public final class ChannelTable {
   }
 
   public long countHeldDeliveries() {
-    return channels.values().stream().mapToLong(channel -> channel.deliveries.size()).sum();
+    return channels.values().stream().mapToLong(channel -> channel.deliveries.getSize()).sum();
   }
 
   public long countBytes() {

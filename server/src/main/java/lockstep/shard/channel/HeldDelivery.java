@@ -1,11 +1,17 @@
 package lockstep.shard.channel;
 
+import lockstep.shard.collection.IdTable;
 import lockstep.protocol.DeliveredValue;
 import org.jspecify.annotations.Nullable;
 
-/** A value that was handed to a taker and is not acknowledged yet. */
-final class HeldDelivery {
+/** A value that was handed to a taker and is not acknowledged yet. Its id is the value's. */
+final class HeldDelivery extends IdTable.Entry {
   final DeliveredValue delivery;
+
+  /** This and {@link #valueBytes} repeat {@link #delivery}, which is rarely in the CPU cache. */
+  final int attempt;
+
+  final int valueBytes;
 
   /** The taker's delivery number, or 0 if the value was the result of a poll. */
   final long number;
@@ -13,15 +19,17 @@ final class HeldDelivery {
   /** Null if the taker expired while the delivery was locked. */
   @Nullable Subscription holder;
 
+  /** The index in the deliveries of {@link #holder}. */
+  int holderIndex;
+
   /** Whether a coordinator was told that the delivery is valid, and may have acknowledged it. */
   boolean isLocked;
 
   HeldDelivery(DeliveredValue delivery, long number) {
+    super(delivery.id().valueId());
     this.delivery = delivery;
+    attempt = delivery.id().attempt();
+    valueBytes = delivery.value().length;
     this.number = number;
-  }
-
-  long getValueId() {
-    return delivery.id().valueId();
   }
 }

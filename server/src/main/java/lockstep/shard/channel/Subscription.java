@@ -1,5 +1,7 @@
 package lockstep.shard.channel;
 
+import java.util.ArrayList;
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 
@@ -7,8 +9,9 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 final class Subscription {
   final Taker taker;
   final Channel channel;
-  final Long2ObjectLinkedOpenHashMap<HeldDelivery> deliveries =
-      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** In no order. */
+  final List<HeldDelivery> deliveries = new ArrayList<>();
 
   /** The sequence numbers of the requests that reserved room. */
   final LongLinkedOpenHashSet reservations = new LongLinkedOpenHashSet(0);
@@ -55,14 +58,19 @@ final class Subscription {
 
   void addDelivery(HeldDelivery held) {
     held.holder = this;
-    deliveries.put(held.getValueId(), held);
+    held.holderIndex = deliveries.size();
+    deliveries.add(held);
     taker.outstandingCount++;
     updateRegistration();
   }
 
   void removeDelivery(HeldDelivery held) {
     held.holder = null;
-    deliveries.remove(held.getValueId());
+    HeldDelivery last = deliveries.remove(deliveries.size() - 1);
+    if (held.holderIndex < deliveries.size()) {
+      last.holderIndex = held.holderIndex;
+      deliveries.set(held.holderIndex, last);
+    }
     taker.outstandingCount--;
     updateRegistration();
   }

@@ -170,6 +170,7 @@ final class KeyScheduler {
   private void addWaiter(Claim claim, boolean isReady, boolean isBarrier) {
     removeWaiter(claim);
     Waiter waiter = new Waiter(claim, isReady);
+    claim.hasWaited = true;
     waitersByClaim.put(claim, waiter);
     for (Object key : claim.getLockKeys()) {
       KeyQueue queue = queues.computeIfAbsent(key, this::createQueue);
@@ -197,7 +198,7 @@ final class KeyScheduler {
 
   /** Dequeues {@code claim}, if it waits. */
   void removeWaiter(Claim claim) {
-    Waiter waiter = waitersByClaim.isEmpty() ? null : waitersByClaim.remove(claim);
+    Waiter waiter = claim.hasWaited ? waitersByClaim.remove(claim) : null;
     if (waiter != null) {
       for (KeyQueue queue : waiter.queues) {
         queue.waiters.remove(waiter);

@@ -65,10 +65,7 @@ final class ParticipantLeader {
   }
 
   private Stream<Claim> findUnreachableClaims() {
-    return state
-        .claims
-        .findRemoteClaims()
-        .filter(claim -> !log.context.isShardReachable(claim.getCoordinator()));
+    return state.claims.findClaims(coordinator -> !log.context.isShardReachable(coordinator));
   }
 
   void start() {

@@ -43,7 +43,7 @@ public final class ShardState {
     this.shard = shard;
     this.shardCount = shardCount;
     links = new LinkTable(shardCount);
-    claims = new ClaimTable(shard, objects, channels);
+    claims = new ClaimTable(shard, shardCount, objects, channels);
     coordinator = new Coordinator(shard, shardCount, sessions, claims, links, bundles);
     participant = new Participant(claims, objects, bundles);
   }

@@ -1,5 +1,6 @@
 package lockstep.shard.transaction;
 
+import lockstep.shard.collection.IdTable;
 import java.util.Comparator;
 import java.util.List;
 import lockstep.evaluation.TransactionInput.PutAccess;
@@ -9,7 +10,7 @@ import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one attempt that is on this shard. */
-public final class Claim {
+public final class Claim extends IdTable.Entry {
   /** Oldest first. All shards order two attempts alike. */
   public static final Comparator<Claim> ORDER =
       (first, second) -> {
@@ -18,11 +19,10 @@ public final class Claim {
         }
         return first.coordinator != second.coordinator
             ? Integer.compare(first.coordinator, second.coordinator)
-            : Long.compare(first.attemptId, second.attemptId);
+            : Long.compare(first.getId(), second.getId());
       };
 
   private final int coordinator;
-  private final long attemptId;
   private final long timestamp;
   private Footprint footprint;
   private Object[] lockKeys;
@@ -39,9 +39,12 @@ public final class Claim {
   /** When the leader last released this claim, or 0. It is not replicated. */
   public long releaseNanos;
 
+  /** Whether a leader has enqueued this claim. It is not replicated. */
+  public boolean hasWaited;
+
   Claim(int coordinator, long attemptId, long timestamp, Footprint footprint) {
+    super(attemptId);
     this.coordinator = coordinator;
-    this.attemptId = attemptId;
     this.timestamp = timestamp;
     this.footprint = footprint;
     lockKeys = footprint.collectLockKeys();
@@ -52,7 +55,7 @@ public final class Claim {
   }
 
   public long getAttemptId() {
-    return attemptId;
+    return getId();
   }
 
   public Footprint getFootprint() {

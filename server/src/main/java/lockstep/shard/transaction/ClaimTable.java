@@ -1,5 +1,8 @@
 package lockstep.shard.transaction;
 
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import lockstep.shard.collection.IdTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,28 +45,23 @@ public final class ClaimTable {
       Footprint footprint,
       List<Reservation> reservations) {}
 
-  private record ClaimId(int coordinator, long attemptId) {
-    @Override
-    public int hashCode() {
-      return (int) HashCommon.murmurHash3(attemptId * 1024 + coordinator);
-    }
-  }
-
   private static final Codec<ClaimImage> CLAIM_CODEC = Codec.of(ClaimImage.class);
 
   private final int shard;
   private final ObjectTable objects;
   private final ChannelTable channels;
   private final Map<Object, KeyLock> locks = new HashMap<>();
-  private final Map<ClaimId, Claim> claims = new LinkedHashMap<>();
+  private final List<IdTable<Claim>> claimsByCoordinator;
+  private int claimCount;
   private long releaseCount;
 
   private Listener listener = Listener.NONE;
 
-  public ClaimTable(int shard, ObjectTable objects, ChannelTable channels) {
+  public ClaimTable(int shard, int shardCount, ObjectTable objects, ChannelTable channels) {
     this.shard = shard;
     this.objects = objects;
     this.channels = channels;
+    claimsByCoordinator = Stream.generate(IdTable<Claim>::new).limit(shardCount).toList();
   }
 
   public void setListener(Listener listener) {
@@ -71,20 +69,29 @@ public final class ClaimTable {
   }
 
   public int getClaimCount() {
-    return claims.size();
+    return claimCount;
   }
 
   public @Nullable Claim findClaim(int coordinator, long attemptId) {
-    return claims.get(new ClaimId(coordinator, attemptId));
+    return claimsByCoordinator.get(coordinator).findEntry(attemptId);
   }
 
+  /** Returns the claims of {@code coordinator}, in an order that differs between replicas. */
   public List<Claim> findClaims(int coordinator) {
-    return claims.values().stream().filter(claim -> claim.getCoordinator() == coordinator).toList();
+    return claimsByCoordinator.get(coordinator).copyEntries();
   }
 
   /** Returns the claims that other shards coordinate. */
   public Stream<Claim> findRemoteClaims() {
-    return claims.values().stream().filter(claim -> claim.getCoordinator() != shard);
+    return findClaims(coordinator -> coordinator != shard);
+  }
+
+  public Stream<Claim> findClaims(IntPredicate coordinatorFilter) {
+    return IntStream.range(0, claimsByCoordinator.size())
+        .filter(coordinator -> claimsByCoordinator.get(coordinator).getSize() > 0)
+        .filter(coordinatorFilter)
+        .mapToObj(this::findClaims)
+        .flatMap(List::stream);
   }
 
   /** Returns the lock on an {@link ObjectName} or a {@link DeliveryId}, if any. */
@@ -106,7 +113,8 @@ public final class ClaimTable {
   }
 
   private void registerClaim(Claim claim) {
-    claims.put(new ClaimId(claim.getCoordinator(), claim.getAttemptId()), claim);
+    claimsByCoordinator.get(claim.getCoordinator()).addEntry(claim);
+    claimCount++;
   }
 
   /** Adds {@code footprint} to {@code claim}, and ends its release. */
@@ -169,7 +177,8 @@ public final class ClaimTable {
   /** Removes {@code claim} and ends its reservations. */
   void removeClaim(Claim claim) {
     endRelease(claim);
-    claims.remove(new ClaimId(claim.getCoordinator(), claim.getAttemptId()));
+    claimsByCoordinator.get(claim.getCoordinator()).removeEntry(claim.getAttemptId());
+    claimCount--;
     listener.onRemoved(claim);
     for (int index = 0; index < claim.reservations.size(); index++) {
       channels.endReservation(claim.reservations.get(index));
@@ -217,7 +226,7 @@ public final class ClaimTable {
   public void capture(SnapshotWriter snapshot) {
     snapshot.addAll(
         CLAIM_CODEC,
-        claims.values().stream()
+        findClaims(coordinator -> true)
             .sorted(Claim.ORDER)
             .map(
                 claim ->

@@ -2,6 +2,7 @@ package lockstep.shard.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import lockstep.shard.collection.IdTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -31,13 +32,14 @@ import org.jspecify.annotations.Nullable;
  * leader cancels the attempts that it finds, and starts again from the client's next copy.
  */
 public final class Coordinator {
-  private final class Attempt implements PendingRequest {
+  private final class Attempt extends IdTable.Entry implements PendingRequest {
     final Session session;
     final long sequence;
     final Claim claim;
     final IntArrayList participants = new IntArrayList(2);
 
     Attempt(Session session, long sequence, Claim claim) {
+      super(claim.getAttemptId());
       this.session = session;
       this.sequence = sequence;
       this.claim = claim;
@@ -45,7 +47,7 @@ public final class Coordinator {
 
     @Override
     public void cancel() {
-      attempts.remove(claim.getAttemptId());
+      attempts.removeEntry(getId());
       for (int index = 0; index < participants.size(); index++) {
         links.sendCommand(
             participants.getInt(index),
@@ -94,8 +96,7 @@ public final class Coordinator {
   private final ClaimTable claims;
   private final LinkTable links;
   private final BundleStore bundles;
-  private final Long2ObjectLinkedOpenHashMap<Attempt> attempts =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final IdTable<Attempt> attempts = new IdTable<>();
   private final Long2ObjectLinkedOpenHashMap<WithheldResult> withheldResults =
       new Long2ObjectLinkedOpenHashMap<>();
   private long lastAttemptId;
@@ -121,7 +122,7 @@ public final class Coordinator {
   }
 
   public long[] copyAttemptIds() {
-    return attempts.keySet().toLongArray();
+    return attempts.copyEntries().stream().mapToLong(Attempt::getId).sorted().toArray();
   }
 
   /** Returns the local claim of the attempt that began last, which must not have ended. */
@@ -195,7 +196,7 @@ public final class Coordinator {
   public void executeAttempt(long attemptId, Outcome outcome) {
     Attempt attempt = getAttempt(attemptId);
     claims.checkUnlocked(attempt.claim);
-    attempts.remove(attemptId);
+    attempts.removeEntry(attemptId);
     Int2ObjectMap<Effects> parts = outcome.effects().splitByShard(shardCount);
     List<LinkPosition> putPositions = new ArrayList<>(0);
     for (int index = 0; index < attempt.participants.size(); index++) {
@@ -245,7 +246,7 @@ public final class Coordinator {
   }
 
   private void addAttempt(Attempt attempt) {
-    attempts.put(attempt.claim.getAttemptId(), attempt);
+    attempts.addEntry(attempt);
     attempt.session.setPending(attempt.sequence, attempt);
   }
 
@@ -257,7 +258,7 @@ public final class Coordinator {
   }
 
   private Attempt getAttempt(long attemptId) {
-    Attempt attempt = attempts.get(attemptId);
+    Attempt attempt = attempts.findEntry(attemptId);
     if (attempt == null) {
       throw new IllegalStateException("attempt " + attemptId + " does not exist");
     }
@@ -266,7 +267,8 @@ public final class Coordinator {
 
   public void capture(SnapshotWriter snapshot) {
     List<AttemptImage> images = new ArrayList<>();
-    for (Attempt attempt : attempts.values()) {
+    for (long attemptId : copyAttemptIds()) {
+      Attempt attempt = getAttempt(attemptId);
       images.add(
           new AttemptImage(
               attempt.claim.getAttemptId(),

@@ -1,0 +1,105 @@
+package lockstep.shard.collection;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash table for ids that come from a counter. Consecutive ids get adjacent buckets and the
+ * entries are their own chain nodes, so a lookup has fewer cache misses than in a general map.
+ */
+public final class IdTable<E extends IdTable.Entry> {
+  /** A member of at most one table. */
+  public abstract static class Entry {
+    final long id;
+    @Nullable Entry next;
+
+    protected Entry(long id) {
+      this.id = id;
+    }
+
+    public final long getId() {
+      return id;
+    }
+  }
+
+  /** This many low bits of an id select a bucket within a run of adjacent ones. */
+  private static final int RUN_BITS = 4;
+
+  private static final int MIN_SHRINKING_CAPACITY = 256;
+
+  private @Nullable Entry[] buckets = new Entry[4];
+  private int size;
+
+  public int getSize() {
+    return size;
+  }
+
+  @SuppressWarnings("unchecked")
+  public @Nullable E findEntry(long id) {
+    Entry entry = buckets[getBucket(id)];
+    while (entry != null && entry.id != id) {
+      entry = entry.next;
+    }
+    return (E) entry;
+  }
+
+  /** Adds {@code entry}, whose id must be absent. */
+  public void addEntry(E entry) {
+    if (2 * ++size > buckets.length) {
+      resizeTable(2 * buckets.length);
+    }
+    linkEntry(entry);
+  }
+
+  /** Removes the entry with {@code id}, which must be present. */
+  public void removeEntry(long id) {
+    int bucket = getBucket(id);
+    Entry previous = null;
+    Entry entry = buckets[bucket];
+    while (entry != null && entry.id != id) {
+      previous = entry;
+      entry = entry.next;
+    }
+    if (entry == null) {
+      throw new IllegalStateException("the table has no entry with id " + id);
+    } else if (previous == null) {
+      buckets[bucket] = entry.next;
+    } else {
+      previous.next = entry.next;
+    }
+    entry.next = null;
+    if (--size < buckets.length / 32 && buckets.length >= MIN_SHRINKING_CAPACITY) {
+      resizeTable(buckets.length / 2);
+    }
+  }
+
+  /** Returns the entries in an order that depends on the table's history. */
+  @SuppressWarnings("unchecked")
+  public List<E> copyEntries() {
+    List<E> entries = new ArrayList<>(size);
+    for (Entry first : buckets) {
+      for (Entry entry = first; entry != null; entry = entry.next) {
+        entries.add((E) entry);
+      }
+    }
+    return entries;
+  }
+
+  private int getBucket(long id) {
+    return (int) (id + HashCommon.mix(id >>> RUN_BITS)) & (buckets.length - 1);
+  }
+
+  private void linkEntry(Entry entry) {
+    int bucket = getBucket(entry.id);
+    entry.next = buckets[bucket];
+    buckets[bucket] = entry;
+  }
+
+  private void resizeTable(int capacity) {
+    List<E> entries = copyEntries();
+    buckets = new Entry[capacity];
+    entries.forEach(this::linkEntry);
+  }
+}
