@@ -325,7 +325,8 @@ public final class Leadership implements LeaderContext {
     int entryBytes = shardLeader.getEntryBytes();
     if (entryBytes >= TARGET_ENTRY_BYTES) {
       closeEntry();
-    } else if (!isFlushScheduled && (entryBytes > 0 || outputs.hasUnsealedOutputs())) {
+    } else if (!isFlushScheduled && outputs.hasUnsealedOutputs()) {
+      // Nothing waits for an entry without outputs, so it stays open until the next tick at most.
       isFlushScheduled = true;
       context.scheduleFlush(this);
     }

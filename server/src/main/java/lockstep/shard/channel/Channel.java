@@ -1,6 +1,5 @@
 package lockstep.shard.channel;
 
-import lockstep.shard.collection.IdTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -12,6 +11,7 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.collection.IdTable;
 import lockstep.shard.snapshot.ChunkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -199,8 +199,7 @@ public final class Channel {
     DeliveredValue delivery = held.delivery;
     int failureCount = delivery.deliveryCount() - (isFailure ? 0 : 1);
     returnedValues.add(
-        new BufferedValue(
-            held.getId(), delivery.id().attempt(), failureCount, delivery.value()));
+        new BufferedValue(held.getId(), delivery.id().attempt(), failureCount, delivery.value()));
   }
 
   private void removeDelivery(HeldDelivery held) {

@@ -1,7 +1,7 @@
 package lockstep.shard.channel;
 
-import lockstep.shard.collection.IdTable;
 import lockstep.protocol.DeliveredValue;
+import lockstep.shard.collection.IdTable;
 import org.jspecify.annotations.Nullable;
 
 /** A value that was handed to a taker and is not acknowledged yet. Its id is the value's. */

@@ -1,9 +1,8 @@
 package lockstep.shard.channel;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 
 /** What one session has outstanding on one channel. It exists only while that is something. */
 final class Subscription {

@@ -286,8 +286,7 @@ final class KeyScheduler {
       return false;
     }
     StoredObject object = log.state.objects.findObject(name);
-    return object == null
-        || (long) object.countBytes() * lock.getHolderCount() < MAX_SHARED_BYTES;
+    return object == null || (long) object.countBytes() * lock.getHolderCount() < MAX_SHARED_BYTES;
   }
 
   /** Releases {@code oldest}, and the claims of its coordinator that wait for the same keys. */

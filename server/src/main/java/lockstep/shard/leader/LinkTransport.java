@@ -75,8 +75,7 @@ final class LinkTransport {
 
   boolean isCongested(int shard) {
     Link link = getPeer(shard).link;
-    return link.getOutboxSize() >= MAX_OUTBOX_COMMANDS
-        || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
+    return link.getOutboxSize() >= MAX_OUTBOX_COMMANDS || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
   }
 
   void sendNewCommand(Link link, LinkCommand command) {

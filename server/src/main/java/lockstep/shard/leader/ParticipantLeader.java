@@ -173,8 +173,7 @@ final class ParticipantLeader {
         revokedDeliveries.add(delivery);
       }
     }
-    return new LinkMessage.ReleasedValues(
-        objects, revokedDeliveries, claim.getReservations());
+    return new LinkMessage.ReleasedValues(objects, revokedDeliveries, claim.getReservations());
   }
 
   /** Withdraws the unreleased claims of unreachable shards, and those that wait on stuck keys. */

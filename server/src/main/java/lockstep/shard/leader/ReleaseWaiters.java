@@ -75,8 +75,8 @@ final class ReleaseWaiters {
   void resumeWaiters(Claim claim) {
     if (!waitersByKey.isEmpty()) {
       for (Object key : claim.getLockKeys()) {
-resumeWaitersOfKey(key);
-}
+        resumeWaitersOfKey(key);
+      }
     }
   }
 

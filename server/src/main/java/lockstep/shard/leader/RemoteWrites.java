@@ -9,8 +9,8 @@ import lockstep.evaluation.Evaluation;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
-import org.jspecify.annotations.Nullable;
 import lockstep.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This shard's latest writes to the remote keys of its running attempts. Attempts share a lock, so

@@ -58,7 +58,8 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
     Effects part = parts.get(shard);
     if (part == null) {
       part =
-          new Effects(createPartList(writes), createPartList(acknowledgements), createPartList(puts));
+          new Effects(
+              createPartList(writes), createPartList(acknowledgements), createPartList(puts));
       parts.put(shard, part);
     }
     return part;

@@ -112,8 +112,7 @@ public final class Link {
     for (LinkCommand command : commands) {
       if (command instanceof LinkCommand.Replay) {
         addCommand(command);
-      } else if (command instanceof LinkCommand.Apply apply
-          && !apply.effects().isEmpty()) {
+      } else if (command instanceof LinkCommand.Apply apply && !apply.effects().isEmpty()) {
         addCommand(new LinkCommand.Replay(apply));
       }
     }

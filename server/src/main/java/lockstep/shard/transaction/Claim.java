@@ -1,11 +1,11 @@
 package lockstep.shard.transaction;
 
-import lockstep.shard.collection.IdTable;
 import java.util.Comparator;
 import java.util.List;
 import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.collection.IdTable;
 import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
 

@@ -1,20 +1,18 @@
 package lockstep.shard.transaction;
 
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import lockstep.shard.collection.IdTable;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.collection.IdTable;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.object.ObjectTable;
@@ -234,13 +232,16 @@ public final class ClaimTable {
                         claim.getCoordinator(),
                         claim.getAttemptId(),
                         claim.getTimestamp(),
-                        claim.isReleased(), claim.getFootprint(), claim.reservations))
+                        claim.isReleased(),
+                        claim.getFootprint(),
+                        claim.reservations))
             .toList());
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
     for (ClaimImage image : snapshot.readAll(CLAIM_CODEC)) {
-      Claim claim = new Claim(image.coordinator(), image.attemptId(), image.timestamp(), image.footprint());
+      Claim claim =
+          new Claim(image.coordinator(), image.attemptId(), image.timestamp(), image.footprint());
       claim.reservations = List.copyOf(image.reservations());
       registerClaim(claim);
       if (image.isReleased()) {

@@ -2,7 +2,6 @@ package lockstep.shard.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import lockstep.shard.collection.IdTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -12,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
+import lockstep.shard.collection.IdTable;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;

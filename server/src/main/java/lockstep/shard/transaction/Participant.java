@@ -1,7 +1,6 @@
 package lockstep.shard.transaction;
 
 import lockstep.protocol.BundleId;
-import lockstep.shard.link.Effects;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.object.ObjectTable;
