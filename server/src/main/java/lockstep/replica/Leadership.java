@@ -1,4 +1,5 @@
 package lockstep.replica;
+import java.util.Objects;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -65,9 +66,7 @@ public final class Leadership implements LeaderContext {
       int shard,
       RaftReplica raft,
       Leader leader,
-      ReplicaState state,
-      StateMachine machine,
-      ReplicaContext context) {
+      ReplicaState state, ReplicaContext context) {
     this.shard = shard;
     this.raft = raft;
     this.leader = leader;
@@ -77,7 +76,7 @@ public final class Leadership implements LeaderContext {
     outputs = new LeaderOutputs(context);
     context.getActivity().countTerm();
     state.applyThrough(getLastIndex(), Long.MAX_VALUE);
-    shardLeader = machine.startLeading(this);
+    shardLeader = Objects.requireNonNull(state.acquireMachine()).startLeading(this);
     finishInput();
   }
 
@@ -128,7 +127,7 @@ public final class Leadership implements LeaderContext {
   }
 
   void captureAndResume(BackupPause pause) {
-    StateMachine machine = state.getMachine();
+    StateMachine machine = state.acquireMachine();
     if (pause.equals(backupPause) && machine != null) {
       closeEntry();
       StateMachine.Snapshot snapshot = machine.captureSnapshot();

@@ -64,7 +64,7 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
     }
     long[] positions = log.getPositions(base.index() + 1, log.getLastIndex() + 1);
     for (int offset = 0; offset < positions.length; offset++) {
-      ReplicaState.applyEntry(
+      EntryApplier.applyEntry(
           machine,
           base.index() + 1 + offset,
           ReplicaState.decodeEntry(storage.readRecord(positions[offset]), positions[offset]));

@@ -90,9 +90,9 @@ final class Replica {
     return checkpointer;
   }
 
-  @Nullable StateMachine getMachine() {
-    return state.getMachine();
-  }
+  boolean isLoaded() { return state.isLoaded(); }
+
+@Nullable StateMachine acquireMachine() { return state.acquireMachine(); }
 
   long getLogCacheBytes() {
     return log.getCacheBytes();
@@ -101,7 +101,7 @@ final class Replica {
   boolean isReadyToLead() {
     return !isHalted
         && !context.getServices().directory().isStopping()
-        && state.getMachine() != null
+        && state.isLoaded()
         && raft.getCommitIndex() - state.getAppliedIndex() <= MAX_APPLY_BACKLOG;
   }
 
@@ -178,7 +178,7 @@ final class Replica {
   /** Starts a snapshot. Returns false if the published one is already current. */
   boolean startCheckpoint() {
     closeEntry();
-    StateMachine machine = state.getMachine();
+    StateMachine machine = state.acquireMachine();
     boolean isNeeded = machine != null && state.getAppliedIndex() > checkpointer.getSnapshotIndex();
     if (machine != null && isNeeded && !checkpointer.isBusy()) {
       checkpointer.startWriting(machine, state.getAppliedIndex());
@@ -233,12 +233,12 @@ final class Replica {
   StateMachine applyAllEntries() {
     closeEntry();
     state.applyThrough(log.getLastIndex(), Long.MAX_VALUE);
-    return Objects.requireNonNull(state.getMachine());
+    return Objects.requireNonNull(state.acquireMachine());
   }
 
   ReplicaStatus getStatus() {
     Leader leader = raft.getLeader();
-    StateMachine machine = state.getMachine();
+    StateMachine machine = state.acquireMachine();
     List<MemberStatus> members =
         leader == null
             ? List.of()
@@ -316,14 +316,12 @@ final class Replica {
   }
 
   private Leadership startLeadership(Leader leader) {
-    StateMachine machine = state.getMachine();
-    if (machine == null) {
-      throw new IllegalStateException("shard " + shard + " was elected without its state");
+    if (!state.isLoaded()) { throw new IllegalStateException("shard " + shard + " was elected without its state");
     }
     LOGGER.info(
         "shard {}: leading term {}, because {}", shard, raft.getTerm(), raft.getElectionCause());
     unappliedBytes = 0;
-    leadership = new Leadership(shard, raft, leader, state, machine, context);
+    leadership = new Leadership(shard, raft, leader, state, context);
     maintenance = new GroupMaintenance(shard, raft, leadership, context);
     return leadership;
   }
@@ -350,7 +348,7 @@ final class Replica {
         state.getAppliedIndex() == log.getLastIndex()
             ? 0
             : Math.max(0, unappliedBytes - appliedBytes);
-    if (state.getMachine() != null
+    if (state.isLoaded()
         && state.getAppliedIndex() < raft.getCommitIndex()
         && !isApplyScheduled) {
       isApplyScheduled = true;
@@ -368,7 +366,7 @@ final class Replica {
     if (raft.getLeader() == null) {
       stopLeadership();
     }
-    if (wasLogDiscarded || state.getMachine() == null) {
+    if (wasLogDiscarded || !state.isLoaded()) {
       state.reload(prefix.index());
     }
     host.finishCheckpoint();

@@ -1,4 +1,5 @@
 package lockstep.replica;
+import java.util.concurrent.Executor;
 
 import java.io.IOException;
 import java.util.Map;
@@ -40,7 +41,10 @@ public interface ReplicaContext {
    */
   <T> void runInBackground(IoTask<T> task, Consumer<T> onResult);
 
-  default void runInBackground(IoAction action, Runnable onDone) {
+  /** Returns the executor of {@link #runInBackground}, for work that needs no reply. */
+Executor getBackgroundExecutor();
+
+default void runInBackground(IoAction action, Runnable onDone) {
     runInBackground(
         () -> {
           action.run();

@@ -1,4 +1,6 @@
 package lockstep.replica;
+import java.util.ArrayList;
+import java.util.List;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +26,7 @@ final class ReplicaState {
   private final ReplicaContext context;
   private final Runnable onLoaded;
 
-  private @Nullable StateMachine machine;
+  private @Nullable EntryApplier applier;
   private long appliedIndex;
   private long generation;
 
@@ -35,12 +37,12 @@ final class ReplicaState {
     this.onLoaded = onLoaded;
   }
 
-  /** Returns the state machine, or null while it is being loaded. */
-  @Nullable StateMachine getMachine() {
-    return machine;
-  }
+  boolean isLoaded() { return applier != null; }
 
-  /** Returns the last applied index; while loading, the index that the load will reach. */
+/** Returns the state machine at the applied index, or null while it is being loaded. */
+@Nullable StateMachine acquireMachine() { return applier == null ? null : applier.acquireMachine(); }
+
+  /** Returns the last index that is applied or queued for it; while loading, the index that the load will reach. */
   long getAppliedIndex() {
     return appliedIndex;
   }
@@ -51,23 +53,21 @@ final class ReplicaState {
   }
 
   /**
-   * Applies cached entries up to {@code index}, stopping after about {@code maxBytes}, and returns
+   * Queues cached entries up to {@code index} for application, stopping after about {@code maxBytes}, and returns
    * their size.
    */
   long applyThrough(long index, long maxBytes) {
-    long bytes = 0;
-    while (machine != null && appliedIndex < index && bytes < maxBytes) {
-      LogEntry entry = log.getCachedEntry(++appliedIndex);
-      applyEntry(machine, appliedIndex, entry);
-      bytes += entry.getSizeBytes();
-    }
+    if (applier == null || appliedIndex >= index) { return 0; }
+long firstIndex = appliedIndex + 1;
+List<LogEntry> entries = new ArrayList<>();
+long bytes = 0; while (appliedIndex < index && bytes < maxBytes) { LogEntry entry = log.getCachedEntry(++appliedIndex); entries.add(entry); bytes += entry.getSizeBytes(); }
+applier.addEntries(firstIndex, entries, bytes);
     return bytes;
   }
 
   /** Drops the state, and the result of any load in progress. */
   void discard() {
-    machine = null;
-    generation++;
+    applier = null; generation++;
   }
 
   /** Loads the state up to the first cached entry; all entries before that are committed. */
@@ -82,7 +82,8 @@ final class ReplicaState {
           if (loadGeneration != generation || result.isEmpty()) {
             return;
           }
-          machine = result.get().machine();
+          StateMachine machine = result.get().machine();
+applier = new EntryApplier(machine, context.getBackgroundExecutor());
           appliedIndex = result.get().appliedIndex();
           machine.preloadBundles();
           onLoaded.run();
@@ -112,8 +113,7 @@ final class ReplicaState {
         }
       }
       for (int offset = 0; offset < positions.length; offset++) {
-        applyEntry(
-            loaded, snapshotIndex + 1 + offset, readEntry(services.wal(), positions[offset]));
+        EntryApplier.applyEntry(loaded, snapshotIndex + 1 + offset, readEntry(services.wal(), positions[offset]));
       }
       return Optional.of(new Loaded(loaded, snapshotIndex + positions.length));
     } catch (NoSuchFileException e) {
@@ -132,9 +132,5 @@ final class ReplicaState {
     throw new DamagedStorageException("the record at position " + position + " is not an entry");
   }
 
-  static void applyEntry(StateMachine target, long index, LogEntry entry) {
-    if (entry.payload().length > 0) {
-      target.applyEntry(index, entry.payload());
-    }
-  }
+  
 }

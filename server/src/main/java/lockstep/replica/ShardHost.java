@@ -236,7 +236,7 @@ public final class ShardHost {
     return !isStartingEpoch
         && !isDeletingSnapshot
         && (replica == null
-            || (replica.getMachine() != null && !replica.getCheckpointer().isPublishing()));
+            || (replica.isLoaded() && !replica.getCheckpointer().isPublishing()));
   }
 
   /**
@@ -299,7 +299,7 @@ public final class ShardHost {
   }
 
   private @Nullable StateMachine findMachine() {
-    return replica == null ? null : replica.getMachine();
+    return replica == null ? null : replica.acquireMachine();
   }
 
   private Route getRoute() {
@@ -400,7 +400,7 @@ public final class ShardHost {
         && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
       pinnedPosition = Math.min(identityPosition, entryPosition);
     }
-    size.handleTick(findMachine(), logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
+    size.handleTick(this::findMachine, logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
     usage =
         new ShardUsage(
             pinnedPosition,

@@ -1,4 +1,5 @@
 package lockstep.replica;
+import java.util.function.Supplier;
 
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
@@ -28,10 +29,11 @@ final class StateSizeEstimate {
   }
 
   /** {@code logBytes} is the size of the entries applied since its last snapshot. */
-  void handleTick(@Nullable StateMachine machine, long logBytes) {
+  void handleTick(Supplier<@Nullable StateMachine> machineSource, long logBytes) {
     if (tickCount++ % TICKS_PER_ESTIMATE == 0
         || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
-      ShardStatistics statistics = machine == null ? null : machine.getStatistics();
+      StateMachine machine = machineSource.get();
+ShardStatistics statistics = machine == null ? null : machine.getStatistics();
       stateBytes = statistics == null ? 0 : statistics.stateBytes();
       heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();
       logBytesAtEstimate = logBytes;
