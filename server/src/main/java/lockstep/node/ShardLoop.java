@@ -253,9 +253,13 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
         });
   }
 
-  @Override public Executor getBackgroundExecutor() { return backgroundExecutor; }
+  @Override
+  public Executor getBackgroundExecutor() {
+    return backgroundExecutor;
+  }
 
-@Override public long save(ShardHost host, WalRecord record) {
+  @Override
+  public long save(ShardHost host, WalRecord record) {
     queueEndOfCycle();
     long position = logWriter.append(host, record);
     isGrowthPaused = position > node.getControl().getResources().getPositionLimit();

@@ -1,10 +1,10 @@
 package lockstep.replica;
-import java.util.Objects;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.cluster.Route;
@@ -63,10 +63,7 @@ public final class Leadership implements LeaderContext {
   private long staleLogRound;
 
   Leadership(
-      int shard,
-      RaftReplica raft,
-      Leader leader,
-      ReplicaState state, ReplicaContext context) {
+      int shard, RaftReplica raft, Leader leader, ReplicaState state, ReplicaContext context) {
     this.shard = shard;
     this.raft = raft;
     this.leader = leader;

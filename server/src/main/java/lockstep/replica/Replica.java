@@ -90,9 +90,13 @@ final class Replica {
     return checkpointer;
   }
 
-  boolean isLoaded() { return state.isLoaded(); }
+  boolean isLoaded() {
+    return state.isLoaded();
+  }
 
-@Nullable StateMachine acquireMachine() { return state.acquireMachine(); }
+  @Nullable StateMachine acquireMachine() {
+    return state.acquireMachine();
+  }
 
   long getLogCacheBytes() {
     return log.getCacheBytes();
@@ -316,7 +320,8 @@ final class Replica {
   }
 
   private Leadership startLeadership(Leader leader) {
-    if (!state.isLoaded()) { throw new IllegalStateException("shard " + shard + " was elected without its state");
+    if (!state.isLoaded()) {
+      throw new IllegalStateException("shard " + shard + " was elected without its state");
     }
     LOGGER.info(
         "shard {}: leading term {}, because {}", shard, raft.getTerm(), raft.getElectionCause());
@@ -348,9 +353,7 @@ final class Replica {
         state.getAppliedIndex() == log.getLastIndex()
             ? 0
             : Math.max(0, unappliedBytes - appliedBytes);
-    if (state.isLoaded()
-        && state.getAppliedIndex() < raft.getCommitIndex()
-        && !isApplyScheduled) {
+    if (state.isLoaded() && state.getAppliedIndex() < raft.getCommitIndex() && !isApplyScheduled) {
       isApplyScheduled = true;
       context.executeAfterIo(
           () -> {

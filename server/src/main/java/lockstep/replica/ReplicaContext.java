@@ -1,8 +1,8 @@
 package lockstep.replica;
-import java.util.concurrent.Executor;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
@@ -42,9 +42,9 @@ public interface ReplicaContext {
   <T> void runInBackground(IoTask<T> task, Consumer<T> onResult);
 
   /** Returns the executor of {@link #runInBackground}, for work that needs no reply. */
-Executor getBackgroundExecutor();
+  Executor getBackgroundExecutor();
 
-default void runInBackground(IoAction action, Runnable onDone) {
+  default void runInBackground(IoAction action, Runnable onDone) {
     runInBackground(
         () -> {
           action.run();

@@ -1,11 +1,11 @@
 package lockstep.replica;
-import java.util.ArrayList;
-import java.util.List;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import lockstep.raft.LogEntry;
 import lockstep.raft.RaftLog;
@@ -37,12 +37,19 @@ final class ReplicaState {
     this.onLoaded = onLoaded;
   }
 
-  boolean isLoaded() { return applier != null; }
+  boolean isLoaded() {
+    return applier != null;
+  }
 
-/** Returns the state machine at the applied index, or null while it is being loaded. */
-@Nullable StateMachine acquireMachine() { return applier == null ? null : applier.acquireMachine(); }
+  /** Returns the state machine at the applied index, or null while it is being loaded. */
+  @Nullable StateMachine acquireMachine() {
+    return applier == null ? null : applier.acquireMachine();
+  }
 
-  /** Returns the last index that is applied or queued for it; while loading, the index that the load will reach. */
+  /**
+   * Returns the last index that is applied or queued for it; while loading, the index that the load
+   * will reach.
+   */
   long getAppliedIndex() {
     return appliedIndex;
   }
@@ -53,21 +60,29 @@ final class ReplicaState {
   }
 
   /**
-   * Queues cached entries up to {@code index} for application, stopping after about {@code maxBytes}, and returns
-   * their size.
+   * Queues cached entries up to {@code index} for application, stopping after about {@code
+   * maxBytes}, and returns their size.
    */
   long applyThrough(long index, long maxBytes) {
-    if (applier == null || appliedIndex >= index) { return 0; }
-long firstIndex = appliedIndex + 1;
-List<LogEntry> entries = new ArrayList<>();
-long bytes = 0; while (appliedIndex < index && bytes < maxBytes) { LogEntry entry = log.getCachedEntry(++appliedIndex); entries.add(entry); bytes += entry.getSizeBytes(); }
-applier.addEntries(firstIndex, entries, bytes);
+    if (applier == null || appliedIndex >= index) {
+      return 0;
+    }
+    long firstIndex = appliedIndex + 1;
+    List<LogEntry> entries = new ArrayList<>();
+    long bytes = 0;
+    while (appliedIndex < index && bytes < maxBytes) {
+      LogEntry entry = log.getCachedEntry(++appliedIndex);
+      entries.add(entry);
+      bytes += entry.getSizeBytes();
+    }
+    applier.addEntries(firstIndex, entries, bytes);
     return bytes;
   }
 
   /** Drops the state, and the result of any load in progress. */
   void discard() {
-    applier = null; generation++;
+    applier = null;
+    generation++;
   }
 
   /** Loads the state up to the first cached entry; all entries before that are committed. */
@@ -83,7 +98,7 @@ applier.addEntries(firstIndex, entries, bytes);
             return;
           }
           StateMachine machine = result.get().machine();
-applier = new EntryApplier(machine, context.getBackgroundExecutor());
+          applier = new EntryApplier(machine, context.getBackgroundExecutor());
           appliedIndex = result.get().appliedIndex();
           machine.preloadBundles();
           onLoaded.run();
@@ -113,7 +128,8 @@ applier = new EntryApplier(machine, context.getBackgroundExecutor());
         }
       }
       for (int offset = 0; offset < positions.length; offset++) {
-        EntryApplier.applyEntry(loaded, snapshotIndex + 1 + offset, readEntry(services.wal(), positions[offset]));
+        EntryApplier.applyEntry(
+            loaded, snapshotIndex + 1 + offset, readEntry(services.wal(), positions[offset]));
       }
       return Optional.of(new Loaded(loaded, snapshotIndex + positions.length));
     } catch (NoSuchFileException e) {
@@ -131,6 +147,4 @@ applier = new EntryApplier(machine, context.getBackgroundExecutor());
     }
     throw new DamagedStorageException("the record at position " + position + " is not an entry");
   }
-
-  
 }

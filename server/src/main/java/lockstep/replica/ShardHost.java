@@ -235,8 +235,7 @@ public final class ShardHost {
   public boolean canStartEpoch() {
     return !isStartingEpoch
         && !isDeletingSnapshot
-        && (replica == null
-            || (replica.isLoaded() && !replica.getCheckpointer().isPublishing()));
+        && (replica == null || (replica.isLoaded() && !replica.getCheckpointer().isPublishing()));
   }
 
   /**
@@ -400,7 +399,8 @@ public final class ShardHost {
         && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
       pinnedPosition = Math.min(identityPosition, entryPosition);
     }
-    size.handleTick(this::findMachine, logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
+    size.handleTick(
+        this::findMachine, logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
     usage =
         new ShardUsage(
             pinnedPosition,

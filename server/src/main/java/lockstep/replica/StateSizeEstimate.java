@@ -1,6 +1,6 @@
 package lockstep.replica;
-import java.util.function.Supplier;
 
+import java.util.function.Supplier;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class StateSizeEstimate {
     if (tickCount++ % TICKS_PER_ESTIMATE == 0
         || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
       StateMachine machine = machineSource.get();
-ShardStatistics statistics = machine == null ? null : machine.getStatistics();
+      ShardStatistics statistics = machine == null ? null : machine.getStatistics();
       stateBytes = statistics == null ? 0 : statistics.stateBytes();
       heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();
       logBytesAtEstimate = logBytes;

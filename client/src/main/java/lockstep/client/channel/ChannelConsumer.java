@@ -6,8 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
@@ -28,7 +26,7 @@ public final class ChannelConsumer implements Closeable {
   private final RemoteChannel<?> channel;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
-  private final ExecutorService executor;
+  private final HandlerPool executor;
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
 
   // Guarded by this object's monitor.
@@ -48,7 +46,7 @@ public final class ChannelConsumer implements Closeable {
     this.options = options;
     ClassLoader applicationLoader = Thread.currentThread().getContextClassLoader();
     this.executor =
-        Executors.newCachedThreadPool(
+        new HandlerPool(
             task -> {
               Thread thread = new HandlerThread(task);
               thread.setDaemon(true);
@@ -130,7 +128,7 @@ public final class ChannelConsumer implements Closeable {
     isStopping = true;
     if (channel.channels.consumers.remove(this)) {
       executor.execute(() -> completion.complete(null));
-      executor.shutdown();
+      executor.shutDown();
     }
   }
 

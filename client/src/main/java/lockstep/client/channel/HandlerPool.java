@@ -1,0 +1,54 @@
+package lockstep.client.channel;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A cached thread pool that starts its threads on a thread of its own. Starting them on the event
+ * loop would delay the replies that the running handlers wait for, so that each further delivery
+ * would need a new thread too. journal/tail-latency.md has the measurements.
+ */
+final class HandlerPool implements Executor {
+  private static final int IDLE_TIMEOUT_SECONDS = 60;
+
+  private final ThreadPoolExecutor handlers;
+
+  /** Passes on, in order, the tasks that found no idle thread. */
+  private final ThreadPoolExecutor starter;
+
+  HandlerPool(ThreadFactory threadFactory) {
+    handlers =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            threadFactory);
+    starter =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            threadFactory);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!starter.getQueue().isEmpty() || !handlers.getQueue().offer(task)) {
+      starter.execute(() -> handlers.execute(task));
+    }
+  }
+
+  /** Lets the threads end once the tasks have run. Call it only once. */
+  void shutDown() {
+    starter.execute(handlers::shutdown);
+    starter.shutdown();
+  }
+}
