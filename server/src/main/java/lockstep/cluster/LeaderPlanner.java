@@ -5,78 +5,162 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import lockstep.cluster.NodeCondition.Health;
 import lockstep.raft.Member;
 import org.jspecify.annotations.Nullable;
 
-/** Evens out the work of leading. A shard weighs its share of the load plus a small constant. */
+/**
+ * Evens out the work of leading. A shard weighs its share of the load plus a small constant.
+ * journal/failover.md has the measurements.
+ */
 public final class LeaderPlanner {
   /** Inputs per second, over the cluster, below which shards weigh about the same. */
-  private static final double SIGNIFICANT_LOAD = 20_000;
+  public static final double SIGNIFICANT_LOAD = 20_000;
 
   /** The difference between two nodes, as a fraction of the mean, that is left alone. */
   private static final double TOLERANCE = 0.25;
 
-  private LeaderPlanner() {}
+  /** The work of a follower, as a fraction of that of its leader. */
+  private static final double FOLLOWER_SHARE = 0.4;
+
+  /** The weights of one healthy node. */
+  private static final class NodeLoad {
+    final double warmth;
+
+    /** By loop index. These include the shards that the node follows. */
+    final Map<Integer, Double> loopWeights = new HashMap<>();
+
+    double leaderWeight;
+    int heaviestShard = -1;
+
+    NodeLoad(double warmth) {
+      this.warmth = warmth;
+    }
+  }
+
+  private final List<Double> loads;
+  private final IntUnaryOperator loopIndexes;
+  private final double totalLoad;
+  private final double baseWeight;
+  private final Map<Integer, NodeLoad> healthyNodes = new HashMap<>();
+  private final Set<Integer> downNodeIds = new HashSet<>();
+
+  private LeaderPlanner(List<Double> loads, IntUnaryOperator loopIndexes) {
+    this.loads = loads;
+    this.loopIndexes = loopIndexes;
+    totalLoad = loads.stream().mapToDouble(Double::doubleValue).sum();
+    baseWeight = Math.max(SIGNIFICANT_LOAD, totalLoad / 4) / loads.size();
+  }
 
   /**
-   * Returns the change of a preferred leader that most reduces the variance of the nodes' weights,
-   * or null if they are balanced. While a node is down, only a significant load moves leaders.
+   * Returns the change of a preferred leader that most evens out the nodes and their event loops,
+   * or null if the nodes are balanced. While a node is down, only a significant load moves leaders.
    *
    * @param loads inputs per second of each shard
+   * @param loopIndexes maps a shard to the index of its event loop
    */
   public static @Nullable PlacementChange planChange(
-      List<NodeCondition> nodes, List<Route> routes, List<Double> loads) {
-    Map<Integer, Double> nodeWeights = new HashMap<>();
-    Set<Integer> downNodeIds = new HashSet<>();
+      List<NodeCondition> nodes,
+      List<Route> routes,
+      List<Double> loads,
+      IntUnaryOperator loopIndexes) {
+    LeaderPlanner planner = new LeaderPlanner(loads, loopIndexes);
     for (NodeCondition node : nodes) {
       if (node.health() == Health.UNSTABLE) {
         return null;
       } else if (node.health() == Health.HEALTHY) {
-        nodeWeights.put(node.nodeId(), 0.0);
+        planner.healthyNodes.put(node.nodeId(), new NodeLoad(node.warmth()));
       } else if (node.health() == Health.DOWN) {
-        downNodeIds.add(node.nodeId());
+        planner.downNodeIds.add(node.nodeId());
       }
     }
-    double totalLoad = loads.stream().mapToDouble(Double::doubleValue).sum();
-    if (!downNodeIds.isEmpty() && totalLoad < SIGNIFICANT_LOAD) {
+    if (!planner.downNodeIds.isEmpty() && planner.totalLoad < SIGNIFICANT_LOAD) {
       return null;
     }
-    double baseWeight = Math.max(SIGNIFICANT_LOAD, totalLoad / 4) / routes.size();
-    for (Route route : routes) {
-      double weight = baseWeight + loads.get(route.shard());
-      nodeWeights.computeIfPresent(
-          getPreferredNode(route, downNodeIds), (nodeId, sum) -> sum + weight);
+    routes.forEach(planner::addWeight);
+    return planner.findBestChange(routes);
+  }
+
+  private void addWeight(Route route) {
+    double weight = getWeight(route.shard());
+    int leaderNodeId = getPreferredNode(route);
+    for (Member voter : route.membership().getVoters()) {
+      NodeLoad node = healthyNodes.get(voter.nodeId());
+      if (node == null) {
+        continue;
+      }
+      boolean isLeader = voter.nodeId() == leaderNodeId;
+      node.loopWeights.merge(
+          loopIndexes.applyAsInt(route.shard()),
+          isLeader ? weight : FOLLOWER_SHARE * weight,
+          Double::sum);
+      if (isLeader) {
+        node.leaderWeight += weight;
+        if (node.heaviestShard < 0 || weight > getWeight(node.heaviestShard)) {
+          node.heaviestShard = route.shard();
+        }
+      }
     }
-    double meanWeight = (totalLoad + baseWeight * routes.size()) / nodeWeights.size();
+  }
+
+  /** A hand-over pauses its shard, so a node keeps its heaviest one and gives up the others. */
+  private @Nullable PlacementChange findBestChange(List<Route> routes) {
     PlacementChange best = null;
-    double bestGain = 0;
+    double bestGain = Double.NEGATIVE_INFINITY;
     for (Route route : routes) {
-      double weight = baseWeight + loads.get(route.shard());
-      Double sourceWeight = nodeWeights.get(getPreferredNode(route, downNodeIds));
+      int shard = route.shard();
+      NodeLoad source = healthyNodes.get(getPreferredNode(route));
+      if (route.leader() == null || source == null || source.heaviestShard == shard) {
+        continue;
+      }
       for (Member voter : route.membership().getVoters()) {
-        Double targetWeight = nodeWeights.get(voter.nodeId());
-        if (route.leader() == null || sourceWeight == null || targetWeight == null) {
+        NodeLoad target = healthyNodes.get(voter.nodeId());
+        if (target == null || !isMoveDue(shard, source, target)) {
           continue;
         }
-        double difference = sourceWeight - targetWeight;
-        double gain = weight * (difference - weight);
-        if (difference > Math.max(TOLERANCE * meanWeight, 1.5 * weight) && gain > bestGain) {
+        double gain = computeGain(shard, source, target);
+        if (gain > bestGain) {
           bestGain = gain;
           best =
               new PlacementChange(
-                  route.shard(),
-                  route.membership(),
-                  PlacementChange.Kind.PREFER_LEADER,
-                  voter.nodeId());
+                  shard, route.membership(), PlacementChange.Kind.PREFER_LEADER, voter.nodeId());
         }
       }
     }
     return best;
   }
 
+  private boolean isMoveDue(int shard, NodeLoad source, NodeLoad target) {
+    double weight = getWeight(shard);
+    double meanWeight = (totalLoad + baseWeight * loads.size()) / healthyNodes.size();
+    boolean isTargetWarm =
+        totalLoad < SIGNIFICANT_LOAD
+            || target.warmth >= 1
+            || target.leaderWeight + weight <= target.warmth * meanWeight;
+    return isTargetWarm
+        && source.leaderWeight - target.leaderWeight
+            > Math.max(TOLERANCE * meanWeight, 1.5 * weight);
+  }
+
+  /** Returns the decrease in the variances of the nodes and, scaled alike, of the loops. */
+  private double computeGain(int shard, NodeLoad source, NodeLoad target) {
+    double weight = getWeight(shard);
+    int loopIndex = loopIndexes.applyAsInt(shard);
+    double loopDifference =
+        source.loopWeights.getOrDefault(loopIndex, 0.0)
+            - target.loopWeights.getOrDefault(loopIndex, 0.0);
+    double loopWeight = (1 - FOLLOWER_SHARE) * weight;
+    return weight * (source.leaderWeight - target.leaderWeight - weight)
+        + source.loopWeights.size() * loopWeight * (loopDifference - loopWeight);
+  }
+
+  private double getWeight(int shard) {
+    return baseWeight + loads.get(shard);
+  }
+
   /** Returns the first voter that is not down, to which the shard's leader hands over. */
-  private static int getPreferredNode(Route route, Set<Integer> downNodeIds) {
+  private int getPreferredNode(Route route) {
     List<Member> voters = route.membership().getVoters();
     return voters.stream()
         .filter(voter -> !downNodeIds.contains(voter.nodeId()))

@@ -17,6 +17,7 @@ import lockstep.peer.ControlMessage.ShardLoad;
 import lockstep.peer.FailureDetector;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
+import lockstep.raft.RaftTimeouts;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
 import lockstep.transport.EventLoop;
@@ -31,6 +32,7 @@ final class Balancer {
   private static final int ROUNDS_PER_LOAD_REPORT = 4;
   private static final int FAILURE_TIMEOUTS_UNTIL_DOWN = 4;
   private static final double LOAD_SMOOTHING = 0.3;
+  private static final int WARM_UP_STEP_COUNT = 4;
 
   private final EventLoop loop;
   private final Executor backgroundExecutor;
@@ -116,7 +118,9 @@ final class Balancer {
       }
       settledInput = input;
     }
-    PlacementChange change = LeaderPlanner.planChange(nodes, routes, currentLoads);
+    PlacementChange change =
+        LeaderPlanner.planChange(
+            nodes, routes, currentLoads, shard -> loops.getOwner(shard).getIndex());
     return change == null ? List.of() : List.of(change);
   }
 
@@ -174,6 +178,16 @@ final class Balancer {
               ? Health.HEALTHY
               : Health.UNSTABLE;
     }
-    return new NodeCondition(node.nodeId(), node.zone(), health);
+    long healthyNanos = peer == null ? nowNanos - startNanos : peer.getHealthyNanos(nowNanos);
+    return new NodeCondition(node.nodeId(), node.zone(), health, computeWarmth(healthyNanos));
+  }
+
+  /** Doubles at fixed intervals, from the end of the settling time until the node is warm. */
+  private double computeWarmth(long healthyNanos) {
+    RaftTimeouts timeouts = services.timeouts();
+    long remainingNanos = Math.max(0, timeouts.getWarmUpNanos() - healthyNanos);
+    long rampNanos = timeouts.getWarmUpNanos() - timeouts.getSettlingNanos();
+    return Math.scalb(
+        1.0, -(int) Math.ceil((double) WARM_UP_STEP_COUNT * remainingNanos / rampNanos));
   }
 }

@@ -1,6 +1,8 @@
 package lockstep.replica;
 
+import java.time.Duration;
 import java.util.function.Predicate;
+import lockstep.cluster.LeaderPlanner;
 import lockstep.cluster.PlacementChange;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
@@ -15,6 +17,7 @@ import org.slf4j.LoggerFactory;
 /** A leader's care for its group: it repairs the membership and hands over when it should. */
 final class GroupMaintenance {
 
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupMaintenance.class);
 
   private final int shard;
@@ -24,6 +27,13 @@ final class GroupMaintenance {
   private final ReplicaContext context;
   private final PeerDirectory directory;
   private long lastTransferNanos;
+
+  /** Whether the planner or an operator has asked this leader to hand over. */
+  private boolean isTransferRequested;
+
+  private long sampleNanos;
+  private long sampleInputCount = -1;
+  private boolean isBusy;
 
   GroupMaintenance(int shard, RaftReplica raft, Leadership leadership, ReplicaContext context) {
     this.shard = shard;
@@ -35,7 +45,9 @@ final class GroupMaintenance {
     lastTransferNanos = context.nanoTime() - getSettlingNanos();
   }
 
-  void handleTick() {
+  /** {@code inputCount} is the number of messages that the node has handled as the leader. */
+  void handleTick(long inputCount) {
+    sampleLoad(inputCount);
     if (!leader.canChangeMembership()) {
       return;
     }
@@ -45,6 +57,20 @@ final class GroupMaintenance {
     } else if (canStartTransfer()) {
       transferIfDue();
     }
+  }
+
+  /** A shard is busy if all shards at its load would make a significant one. */
+  private void sampleLoad(long inputCount) {
+    long elapsedNanos = context.nanoTime() - sampleNanos;
+    if (sampleInputCount >= 0 && elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+      return;
+    }
+    if (sampleInputCount >= 0) {
+      double load = (inputCount - sampleInputCount) * 1e9 / elapsedNanos;
+      isBusy = load * directory.getDescriptor().shardCount() >= LeaderPlanner.SIGNIFICANT_LOAD;
+    }
+    sampleNanos = context.nanoTime();
+    sampleInputCount = inputCount;
   }
 
   /** Carries out {@code change} if it still applies. The planner asks again otherwise. */
@@ -97,6 +123,7 @@ final class GroupMaintenance {
       return "shard " + shard + " is not ready to move to node " + nodeId + "; try again";
     }
     leadership.changeMembership(raft.getMembership().withPreferredLeader(target));
+    isTransferRequested = !isSelf;
     if (!isSelf) {
       startTransfer(target, "it was made the preferred leader");
     }
@@ -129,24 +156,43 @@ final class GroupMaintenance {
 
   private void transferIfDue() {
     long nowNanos = context.nanoTime();
-    Member successor = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
     if (directory.isDegraded()) {
-      // A node that has just started has compiled nothing yet, so it is the last choice. A node
-      // that has just stalled is excluded, or slow nodes would hand the shard over in a cycle.
-      if (successor == null) {
-        successor =
-            findSuccessor(
-                peer ->
-                    peer.isHealthyFor(0, nowNanos)
-                        && (directory.isStopping()
-                            || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos)));
-      }
+      Member successor = findEmergencySuccessor(nowNanos);
       if (successor != null) {
         startTransfer(successor, "this node is degraded");
       }
-    } else if (successor != null && context.tryStartRebalance()) {
-      startTransfer(successor, "it is the preferred leader");
+      return;
     }
+    Member preferred = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
+    if (preferred == null || !context.tryStartRebalance()) {
+      return;
+    }
+    if (isBusy && !isTransferRequested) {
+      // The preferred node may have just started. The planner gives it load gradually instead.
+      LOGGER.info("shard {}: becoming the preferred leader, because the shard is busy", shard);
+      preferLeader(directory.getOwnNodeId());
+    } else {
+      startTransfer(preferred, "it is the preferred leader");
+    }
+  }
+
+  /**
+   * A node that has just started has compiled nothing yet, so it is the last choice. A node that
+   * has just stalled is excluded, or slow nodes would hand the shard over in a cycle.
+   */
+  private @Nullable Member findEmergencySuccessor(long nowNanos) {
+    long warmUpNanos = context.getServices().timeouts().getWarmUpNanos();
+    Member successor = findSuccessor(peer -> peer.isHealthyFor(warmUpNanos, nowNanos));
+    if (successor == null) {
+      successor = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
+    }
+    return successor != null
+        ? successor
+        : findSuccessor(
+            peer ->
+                peer.isHealthyFor(0, nowNanos)
+                    && (directory.isStopping()
+                        || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos)));
   }
 
   /** Returns the first fit voter that precedes this replica, or any if this node is degraded. */

@@ -170,7 +170,7 @@ final class Replica {
     raft.handleTick();
     advance();
     if (leadership != null && maintenance != null) {
-      maintenance.handleTick();
+      maintenance.handleTick(host.getInputCount());
       leadership.handleTick();
     } else if (!hasAppliedSinceTick) {
       applyCommittedEntries();

@@ -98,6 +98,10 @@ public final class ShardHost {
     }
   }
 
+  long getInputCount() {
+    return inputCount;
+  }
+
   public void handleClientMessage(ClientEndpoint client, ShardMessage message) {
     Leadership leadership = getLeadership();
     if (leadership != null) {

@@ -8,14 +8,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import lockstep.cluster.ClusterDescriptor.Founder;
 import lockstep.cluster.NodeCondition.Health;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
+  private static final int LOOP_COUNT = 4;
   private static final int SHARD_COUNT = 64;
 
   private final List<Route> routes = new ArrayList<>();
@@ -34,11 +37,11 @@ class PlannerTest {
   }
 
   private void addNode(String zone) {
-    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY));
+    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY, 1));
   }
 
   private void setHealth(int nodeId, Health health) {
-    nodes.set(nodeId, new NodeCondition(nodeId, nodes.get(nodeId).zone(), health));
+    nodes.set(nodeId, new NodeCondition(nodeId, nodes.get(nodeId).zone(), health, 1));
   }
 
   private void setMembership(int shard, Membership membership) {
@@ -71,13 +74,17 @@ class PlannerTest {
     return false;
   }
 
+  private @Nullable PlacementChange planLeaderChange() {
+    return LeaderPlanner.planChange(nodes, routes, loads, shard -> shard % LOOP_COUNT);
+  }
+
   private void runUntilSettled() {
     for (int round = 0; round < 2000; round++) {
       List<PlacementChange> changes = ReplicaPlanner.planChanges(3, nodes, routes);
       changes.forEach(this::applyChange);
       assertThat(routes).allMatch(route -> route.membership().getVoters().size() >= 3);
       if (!promoteLearner() && changes.isEmpty()) {
-        PlacementChange change = LeaderPlanner.planChange(nodes, routes, loads);
+        PlacementChange change = planLeaderChange();
         if (change == null) {
           return;
         }
@@ -102,7 +109,7 @@ class PlannerTest {
   void leavesANewClusterAlone() {
     createCluster(3, 3);
     assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
-    assertThat(LeaderPlanner.planChange(nodes, routes, loads)).isNull();
+    assertThat(planLeaderChange()).isNull();
   }
 
   @Test
@@ -136,7 +143,7 @@ class PlannerTest {
     addNode("zone-4");
     setHealth(1, Health.UNSTABLE);
     assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
-    assertThat(LeaderPlanner.planChange(nodes, routes, loads)).isNull();
+    assertThat(planLeaderChange()).isNull();
   }
 
   @Test
@@ -150,7 +157,7 @@ class PlannerTest {
   void relievesTheSuccessorOfABusyShardWhileItsFirstLeaderIsDown() {
     createCluster(5, 5);
     setHealth(0, Health.DOWN);
-    assertThat(LeaderPlanner.planChange(nodes, routes, loads)).isNull();
+    assertThat(planLeaderChange()).isNull();
 
     Collections.fill(loads, 2000.0);
     loads.set(0, 100_000.0);
@@ -172,5 +179,51 @@ class PlannerTest {
     runUntilSettled();
     int busyNode = routes.get(0).membership().members().get(0).nodeId();
     assertThat(countLeaders().get(busyNode)).isLessThan(8);
+  }
+
+  @Test
+  void relievesTheLoopOfABusyShardFirst() {
+    createCluster(5, 5);
+    Collections.fill(loads, 2000.0);
+    loads.set(10, 100_000.0);
+    for (int count = 0; count < 2; count++) {
+      PlacementChange change = Objects.requireNonNull(planLeaderChange());
+      assertThat(change.shard() % LOOP_COUNT).isEqualTo(10 % LOOP_COUNT);
+      applyChange(change);
+    }
+  }
+
+  @Test
+  void leavesTheBusiestShardWithItsLeader() {
+    createCluster(5, 5);
+    moveLeadersOff(1);
+    Collections.fill(loads, 4000.0);
+    loads.set(0, 30_000.0);
+    runUntilSettled();
+    assertThat(routes.get(0).membership().members().get(0).nodeId()).isZero();
+    assertThat(countLeaders().get(1)).isGreaterThan(8);
+  }
+
+  @Test
+  void givesAColdNodeOnlyItsFractionOfTheLoad() {
+    createCluster(5, 5);
+    moveLeadersOff(1);
+    Collections.fill(loads, 4000.0);
+    nodes.set(1, new NodeCondition(1, nodes.get(1).zone(), Health.HEALTHY, 0.25));
+    runUntilSettled();
+    assertThat(countLeaders().get(1)).isEqualTo(3);
+
+    setHealth(1, Health.HEALTHY);
+    runUntilSettled();
+    assertThat(countLeaders().get(1)).isGreaterThan(8);
+  }
+
+  private void moveLeadersOff(int nodeId) {
+    for (Route route : List.copyOf(routes)) {
+      List<Member> members = route.membership().members();
+      if (members.get(0).nodeId() == nodeId) {
+        setMembership(route.shard(), route.membership().withPreferredLeader(members.get(1)));
+      }
+    }
   }
 }
