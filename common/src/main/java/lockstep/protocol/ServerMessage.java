@@ -20,9 +20,13 @@ public sealed interface ServerMessage {
     return this instanceof WatchEvent event && event.value() != null ? event.value().length : 0;
   }
 
-  /** Answers {@link ClientMessage.Heartbeat}. */
+  /**
+   * Answers {@link ClientMessage.Heartbeat}.
+   *
+   * @param frameSpacingMicros the time that a client on a slow network should leave between frames
+   */
   @Tag(0)
-  record HeartbeatReply() implements ServerMessage {}
+  record HeartbeatReply(int frameSpacingMicros) implements ServerMessage {}
 
   /** Sent first on every connection, and again when the set of nodes changes. */
   @Tag(1)

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's open client connections, to which it pushes routes. Thread-safe. */
 final class ClientRegistry {
+  final ClientTraffic traffic = new ClientTraffic();
   private final PeerDirectory directory;
   private final RoutingTable routes;
   private final List<ClientSession> clients = new CopyOnWriteArrayList<>();

@@ -31,7 +31,6 @@ final class ClientSession implements Session, ClientEndpoint {
   private static final int MESSAGE_OVERHEAD_COST = 128;
 
   private static final Codec<ClientMessage> INPUT_CODEC = Codec.of(ClientMessage.class);
-  private static final ServerMessage HEARTBEAT_REPLY = new ServerMessage.HeartbeatReply();
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientSession.class);
 
   private final Connection connection;
@@ -49,6 +48,8 @@ final class ClientSession implements Session, ClientEndpoint {
   private long receivedCost;
   private long knownHandledCost;
   private boolean isPaused;
+  private int frameCount;
+  private int reportedFrameCount;
 
   ClientSession(
       Connection connection, ShardLoop homeLoop, ShardLoops loops, ClientRegistry registry) {
@@ -72,6 +73,7 @@ final class ClientSession implements Session, ClientEndpoint {
   @Override
   public void handleFrame(WireReader frame) {
     lastActivityNanos = homeLoop.readClock();
+    frameCount++;
     if (!isPaused && !readMessages(frame)) {
       isPaused = true;
       connection.setReadingPaused(true);
@@ -93,10 +95,19 @@ final class ClientSession implements Session, ClientEndpoint {
       if (INPUT_CODEC.read(frame) instanceof ClientMessage.ShardMessage message) {
         routeMessage(message, MESSAGE_OVERHEAD_COST + frame.getOffset() - startOffset);
       } else {
-        send(homeLoop, HEARTBEAT_REPLY);
+        reportFrameCount();
+        send(homeLoop, new ServerMessage.HeartbeatReply(registry.traffic.computeSpacingMicros()));
       }
     }
     return true;
+  }
+
+  /** A closed connection reports 0, also if its remaining frames hold heartbeats. */
+  private void reportFrameCount() {
+    int count = isOpen ? frameCount : 0;
+    registry.traffic.replaceFrameCount(reportedFrameCount, count);
+    reportedFrameCount = count;
+    frameCount = 0;
   }
 
   private void routeMessage(ClientMessage.ShardMessage message, int cost) {
@@ -158,6 +169,7 @@ final class ClientSession implements Session, ClientEndpoint {
   public void handleClose() {
     lastActivityNanos = homeLoop.readClock();
     isOpen = false;
+    reportFrameCount();
     registry.unregister(this);
   }
 

@@ -24,7 +24,7 @@ public final class PeerLane<M> {
   private static final Codec<Boot> BOOT_CODEC = Codec.of(Boot.class);
 
   /** The frames per second, over all peers, that {@link #spaceFrames} aims for. */
-  private static final long TARGET_FRAME_RATE = 2500;
+  private static final long TARGET_FRAME_RATE = 1300;
 
   /** A commit takes two frames, whose spacing then adds at most half to its latency. */
   private static final int MIN_FRAMES_PER_COMMIT = 4;

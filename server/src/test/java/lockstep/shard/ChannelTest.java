@@ -77,13 +77,13 @@ class ChannelTest {
   }
 
   @Test
-  void takersAreServedInTurnsOfAtMostEightValues() {
+  void takersAreServedInTurnsOfAtMost32Values() {
     createChannel(ChannelBuffer.Kind.FIXED, 8);
-    worker.demand(channel, 10);
+    worker.demand(channel, 34);
     otherWorker.demand(channel, 1);
-    putValues("abcdefghijkl".split(""));
-    assertThat(worker.getDeliveredValues()).containsExactly("abcdefghjk".split(""));
-    assertThat(otherWorker.getDeliveredValues()).containsExactly("i");
+    putValues(("a".repeat(32) + "bcde").split(""));
+    assertThat(worker.getDeliveredValues()).containsExactly(("a".repeat(32) + "cd").split(""));
+    assertThat(otherWorker.getDeliveredValues()).containsExactly("b");
   }
 
   @Test

@@ -84,8 +84,9 @@ final class ServerConnection implements ConnectionHandler {
     }
     while (!isClosed && reader.hasRemaining()) {
       ServerMessage message = SERVER_CODEC.read(reader);
-      if (message instanceof ServerMessage.HeartbeatReply && sender != null) {
-        sender.setMinFrameInterval(spacing.handleReply(loop.nanoTime()));
+      if (message instanceof ServerMessage.HeartbeatReply reply && sender != null) {
+        sender.setMinFrameInterval(
+            spacing.handleReply(loop.nanoTime(), reply.frameSpacingMicros()));
       }
       listener.handleMessage(this, message);
     }

@@ -212,7 +212,7 @@ final class ScriptedCluster implements EventLoop, Network {
         while (!isClosed && reader.hasRemaining()) {
           ClientMessage message = Codec.of(ClientMessage.class).read(reader);
           if (message instanceof ClientMessage.Heartbeat) {
-            deliver(Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply()));
+            deliver(Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply(0)));
           } else {
             inbox.add(message);
           }

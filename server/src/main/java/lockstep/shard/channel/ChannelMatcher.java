@@ -13,7 +13,7 @@ final class ChannelMatcher {
   static final Result CLOSED = new Result.Closed();
 
   /** The most values that a taker gets in a row while others wait. They can share a packet. */
-  private static final int TURN_VALUE_COUNT = 8;
+  private static final int TURN_VALUE_COUNT = 32;
 
   private final ChannelTable table;
 
