@@ -71,6 +71,40 @@ class HotKeyTest {
   }
 
   @Test
+  void waitingTransactionIsRedirectedOnceTheKeyBecomesContended() {
+    lockHotKey(1);
+    long sequence = appendWithRedirect(2);
+    fixture.settle();
+    assertThat(clients.get(2).results).isEmpty();
+
+    for (int count = 0; count < 100; count++) {
+      clients.get(3).transact(List.of(hot), run -> run.read(hot));
+    }
+    fixture.advanceTime(Duration.ofMillis(300));
+    fixture.releaseMessages();
+
+    assertThat(clients.get(2).results.get(sequence)).isEqualTo(new Result.Redirected());
+  }
+
+  @Test
+  void keysOfUniformLoadAreNotContended() {
+    List<ObjectName> keys =
+        IntStream.range(0, 600).mapToObj(index -> fixture.createName("key" + index, 3)).toList();
+    for (int round = 0; round < 60; round++) {
+      clients.get(3).transact(List.of(hot, fixture.createName("cold", 1)), run -> run.read(hot));
+      clients.get(1).transact(keys, run -> "");
+    }
+    fixture.advanceTime(Duration.ofMillis(250));
+
+    assertThat(fixture.broadcasts)
+        .flatExtracting(ServerMessage.BusyKeys::loads)
+        .filteredOn(ServerMessage.KeyLoad::isContended)
+        .extracting(ServerMessage.KeyLoad::name)
+        .doesNotContainAnyElementsOf(keys)
+        .contains(hot);
+  }
+
+  @Test
   void commonCoordinatorNeverRedirects() {
     lockHotKey(100);
 

@@ -180,10 +180,8 @@ final class CoordinatorLeader {
       return;
     } else if (report instanceof LinkMessage.Status status) {
       scheduler.raiseClock(status.clock());
-      if (!part.hasReported) {
-        part.hasReported = true;
-        transaction.addBusyKeys(status.busyKeys());
-      }
+      part.hasReported = true;
+      transaction.addBusyKeys(status.busyKeys());
       part.values = status.values();
       part.valuesReceivedCount = status.receivedCount();
       part.isBlocked = status.values() == null;
@@ -229,6 +227,7 @@ final class CoordinatorLeader {
       return;
     }
     if ((remoteValues != null || transaction.isBlockedRemotely()) && isMisrouted(transaction)) {
+      transaction.addBusyKeys(loads.findBusyKeys(claim.getFootprint().keys()));
       rejectTransaction(transaction, new Result.Redirected());
       return;
     }

@@ -40,7 +40,18 @@ final class KeyLoadTracker {
   private static final int MAX_TRACKED_KEYS = 4096;
   private static final int MAX_LISTED_KEYS = 32;
 
+  /**
+   * Bounds the contended keys of the cluster. If uniform load made all keys contended, the common
+   * coordinator would get most transactions, and could not batch them.
+   */
+  private static final int MAX_CONTENDED_KEYS = 2048;
+
   private final LeaderContext context;
+  private final int maxContendedCount;
+
+  /** The highest load at the last decay outside the {@link #maxContendedCount} busiest keys. */
+  private int commonLoad;
+
   private final Object2IntLinkedOpenHashMap<ObjectName> loads = new Object2IntLinkedOpenHashMap<>();
   private List<KeyLoad> busiestKeys = List.of();
 
@@ -54,7 +65,8 @@ final class KeyLoadTracker {
   /** Follows the median duration of a lock, which includes the queueing delays of busy servers. */
   private long lockNanos;
 
-  KeyLoadTracker(LeaderContext context) {
+  KeyLoadTracker(LeaderContext context, int shardCount) {
+    maxContendedCount = Math.max(MAX_LISTED_KEYS, MAX_CONTENDED_KEYS / shardCount);
     this.context = context;
     lastDecayNanos = context.nanoTime();
     lastVersionNanos = lastDecayNanos;
@@ -140,7 +152,7 @@ final class KeyLoadTracker {
 
   private KeyLoad createKeyLoad(ObjectName key, int load) {
     long nanos = Math.max(lockNanos, COMMITS_PER_LOCK * context.getCommitLatencyNanos());
-    return new KeyLoad(key, load, load * nanos >= CONTENDED_LOAD_NANOS);
+    return new KeyLoad(key, load, load > commonLoad && load * nanos >= CONTENDED_LOAD_NANOS);
   }
 
   private boolean hasRisenSharply(KeyLoad key) {
@@ -156,7 +168,7 @@ final class KeyLoadTracker {
       Object2IntMap.Entry<ObjectName> entry = iterator.next();
       int load = entry.getIntValue();
       if (load >= MIN_REPORTED_LOAD) {
-        busyKeys.add(createKeyLoad(entry.getKey(), load));
+        busyKeys.add(new KeyLoad(entry.getKey(), load, false));
       }
       if (load < MIN_TRACKED_LOAD) {
         iterator.remove();
@@ -165,6 +177,10 @@ final class KeyLoadTracker {
       }
     }
     busyKeys.sort(Comparator.comparingInt(KeyLoad::load).reversed());
-    return List.copyOf(busyKeys.subList(0, Math.min(busyKeys.size(), MAX_LISTED_KEYS)));
+    commonLoad = busyKeys.size() > maxContendedCount ? busyKeys.get(maxContendedCount).load() : 0;
+    return busyKeys.stream()
+        .limit(MAX_LISTED_KEYS)
+        .map(key -> createKeyLoad(key.name(), key.load()))
+        .toList();
   }
 }

@@ -46,7 +46,7 @@ public final class Leader implements ShardLeader {
   public Leader(
       ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
     log = new LeaderLog(state, context);
-    loads = new KeyLoadTracker(context);
+    loads = new KeyLoadTracker(context, state.shardCount);
     scheduler = new KeyScheduler(log, new SchedulerEvents());
     gateway = new SessionGateway(log, loads);
     expiry = new SessionExpiry(log, gateway, options);

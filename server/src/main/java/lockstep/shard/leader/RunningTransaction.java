@@ -176,12 +176,15 @@ final class RunningTransaction implements RunningRequest {
     return remoteValues;
   }
 
-  /** Records loads for the reply. */
+  /** Records loads for the reply, in place of earlier ones of the same keys. */
   void addBusyKeys(List<KeyLoad> loads) {
-    if (busyKeys.isEmpty()) {
+    if (loads.isEmpty()) {
+      return;
+    } else if (busyKeys.isEmpty()) {
       busyKeys = loads;
-    } else if (!loads.isEmpty()) {
+    } else {
       busyKeys = new ArrayList<>(busyKeys);
+      busyKeys.removeIf(old -> loads.stream().anyMatch(load -> load.name().equals(old.name())));
       busyKeys.addAll(loads);
     }
   }
