@@ -131,6 +131,10 @@ public final class LeaderPlanner {
     return best;
   }
 
+  /**
+   * While a node is down the others have a backlog, which each hand-over adds to. Only moves that
+   * relieve an event loop are then worth it.
+   */
   private boolean isMoveDue(int shard, NodeLoad source, NodeLoad target) {
     double weight = getWeight(shard);
     double meanWeight = (totalLoad + baseWeight * loads.size()) / healthyNodes.size();
@@ -140,19 +144,30 @@ public final class LeaderPlanner {
             || target.leaderWeight + weight <= target.warmth * meanWeight;
     return isTargetWarm
         && source.leaderWeight - target.leaderWeight
-            > Math.max(TOLERANCE * meanWeight, 1.5 * weight);
+            > Math.max(TOLERANCE * meanWeight, 1.5 * weight)
+        && (downNodeIds.isEmpty()
+            || computeLoopGain(shard, source, target) > TOLERANCE * meanWeight);
   }
 
-  /** Returns the decrease in the variances of the nodes and, scaled alike, of the loops. */
+  /**
+   * Returns the decrease in the variances of the nodes and the loops per unit of moved weight. That
+   * favors light shards, whose pause delays few requests.
+   */
   private double computeGain(int shard, NodeLoad source, NodeLoad target) {
-    double weight = getWeight(shard);
+    return source.leaderWeight
+        - target.leaderWeight
+        - getWeight(shard)
+        + computeLoopGain(shard, source, target);
+  }
+
+  /** The result is multiplied by the number of loops, which makes it comparable to node weights. */
+  private double computeLoopGain(int shard, NodeLoad source, NodeLoad target) {
     int loopIndex = loopIndexes.applyAsInt(shard);
-    double loopDifference =
+    double difference =
         source.loopWeights.getOrDefault(loopIndex, 0.0)
             - target.loopWeights.getOrDefault(loopIndex, 0.0);
-    double loopWeight = (1 - FOLLOWER_SHARE) * weight;
-    return weight * (source.leaderWeight - target.leaderWeight - weight)
-        + source.loopWeights.size() * loopWeight * (loopDifference - loopWeight);
+    double movedShare = 1 - FOLLOWER_SHARE;
+    return source.loopWeights.size() * movedShare * (difference - movedShare * getWeight(shard));
   }
 
   private double getWeight(int shard) {

@@ -33,7 +33,9 @@ final class GroupMaintenance {
 
   private long sampleNanos;
   private long sampleInputCount = -1;
-  private boolean isBusy;
+
+  /** Null until the first sample of this term is complete. */
+  private @Nullable Boolean isBusy;
 
   GroupMaintenance(int shard, RaftReplica raft, Leadership leadership, ReplicaContext context) {
     this.shard = shard;
@@ -164,7 +166,7 @@ final class GroupMaintenance {
       return;
     }
     Member preferred = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
-    if (preferred == null || !context.tryStartRebalance()) {
+    if (preferred == null || isBusy == null || !context.tryStartRebalance()) {
       return;
     }
     if (isBusy && !isTransferRequested) {

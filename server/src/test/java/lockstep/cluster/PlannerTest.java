@@ -154,7 +154,7 @@ class PlannerTest {
   }
 
   @Test
-  void relievesTheSuccessorOfABusyShardWhileItsFirstLeaderIsDown() {
+  void relievesOnlyTheLoopOfABusyShardWhileItsFirstLeaderIsDown() {
     createCluster(5, 5);
     setHealth(0, Health.DOWN);
     assertThat(planLeaderChange()).isNull();
@@ -167,7 +167,12 @@ class PlannerTest {
             .map(route -> route.membership().getVoters())
             .map(voters -> voters.get(voters.get(0).nodeId() == 0 ? 1 : 0).nodeId())
             .toList();
-    assertThat(Collections.frequency(leaders, leaders.get(0))).isLessThan(4);
+    List<Integer> neighbors =
+        IntStream.range(1, SHARD_COUNT)
+            .filter(shard -> leaders.get(shard).equals(leaders.get(0)))
+            .boxed()
+            .toList();
+    assertThat(neighbors).hasSizeGreaterThan(8).noneMatch(shard -> shard % LOOP_COUNT == 0);
     assertThat(addedReplicaCount).isZero();
   }
 
@@ -216,6 +221,16 @@ class PlannerTest {
     setHealth(1, Health.HEALTHY);
     runUntilSettled();
     assertThat(countLeaders().get(1)).isGreaterThan(8);
+  }
+
+  @Test
+  void movesLightShardsFirst() {
+    createCluster(5, 5);
+    moveLeadersOff(1);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      loads.set(shard, shard / LOOP_COUNT % 2 == 0 ? 8000.0 : 2000.0);
+    }
+    assertThat(loads.get(Objects.requireNonNull(planLeaderChange()).shard())).isEqualTo(2000);
   }
 
   private void moveLeadersOff(int nodeId) {

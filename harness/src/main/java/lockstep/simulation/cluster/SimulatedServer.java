@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ public final class SimulatedServer {
   private final SimulatedDisk disk;
   private final Map<Integer, CheckedStateMachine> stateMachines = new TreeMap<>();
   private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
 
   /** The number of faults that keep this server stopped. */
   private int outageCount = 1;
@@ -99,6 +101,11 @@ public final class SimulatedServer {
 
   @Nullable CheckedStateMachine getStateMachine(int shard) {
     return stateMachines.get(shard);
+  }
+
+  /** Makes the running node hand its shards over, as SIGTERM does. */
+  public void startShutdown() {
+    Objects.requireNonNull(node).startShutdown();
   }
 
   /** Kills the process, if any, and keeps it stopped until {@link #endOutage}. */
@@ -204,7 +211,7 @@ public final class SimulatedServer {
                         profile.shardOptions(), new ProgramEvaluator(scheduler, background))),
             supervisor);
     try {
-      Node.start(options, environment);
+      node = Node.start(options, environment);
     } catch (IOException | RuntimeException | Error e) {
       supervisor.halt(e);
     }

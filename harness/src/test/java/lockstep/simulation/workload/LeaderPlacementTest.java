@@ -31,6 +31,22 @@ class LeaderPlacementTest {
     assertThat(nodes.getLeader(IDLE_SHARD)).isEqualTo(preferred);
   }
 
+  @Test
+  void busyShardStaysWithASuccessorThatIsNotPreferred() {
+    nodes.scheduler.runFor(20 * SECOND);
+    SimulatedServer preferred = nodes.getLeader(BUSY_SHARD);
+    preferred.startOutage(false);
+    readBusyShard(2 * SECOND);
+    preferred.endOutage();
+    readBusyShard(6 * SECOND);
+
+    // The restarted server has settled, but is not warm, so the third server is the successor.
+    SimulatedServer stopping = nodes.getLeader(BUSY_SHARD);
+    stopping.startShutdown();
+    readBusyShard(3 * SECOND);
+    assertThat(nodes.getLeader(BUSY_SHARD)).isNotIn(preferred, stopping);
+  }
+
   /** Sends 1,000 reads a second. */
   private void readBusyShard(long durationNanos) {
     for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += MILLISECOND) {

@@ -1,0 +1,83 @@
+# Late tasks after the loss of a server
+
+## Problem
+
+On five servers of 8 cores, the loss of the channel's leader made about 5,000 tasks late at 20,000/s, although no gap between
+completions exceeded 241 ms. The target is none at 30,000/s. Nobody knew where the late tasks waited.
+
+## Method
+
+A temporary patch timed each task's stages in the workers: from its put to its handler, the `deref`, the `dosync` and the counter.
+It also logged the servers' commit latencies each second. A sampler logged CPU and run-queue time by thread, packets, steal time and
+a ping. Settings were read from a file, so that one run could compare several. A pause of all workers for 0.5 s made a backlog on demand.
+
+All runs had 30,000 tasks/s, 400 clients and no TLS, and passed their audit. **The machines were noisy.** A server lost between 0
+and 1.9 cores to steal, changing from minute to minute, and that alone doubled latencies. Each run was made once, so only the
+comparisons within one run, and the causes seen in the traces, are reliable.
+
+## Where the time went
+
+Medians in ms, at the start:
+
+| | Until the handler | `deref` | `dosync` | Its p99 on depots |
+|---|---|---|---|---|
+| Calm | 25 | 22 | 75 | 220 |
+| For 7 s after SIGKILL | 330–510 | 30 | 130–210 | 530–970 |
+| After the channel returned to the restarted server | 830–910 | 25 | 150–240 | 470–630 |
+
+1. **The backlog drained slowly.** Late tasks spent 812 ms of 1,105 in the channel. With a server down the capacity was about 32,000/s.
+   The event loop of the channel's leader was saturated: 72% running and 17% waiting for a CPU. Its commits took 25 to 50 ms,
+   the others' 12 ms.
+2. **The channel returned to a cold JVM.** That caused most late tasks: 7,400 of the 8,300 on one load machine.
+3. **Hand-overs under a backlog.** Once the first two were fixed, most transactions slower than 650 ms began within a second of a
+   planned hand-over of shard 0 or of a shard with a hot driver.
+4. **Lock waits** on depots and hot drivers. See `hot-keys.md`.
+5. **SIGKILL was a silent failure.** The kernel took 0.8 s to free the heap before it closed the sockets. With huge pages
+   the sockets close before the failure timeout.
+
+No task waited for a client's backoff or a retransmission timer that the traces could show. An election took 10 to 45 ms.
+
+## Leaders
+
+| Change | Evidence |
+|---|---|
+| A busy shard stays with its successor, and the planner loads a restarted server in doubling steps over 8 s | The second wave of 500 ms is gone from the traces |
+| A new leader decides that only after a second of counting its inputs | Without it, a shard that had just been handed over looked idle and moved again at once |
+| A stopping server prefers a successor that has been up for 13 s | Not measured apart |
+| Light shards move first, and a node's busiest never | Cause 3. The planner used to pick the heaviest, for the coldest server |
+| While a node is down, only moves that relieve an event loop | An input of the channel costs a fraction of another shard's, so its leader shed shards whose loops were the least busy in the cluster |
+
+## Packets
+
+One run with a server down, in 16 s steps. "Backlog" is the 2 s that begin half a second after the workers resume.
+
+| Clients' frames | Servers' frames or polls | Calm p50, p99 | Backlog p50, max | Thousand packets/s into the channel's leader | Ping |
+|---|---|---|---|---|---|
+| A round trip apart (before) | As before | 108, 218 | 340, 807 | 46 | 4–6 |
+| A round trip apart | Polls 3 ms apart | 107, 207 | 235, 756 | 44 | 4–5 |
+| 20 ms apart | As before, twice | 89, 158; 100, 200 | 92, 272; 144, 378 | 36 | 4 |
+| 20 ms apart | Polls 3 ms apart | 83, 149 | 177, 473 | 34 | 3 |
+| 20 ms apart | Polls 5 ms apart | 120, 220 | 137, 356 | 33 | 3 |
+| 20 ms apart | **Frames 3 ms apart** | 96, 164 | 139, 330 | 25 | 2 |
+| 20 ms apart | Frames 5 ms apart | 114, 196 | 133, 385 | 23 | 2 |
+
+A fixed 20 ms would slow every caller that waits for its reply. So the server asks for spacing, and only when many clients are
+active; a client grants at most five round trips. A rule like Nagle's was rejected, because the client cannot count the replies
+that a connection owes it across resends. A controller on the frame rate would have reacted seconds after a failover.
+
+Turns of 32 values instead of 8 took the other servers from 27,000 to 23,000 incoming packets a second, in different runs.
+
+## Wrong guesses
+
+- **Pacing and spacing were suspected of causing the calm latency.** Without them it is higher: no client spacing gave a p50 of 155 ms
+  against 131, and polls 0.3 ms apart 185 against 137. A ping took 8 ms under that load, so nine round trips explain most of it.
+- **The tunnel of the channel's leader was suspected.** Its ping was no slower than the others'. The loop was the limit.
+- **More loops**, to isolate the channel. With 8 the job fell behind without any fault, and with 6 the ping rose to 10–17 ms.
+- **TCP's congestion control.** CUBIC instead of BBR gave a p50 of 165–187 ms against 137.
+- **Earlier refills of demand**, at a tenth of the capacity instead of a quarter: the backlog lasted a second longer.
+
+## Not built
+
+- **Compiling the channel's leader code in advance.** A server that has never led a channel compiles for 2 to 3 s on two cores,
+  which adds about 250 ms of backlog. A warm-up would need real traffic through sockets at each start.
+- **A rate limit for catching up.** A restarted server receives 150 to 230 MB in its first second, which added 100 to 500 ms of backlog.
