@@ -87,13 +87,78 @@ Commit 2c90a30 sends hot transactions to one fixed shard, so that they all share
 
 It is the best design for Zipf transfers on a slow network, and gains little for the main job. It puts a large share of the
 evaluation on one event loop, which virtual time does not charge for, and makes transactions depend on a shard that holds none of
-their keys. It was removed, and came back for contended keys only; see `slow-networks.md`.
+their keys. It was removed, and came back for contended keys only; see `slow-networks.md` and [below](#collapse-under-a-backlog).
 
-## Remaining limit
+## Limit of lock sharing
 
 A key that many *different* coordinators need serves one of them per round trip, and a batch waits whenever its coordinator's own
 key is locked. In overload the Zipf pattern at 5 ms still completed about 30,000/s, and at 10 ms about 15,000/s, so throughput
 levels off; it does not keep rising with the queue.
+
+## Collapse under a backlog
+
+Once behind, the job stayed at 21,000 to 23,000/s on one machine with half-idle loops. The simulator reproduced it with a limit on the
+transactions in flight, and a dump of the key queues showed the causes. Each figure is from one run with seed 1. "Late" counts
+transactions over 1 s.
+
+| Scenario | Before | After |
+|---|---|---|
+| 15 ms commits, 64 shards, 400 clients, 12,000 in flight, 30,000/s, power loss of the channel's leader | 28,473 late in 7 s; the backlog grows; maximum 7.1 s | None late; maximum 667 ms |
+| The same with 20 ms and 20 shards | 12,416 late in 9 s; maximum 5.2 s | None late; maximum 845 ms |
+| 25 ms, 12 shards, 16 clients, 12,000 in flight, 60,000/s | Completes about 42,000/s for 3 s | Holds; p99 275–326 ms |
+| 15 ms, 30 servers, 120 shards, 2,400 clients, 100,000/s from a cold start | The simulator exhausted its heap of 3 GiB | Holds; p99 221–259 ms. 11.5% are redirected in these first 3 s |
+| Zipf transfers, 10 ms, 4,096 in flight | 9,000–13,000/s | 56,000–58,000/s, half of them on shard 0 |
+
+### Causes, and what each change gains
+
+1. **Clients disagreed on the common coordinator.** It was the shard of the busiest key, and the busiest driver and depot have
+   similar loads. Two coordinators then took turns on every hot key. With shard 0 alone as the change, the third scenario held
+   60,000/s, with a p99 of 680 to 930 ms.
+2. **A misrouted transaction stayed misrouted.** Each cost its hot key a whole lock, and delayed the others with their own locks held.
+   Redirecting took the 20 ms ramp from 791–2,844 late transactions to none. Zipf transfers at 15 ms and 30,000/s drain with it, and
+   without it their backlog grows by 20,000/s.
+3. **The first report decided.** The first attempts of a burst queue before their key is contended. With 64 shards they took turns for
+   2.5 s. Taking the loads from every report, including the answers to queries, took that run from 5,638 late transactions to 1.
+4. **Local waiters split the common coordinator's batches,** so chains of waits grew with the number of transactions. Sharing a
+   timestamp for a round trip gains nothing at 30,000/s and 20 ms or for Zipf transfers. At 25 ms, from a cold start to 100,000/s, it took
+   p99 from 622–1,076 ms to 419–746 ms, and the late transactions from 632 to 10.
+5. **Contention was judged by the commit latency,** which omits the time that messages wait for a busy loop. It now uses the measured
+   duration of locks, with a threshold about 3 times lower. Virtual time cannot show the first part. A threshold 2.5 times lower, with
+   half the minimum load, took the late transactions of a 25 ms ramp from 1,709 to 59, before redirection existed.
+
+Redirection created a new fault. With uniform transfers at 200,000/s and 25 ms every key was contended, and 46% of the transactions went
+to shard 0, whose one loop could not have run them. Allowing 2,048 contended keys in the cluster gives 2.2%, and 8,192 gives 6.9%.
+The dispatch pattern is the same with either. It sends 4% to 13% of its transactions to shard 0.
+
+### Tried and removed
+
+| Option | Result |
+|---|---|
+| For unknown keys, prefer the name prefix that most busy keys have | With redirection, p99 405–776 ms without it and 419–746 ms with it |
+| Report loads from 6 instead of 12 | Worse with 400 clients: 2,597 late against 791 |
+| Two redirects instead of one | p99 278–459 ms against 288–516 ms |
+| Keep a timestamp open for 5 commits | No better than until the first execution |
+
+Shared timestamps were expected to be the main fix, and alone they gained nothing in the closed loop. The suspicion that a blocked attempt
+should give up its other locks was not tested: waits stopped cascading once the routing was right. Resend timers played no part.
+
+Zipf transfers on real processes gave 6,100–25,700/s before and 12,800–38,600/s after, in three alternating runs on six shared cores. The
+later build had other changes too, and the noise allows no conclusion.
+
+## Cost of a transaction
+
+The channel's shard handles `Propose`, `Grant` and `Apply` for every task, and its loop saturated first. Its profile was mostly cache misses
+in hash maps. Claim ids also collided, because fastutil's mixing function ends with the same shift that `HashMap` applies, which undoes it.
+
+| Change | Gain |
+|---|---|
+| A lock has a linked list of holders, a claim keeps its keys, an outbox is one linked list | Transaction bookkeeping fell from 35.5% to 30.2% of a simulated run's CPU |
+| `IdTable` for claims, attempts and deliveries; adjacent hash codes for deliveries | From 25.5% to 23.6% in another run, plus about 2% in `IdTable` itself. That run has no deliveries |
+| Both, in a test program with one channel leader and 10,000 held deliveries; 3 runs | Per task: link messages 3.2–4.0 µs to 1.5–2.5; client requests 1.3–1.8 to 0.7–1.3; a follower 3.9–5.0 to 1.9–3.1 |
+| An entry without outputs stays open | 23% fewer Raft entries at 30,000/s and 25% fewer at 5,000/s, with 64 shards and 1 ms commits |
+
+The loop of a hub's shard has a flat profile. Evaluation is about a fifth of it, transaction bookkeeping a third, and codecs a fifth.
+No single part is worth more than a few percent, so no change was made for the hub alone.
 
 ## Wrong guesses and bugs
 
@@ -114,6 +179,9 @@ lock (seed 28), ignored or stale writes of attempts that share a lock (seed 2), 
 
 An uncontended transaction still takes three commits. Sending `Propose` before `Begin` commits would save one, about a fifth of the
 latency. It needs proposals outside the numbered link, attempt ids that include the term, and removal of a dead leader's orphans.
+A second look found three more costs. A `Propose` could overtake an `Apply`, so the coordinator would have to remember every remote write
+until it is acknowledged. Proposals would need their own retransmission, or a participant's failover would restart every attempt. And a
+leader that cannot commit could still lock keys on other shards.
 
 ## Channel backlogs in snapshots
 

@@ -58,5 +58,5 @@ and on the shard of the busiest such key instead of a fixed one. It costs up to 
 
 ## Not built
 
-- A blocked attempt keeps its other locks until an older one recalls them, which probably causes the remaining tail.
+- A blocked attempt keeps its other locks until an older one recalls them. The remaining tail had other causes; see `hot-keys.md`.
 - Sending `Propose` before `Begin` commits would save one of a task's nine round trips.
