@@ -42,15 +42,14 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
     if (pattern == TrafficMeter.Pattern.FRAGMENTED && !hasTasks()) {
       pacer.awaitNextPoll(nowNanos);
     }
-    if (spinner.shouldSpin(nowNanos, pattern == TrafficMeter.Pattern.SERIAL) && !hasTasks()) {
+    boolean areCallersWaiting = pattern == TrafficMeter.Pattern.SERIAL || pattern == TrafficMeter.Pattern.BATCHED;
+if (spinner.shouldSpin(nowNanos, areCallersWaiting) && !hasTasks()) {
       Thread.yield();
       // A poll does not block while a task is queued.
       addTask(() -> {});
     }
     int eventCount = super.runIo();
-    if (eventCount > 0) {
-      spinner.countEvent();
-    }
+    
     dueTaskCount = pendingTasks();
     lateTaskDeadlineNanos = System.nanoTime() + LATE_TASK_NANOS;
     return eventCount;

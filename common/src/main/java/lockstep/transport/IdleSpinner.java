@@ -4,44 +4,46 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps an event loop polling while it serves one caller that waits for each result. Waking a
+ * Keeps an event loop polling while it serves few callers that wait for their results. Waking a
  * sleeping thread takes longer than the work of such a request. journal/wake-ups.md has the
  * measurements.
  */
 final class IdleSpinner {
-  private static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+  static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
   /** Short idle periods in a row after which the next one is expected to be short too. */
   private static final int MIN_SHORT_PERIOD_COUNT = 32;
 
   /** Bounds the cores that a process spends on spinning. */
-  private static final Semaphore SPINNERS =
-      new Semaphore(Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 0);
+  private static final int MAX_SPINNER_COUNT = Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 0;
 
-  private long lastEventNanos = System.nanoTime();
+private static final Semaphore SPINNERS = new Semaphore(MAX_SPINNER_COUNT);
+
+  private long idleStartNanos = System.nanoTime();
   private int shortPeriodCount;
   private boolean hasEvent;
+private boolean wasPeriodShort;
   private boolean isSpinning;
   private boolean isClosed;
 
-  void countEvent() {
-    hasEvent = true;
-  }
+  static boolean isAnyLoopSpinning() { return SPINNERS.availablePermits() < MAX_SPINNER_COUNT; }
+
+/** Reports the start of some work, which ends the idle period. */
+void countEvent() { if (!hasEvent) { hasEvent = true; wasPeriodShort = System.nanoTime() - idleStartNanos <= MAX_SPIN_NANOS; } }
 
   /** Returns whether the next poll must not block. */
-  boolean shouldSpin(long nowNanos, boolean isTrafficSerial) {
+  boolean shouldSpin(long nowNanos, boolean areCallersWaiting) {
     if (hasEvent) {
       hasEvent = false;
       shortPeriodCount =
-          nowNanos - lastEventNanos <= MAX_SPIN_NANOS
-              ? Math.min(shortPeriodCount + 1, 4 * MIN_SHORT_PERIOD_COUNT)
+          wasPeriodShort ? Math.min(shortPeriodCount + 1, 4 * MIN_SHORT_PERIOD_COUNT)
               : shortPeriodCount / 2;
-      lastEventNanos = nowNanos;
+      idleStartNanos = nowNanos;
     }
     if (isClosed
-        || !isTrafficSerial
+        || !areCallersWaiting
         || shortPeriodCount < MIN_SHORT_PERIOD_COUNT
-        || nowNanos - lastEventNanos > MAX_SPIN_NANOS) {
+        || nowNanos - idleStartNanos > MAX_SPIN_NANOS) {
       stopSpinning();
     } else if (!isSpinning) {
       isSpinning = SPINNERS.tryAcquire();

@@ -182,7 +182,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf input = (ByteBuf) message;
+    loop.countEvent();
+ByteBuf input = (ByteBuf) message;
     try {
       if (!isOpened) {
         close("data arrived before the TLS handshake was complete");

@@ -122,13 +122,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return frameBuffer;
   }
 
-  void reportFailure(Throwable failure) {
+  void countEvent() { executor.spinner.countEvent(); }
+
+void reportFailure(Throwable failure) {
     failureHandler.accept(failure);
   }
 
   /** Runs {@code task} now, and passes whatever it throws to the failure handler. */
   void runTask(Runnable task) {
-    executor.spinner.countEvent();
+    countEvent();
     try {
       task.run();
     } catch (Throwable failure) {

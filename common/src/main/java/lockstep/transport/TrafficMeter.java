@@ -12,8 +12,9 @@ final class TrafficMeter {
     SERIAL,
     /** Many small frames, which longer cycles would merge. */
     FRAGMENTED,
-    OTHER
-  }
+/** Many messages in large frames, as from a few callers with many operations in flight. */
+BATCHED,
+OTHER }
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -60,8 +61,7 @@ final class TrafficMeter {
   private Pattern classifyWindow(long windowNanos) {
     if (messageCount * WINDOW_NANOS >= BUSY_MESSAGES_PER_WINDOW * windowNanos) {
       return messageCount < FULL_FRAME_MESSAGE_COUNT * frameCount
-          ? Pattern.FRAGMENTED
-          : Pattern.OTHER;
+          ? Pattern.FRAGMENTED : Pattern.BATCHED;
     }
     // Heartbeats add a few messages to the frames of a serial caller.
     boolean areFramesSingle = messageCount <= frameCount + Math.max(frameCount / 4, 16);

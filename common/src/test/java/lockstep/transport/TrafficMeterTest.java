@@ -17,7 +17,7 @@ class TrafficMeterTest {
     "3, 120, 2, OTHER",
     "3, 500, 1, FRAGMENTED",
     "3, 50, 31, FRAGMENTED",
-    "3, 50, 32, OTHER"
+    "3, 50, 32, BATCHED"
   })
   void classifiesTheFramesOfOneWindow(
       int connectionCount, int frameCount, int messagesPerFrame, TrafficMeter.Pattern expected) {

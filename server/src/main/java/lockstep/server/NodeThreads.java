@@ -1,4 +1,6 @@
 package lockstep.server;
+import lockstep.transport.SpinningTaskQueue;
+import java.util.concurrent.BlockingQueue;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,8 +37,8 @@ final class NodeThreads {
     for (int index = 0; index < shardLoopCount; index++) {
       addLoop("loop-" + index);
     }
-    walExecutor = addPool("wal", 1);
-    backgroundExecutor = addPool("background", BACKGROUND_THREAD_COUNT);
+    walExecutor = addPool("wal", 1, new SpinningTaskQueue());
+    backgroundExecutor = addPool("background", BACKGROUND_THREAD_COUNT, new LinkedBlockingQueue<>());
   }
 
   private void addLoop(String name) {
@@ -48,7 +50,7 @@ final class NodeThreads {
             failureHandler));
   }
 
-  private Executor addPool(String name, int threadCount) {
+  private Executor addPool(String name, int threadCount, BlockingQueue<Runnable> queue) {
     ThreadFactory threadFactory =
         task -> {
           Thread thread =
@@ -62,9 +64,7 @@ final class NodeThreads {
             threadCount,
             threadCount,
             0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            threadFactory,
+            TimeUnit.SECONDS, queue, threadFactory,
             new ThreadPoolExecutor.DiscardPolicy());
     pools.add(pool);
     return pool;
