@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in one shard, whether or not it has a replica. It creates and deletes the replica
- * as the committed membership demands, and knows how much of the write-ahead log the shard needs.
+ * as the committed membership demands.
  * Confined to the shard's event loop, except for {@link #getUsage}.
  */
 public final class ShardHost {
@@ -40,14 +40,12 @@ public final class ShardHost {
   private final ReplicaContext context;
   private final PeerDirectory directory;
   private final SnapshotSender snapshotSender;
-  private final StateSizeEstimate size = new StateSizeEstimate();
+  private final UsageTracker usage = new UsageTracker();
 
   private @Nullable Replica replica;
   private @Nullable Identity identity;
   private long identityPosition;
-  private long pinnedPosition;
-  private long logBytes;
-  private long inputCount;
+  
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
   private boolean hasStaleSnapshot;
@@ -57,7 +55,7 @@ public final class ShardHost {
   /** While true there is no replica, and the log of the previous one stays pinned. */
   private boolean isStartingEpoch;
 
-  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, false, false);
+  
 
   public ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -72,7 +70,7 @@ public final class ShardHost {
 
   /** Returns the usage at the last tick. Thread-safe. */
   public ShardUsage getUsage() {
-    return usage;
+    return usage.getUsage();
   }
 
   /** Resumes the replica on disk, or creates the shard's first one if this node is a founder. */
@@ -99,13 +97,13 @@ public final class ShardHost {
   }
 
   long getInputCount() {
-    return inputCount;
+    return usage.getInputCount();
   }
 
   public void handleClientMessage(ClientEndpoint client, ShardMessage message) {
     Leadership leadership = getLeadership();
     if (leadership != null) {
-      inputCount++;
+      usage.countInput();
       leadership.handleClientMessage(client, message);
     } else {
       context.sendToClient(client, new ServerMessage.NotLeader(getRoute().toShardRoute()));
@@ -124,7 +122,7 @@ public final class ShardHost {
     } else if (message instanceof ReplicaMessage.Link link) {
       Leadership leadership = replica.getLeadership();
       if (leadership != null) {
-        inputCount++;
+        usage.countInput();
         leadership.handleLinkMessage(link.sourceShard(), link.message());
       }
     } else if (message instanceof ReplicaMessage.SnapshotRequest request) {
@@ -286,11 +284,11 @@ public final class ShardHost {
   }
 
   void countLogBytes(int bytes) {
-    logBytes += bytes;
+    usage.countLogBytes(bytes);
   }
 
   void finishCheckpoint() {
-    logBytes = 0;
+    usage.handleCheckpoint();
     if (identity != null) {
       saveIdentity(identity);
     }
@@ -393,30 +391,9 @@ public final class ShardHost {
     }
   }
 
-  /** The pin moves only to durable records, so nothing is deleted before its successor is safe. */
   private void publishUsage() {
-    long syncedPosition = context.getServices().wal().getSyncedPosition();
-    long entryPosition = replica == null ? Long.MAX_VALUE : replica.getFirstNeededPosition();
-    if (identity == null) {
-      pinnedPosition = syncedPosition;
-    } else if (identityPosition < syncedPosition
-        && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
-      pinnedPosition = Math.min(identityPosition, entryPosition);
-    }
-    size.handleTick(
-        this::findMachine, logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
-    usage =
-        new ShardUsage(
-            pinnedPosition,
-            replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
-            size.getStateBytes(),
-            size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
-            logBytes,
-            inputCount,
-            (identity != null && identityPosition >= syncedPosition)
-                || (replica != null && replica.getCheckpointer().isBusy()),
-            replica == null
-                ? getRoute().membership().findMemberOnNode(directory.getOwnNodeId()) == null
-                : replica.isServing());
+    usage.publishUsage(replica, identity == null ? UsageTracker.NO_IDENTITY : identityPosition,
+        context.getServices().wal().getSyncedPosition(),
+        replica == null ? getRoute().membership().findMemberOnNode(directory.getOwnNodeId()) == null : replica.isServing());
   }
 }

@@ -29,10 +29,10 @@ final class StateSizeEstimate {
   }
 
   /** {@code logBytes} is the size of the entries applied since its last snapshot. */
-  void handleTick(Supplier<@Nullable StateMachine> machineSource, long logBytes) {
+  void handleTick(@Nullable Replica replica, long logBytes) {
     if (tickCount++ % TICKS_PER_ESTIMATE == 0
         || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
-      StateMachine machine = machineSource.get();
+      StateMachine machine = replica == null ? null : replica.acquireMachine();
       ShardStatistics statistics = machine == null ? null : machine.getStatistics();
       stateBytes = statistics == null ? 0 : statistics.stateBytes();
       heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();

@@ -1,0 +1,63 @@
+package lockstep.replica;
+
+import lockstep.shard.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes how much of the write-ahead log, the heap and the event loop one shard uses on this node.
+ * Confined to the shard's loop, except for {@link #getUsage}.
+ */
+final class UsageTracker {
+  /** Passed as {@code identityPosition} if the shard has no vote or tombstone in the log. */
+  static final long NO_IDENTITY = -1;
+
+  private final StateSizeEstimate size = new StateSizeEstimate();
+  private long pinnedPosition;
+  private long logBytes;
+  private long inputCount;
+  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, false, false);
+
+  ShardUsage getUsage() {
+    return usage;
+  }
+
+  long getInputCount() {
+    return inputCount;
+  }
+
+  void countInput() {
+    inputCount++;
+  }
+
+  void countLogBytes(int bytes) {
+    logBytes += bytes;
+  }
+
+  void handleCheckpoint() {
+    logBytes = 0;
+  }
+
+  /** The pin moves only to durable records, so nothing is deleted before its successor is safe. */
+  void publishUsage(
+      @Nullable Replica replica, long identityPosition, long syncedPosition, boolean isServing) {
+    long entryPosition = replica == null ? Long.MAX_VALUE : replica.getFirstNeededPosition();
+    if (identityPosition == NO_IDENTITY) {
+      pinnedPosition = syncedPosition;
+    } else if (identityPosition < syncedPosition
+        && (entryPosition < syncedPosition || entryPosition == Long.MAX_VALUE)) {
+      pinnedPosition = Math.min(identityPosition, entryPosition);
+    }
+    size.handleTick(replica, logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
+    usage =
+        new ShardUsage(
+            pinnedPosition,
+            replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
+            size.getStateBytes(),
+            size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
+            logBytes,
+            inputCount,
+            identityPosition >= syncedPosition
+                || (replica != null && replica.getCheckpointer().isBusy()),
+            isServing);
+  }
+}
