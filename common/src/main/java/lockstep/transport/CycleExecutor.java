@@ -42,14 +42,15 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
     if (pattern == TrafficMeter.Pattern.FRAGMENTED && !hasTasks()) {
       pacer.awaitNextPoll(nowNanos);
     }
-    boolean areCallersWaiting = pattern == TrafficMeter.Pattern.SERIAL || pattern == TrafficMeter.Pattern.BATCHED;
-if (spinner.shouldSpin(nowNanos, areCallersWaiting) && !hasTasks()) {
+    boolean areCallersWaiting =
+        pattern == TrafficMeter.Pattern.SERIAL || pattern == TrafficMeter.Pattern.BATCHED;
+    if (spinner.shouldSpin(nowNanos, areCallersWaiting) && !hasTasks()) {
       Thread.yield();
       // A poll does not block while a task is queued.
       addTask(() -> {});
     }
     int eventCount = super.runIo();
-    
+
     dueTaskCount = pendingTasks();
     lateTaskDeadlineNanos = System.nanoTime() + LATE_TASK_NANOS;
     return eventCount;

@@ -15,28 +15,37 @@ final class IdleSpinner {
   private static final int MIN_SHORT_PERIOD_COUNT = 32;
 
   /** Bounds the cores that a process spends on spinning. */
-  private static final int MAX_SPINNER_COUNT = Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 0;
+  private static final int MAX_SPINNER_COUNT =
+      Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 0;
 
-private static final Semaphore SPINNERS = new Semaphore(MAX_SPINNER_COUNT);
+  private static final Semaphore SPINNERS = new Semaphore(MAX_SPINNER_COUNT);
 
   private long idleStartNanos = System.nanoTime();
   private int shortPeriodCount;
   private boolean hasEvent;
-private boolean wasPeriodShort;
+  private boolean wasPeriodShort;
   private boolean isSpinning;
   private boolean isClosed;
 
-  static boolean isAnyLoopSpinning() { return SPINNERS.availablePermits() < MAX_SPINNER_COUNT; }
+  static boolean isAnyLoopSpinning() {
+    return SPINNERS.availablePermits() < MAX_SPINNER_COUNT;
+  }
 
-/** Reports the start of some work, which ends the idle period. */
-void countEvent() { if (!hasEvent) { hasEvent = true; wasPeriodShort = System.nanoTime() - idleStartNanos <= MAX_SPIN_NANOS; } }
+  /** Reports the start of some work, which ends the idle period. */
+  void countEvent() {
+    if (!hasEvent) {
+      hasEvent = true;
+      wasPeriodShort = System.nanoTime() - idleStartNanos <= MAX_SPIN_NANOS;
+    }
+  }
 
   /** Returns whether the next poll must not block. */
   boolean shouldSpin(long nowNanos, boolean areCallersWaiting) {
     if (hasEvent) {
       hasEvent = false;
       shortPeriodCount =
-          wasPeriodShort ? Math.min(shortPeriodCount + 1, 4 * MIN_SHORT_PERIOD_COUNT)
+          wasPeriodShort
+              ? Math.min(shortPeriodCount + 1, 4 * MIN_SHORT_PERIOD_COUNT)
               : shortPeriodCount / 2;
       idleStartNanos = nowNanos;
     }

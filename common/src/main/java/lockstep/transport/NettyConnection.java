@@ -183,7 +183,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     loop.countEvent();
-ByteBuf input = (ByteBuf) message;
+    ByteBuf input = (ByteBuf) message;
     try {
       if (!isOpened) {
         close("data arrived before the TLS handshake was complete");

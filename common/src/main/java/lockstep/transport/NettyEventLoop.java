@@ -122,9 +122,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return frameBuffer;
   }
 
-  void countEvent() { executor.spinner.countEvent(); }
+  void countEvent() {
+    executor.spinner.countEvent();
+  }
 
-void reportFailure(Throwable failure) {
+  void reportFailure(Throwable failure) {
     failureHandler.accept(failure);
   }
 

@@ -12,9 +12,10 @@ final class TrafficMeter {
     SERIAL,
     /** Many small frames, which longer cycles would merge. */
     FRAGMENTED,
-/** Many messages in large frames, as from a few callers with many operations in flight. */
-BATCHED,
-OTHER }
+    /** Many messages in large frames, as from a few callers with many operations in flight. */
+    BATCHED,
+    OTHER
+  }
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -61,7 +62,8 @@ OTHER }
   private Pattern classifyWindow(long windowNanos) {
     if (messageCount * WINDOW_NANOS >= BUSY_MESSAGES_PER_WINDOW * windowNanos) {
       return messageCount < FULL_FRAME_MESSAGE_COUNT * frameCount
-          ? Pattern.FRAGMENTED : Pattern.BATCHED;
+          ? Pattern.FRAGMENTED
+          : Pattern.BATCHED;
     }
     // Heartbeats add a few messages to the frames of a serial caller.
     boolean areFramesSingle = messageCount <= frameCount + Math.max(frameCount / 4, 16);

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in one shard, whether or not it has a replica. It creates and deletes the replica
- * as the committed membership demands.
- * Confined to the shard's event loop, except for {@link #getUsage}.
+ * as the committed membership demands. Confined to the shard's event loop, except for {@link
+ * #getUsage}.
  */
 public final class ShardHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
@@ -45,7 +45,6 @@ public final class ShardHost {
   private @Nullable Replica replica;
   private @Nullable Identity identity;
   private long identityPosition;
-  
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
   private boolean hasStaleSnapshot;
@@ -54,8 +53,6 @@ public final class ShardHost {
 
   /** While true there is no replica, and the log of the previous one stays pinned. */
   private boolean isStartingEpoch;
-
-  
 
   public ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -392,8 +389,12 @@ public final class ShardHost {
   }
 
   private void publishUsage() {
-    usage.publishUsage(replica, identity == null ? UsageTracker.NO_IDENTITY : identityPosition,
+    usage.publishUsage(
+        replica,
+        identity == null ? UsageTracker.NO_IDENTITY : identityPosition,
         context.getServices().wal().getSyncedPosition(),
-        replica == null ? getRoute().membership().findMemberOnNode(directory.getOwnNodeId()) == null : replica.isServing());
+        replica == null
+            ? getRoute().membership().findMemberOnNode(directory.getOwnNodeId()) == null
+            : replica.isServing());
   }
 }

@@ -1,6 +1,5 @@
 package lockstep.replica;
 
-import java.util.function.Supplier;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import org.jspecify.annotations.Nullable;

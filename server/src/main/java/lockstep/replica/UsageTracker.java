@@ -1,11 +1,10 @@
 package lockstep.replica;
 
-import lockstep.shard.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes how much of the write-ahead log, the heap and the event loop one shard uses on this node.
- * Confined to the shard's loop, except for {@link #getUsage}.
+ * Computes how much of the write-ahead log, the heap and the event loop one shard uses on this
+ * node. Confined to the shard's loop, except for {@link #getUsage}.
  */
 final class UsageTracker {
   /** Passed as {@code identityPosition} if the shard has no vote or tombstone in the log. */

@@ -1,10 +1,9 @@
 package lockstep.server;
-import lockstep.transport.SpinningTaskQueue;
-import java.util.concurrent.BlockingQueue;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import lockstep.sandbox.SandboxLimits;
 import lockstep.transport.EventLoop;
 import lockstep.transport.NettyEventLoop;
+import lockstep.transport.SpinningTaskQueue;
 
 /**
  * The daemon threads of one run of a node. None is ever interrupted, which would close its files.
@@ -38,7 +38,8 @@ final class NodeThreads {
       addLoop("loop-" + index);
     }
     walExecutor = addPool("wal", 1, new SpinningTaskQueue());
-    backgroundExecutor = addPool("background", BACKGROUND_THREAD_COUNT, new LinkedBlockingQueue<>());
+    backgroundExecutor =
+        addPool("background", BACKGROUND_THREAD_COUNT, new LinkedBlockingQueue<>());
   }
 
   private void addLoop(String name) {
@@ -64,7 +65,9 @@ final class NodeThreads {
             threadCount,
             threadCount,
             0,
-            TimeUnit.SECONDS, queue, threadFactory,
+            TimeUnit.SECONDS,
+            queue,
+            threadFactory,
             new ThreadPoolExecutor.DiscardPolicy());
     pools.add(pool);
     return pool;
