@@ -107,7 +107,7 @@ transactions over 1 s.
 | The same with 20 ms and 20 shards | 12,416 late in 9 s; maximum 5.2 s | None late; maximum 845 ms |
 | 25 ms, 12 shards, 16 clients, 12,000 in flight, 60,000/s | Completes about 42,000/s for 3 s | Holds; p99 275–326 ms |
 | 15 ms, 30 servers, 120 shards, 2,400 clients, 100,000/s from a cold start | The simulator exhausted its heap of 3 GiB | Holds; p99 221–259 ms. 11.5% are redirected in these first 3 s |
-| Zipf transfers, 10 ms, 4,096 in flight | 9,000–13,000/s | 56,000–58,000/s, half of them on shard 0 |
+| Zipf transfers, 10 ms, 4,096 in flight | 9,000–13,000/s | 56,000–58,000/s after the first second, half of them on shard 0 |
 
 ### Causes, and what each change gains
 
@@ -115,10 +115,10 @@ transactions over 1 s.
    similar loads. Two coordinators then took turns on every hot key. With shard 0 alone as the change, the third scenario held
    60,000/s, with a p99 of 680 to 930 ms.
 2. **A misrouted transaction stayed misrouted.** Each cost its hot key a whole lock, and delayed the others with their own locks held.
-   Redirecting took the 20 ms ramp from 791–2,844 late transactions to none. Zipf transfers at 15 ms and 30,000/s drain with it, and
+   Redirecting took the 20 ms ramp from 791 late transactions to none. Zipf transfers at 15 ms and 30,000/s drain with it, and
    without it their backlog grows by 20,000/s.
 3. **The first report decided.** The first attempts of a burst queue before their key is contended. With 64 shards they took turns for
-   2.5 s. Taking the loads from every report, including the answers to queries, took that run from 5,638 late transactions to 1.
+   2.5 s. Taking the loads from every report, including the answers to queries, took the first 2 s from 5,452 late transactions to 1.
 4. **Local waiters split the common coordinator's batches,** so chains of waits grew with the number of transactions. Sharing a
    timestamp for a round trip gains nothing at 30,000/s and 20 ms or for Zipf transfers. At 25 ms, from a cold start to 100,000/s, it took
    p99 from 622–1,076 ms to 419–746 ms, and the late transactions from 632 to 10.
