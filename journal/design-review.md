@@ -103,7 +103,7 @@ literal. There is no unused option, and no history in docs or comments.
 
 | Area | Finding |
 |---|---|
-| `ShardHost` | It still both forwards inputs and creates and deletes the replica |
+| `ShardHost` | Its accounting moved to `UsageTracker`. It still both forwards inputs and creates and deletes the replica |
 | `AtomHandle`, `RefHandle` | Their behaviour is in `ReferenceHandle`. Both still declare two fields, their getters and the three methods of `Object`: `RefHandle` must extend `Ref`, an atom must not, and an interface can supply neither |
 | The varint loop | It is in both `ValueOutput` and `WireWriter`, on the request path |
 | A transaction without keys | It avoids a shard whose leader is down, but the first one can wait at a shard whose live leader has resigned |

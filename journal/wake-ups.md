@@ -96,6 +96,8 @@ another, at 30,000/s. A miss to memory took 190 to 225 ns, moving a cache line b
 The cost per task is mostly cost per cycle: 7.2 server cores carried 20,000/s, and 7.7 carried 30,000/s. One loop per server
 needed 194 µs per task, and three needed 358 µs.
 
+`tail-latency.md` has the third round.
+
 ## Not yet tried
 
 - Moving shards between loops. The loop that hosts a busy channel saturates on every replica while the others are 60% busy.

@@ -1,0 +1,75 @@
+# The tail of the dispatch job on one machine
+
+## Problem
+
+At 30,000 tasks/s on three default servers, p99 ranged from 53 to 301 ms against a target of 25 ms, and a run that fell behind
+once stayed at 21,000 to 24,000/s. `hot-keys.md` has the lock protocol's share of that.
+
+## Method
+
+`bench dispatch --rate 30000 --warmup-s 25 --duration-s 10` at full size on a 32-core virtual machine, with temporary counters for
+commit, sync and cycle times. One run per row. *Wait* is the time that the virtual CPUs waited for the host, which also includes its
+page faults; rows with a wait of over a minute say little. Each group of rows had a machine of its own.
+
+| Group | Servers | Wait, s | p50, p99 in ms | Server µs per task | Young pauses, ms |
+|---|---|---|---|---|---|
+| 1 | The old defaults | 122 | 28.5, 285 | 338 | 9–38, every second |
+| | 4 GiB pre-touched, huge pages, 2 GiB young (G) | 37 | 13.4, 36 | 349 | 12–27, every 3.5 s |
+| | ZGC, 5 GiB pre-touched | 4 | 14.0, 43 | 380 | |
+| | G, with no pacing and no frame spacing | 1 | 10.5, 40 | 379 | 13–30 |
+| | G, with 6 loops instead of 4 | 6 | 14.4, 35 | 413 | 11–21 |
+| | G, with 12 shards | 2 | 12.9, 418 (a backlog from the warm-up) | 325 | 11–23 |
+| 2 | Four variants, with idle handler threads ending after 2 s | 1 to 44 | 48–258, 885–1,024 | 275–308 | |
+| 3 | `HandlerPool`, `EntryApplier`; the old JVM options, no pacing | 1 | 11.5, 39 | 403 | 10–18 |
+| | The new JVM options with a goal of 30 ms, and `prefetchw` | 1 | 11.0, 28 | 381 | 9–12, every 2 to 4 s |
+| | The same with no pacing, at 50,000/s | 0 | Drains a backlog at 52,500/s | 175 | 19–36 |
+| | Tenuring threshold 0, workers on ZGC, no pacing | 57 | 17.4, 66 | 359 | 16–50 |
+| | Two more variants | Over 1,300 | Overloaded | | |
+| 4 | The new JVM options | 2 | 12.4, 92 | 393 | 17–51 |
+| | With `prefetchw` | 4 | 10.9, 27 | 382 | 10–21 |
+| | With `prefetchw`, and 1 GiB young in the workers | 3 | 11.5, 112 | 378 | 9–52 |
+| | Without huge pages | 83 | 27.5, 83 | 330 | 12–27 |
+
+## Findings
+
+**Starting threads on the event loop.** A consumer used a cached thread pool, so the client's loop started a thread for each delivery
+that found none idle. That delayed the replies that the running handlers waited for, so the next delivery needed a thread too. It was
+found by accident: idle threads were made to end after 2 s, because thousands of them lengthen collections and futex hash chains (18% of a
+worker's CPU time was in `futex_wake`). Every run then stalled for a second every 4 s, with single loop cycles of 430 to 816 ms. With the
+timeout of 60 s the same feedback follows any pause after a calm minute. `HandlerPool` starts threads on a thread of its own, and
+the timeout is 60 s again.
+
+**Heap resizing.** G1 could not meet a pause goal of 15 ms, so it kept the young generation at its minimum of 5%, collected every second,
+and grew the heap to 10 to 13 GiB for 1.2 GiB of data. Each expansion moved the young generation to memory that had never been touched.
+A pause is mostly the requests in flight and the cards of new records, so it is no longer with 2 GiB than with 400 MiB. The defaults now
+start with a large heap, never shrink it, and cap the young generation. Pre-touching would also remove the occasional pause of 30 to 50 ms,
+probably a promotion into untouched memory, but makes the whole heap resident at the start, and pre-touches an expansion inside a pause.
+
+**Applying on followers** was 11% of server CPU, and 11 to 18% of the loop that leads a busy channel. `EntryApplier` moves it to the
+background pool. The total CPU time is the same. Its gain was not measured apart from `HandlerPool`.
+
+**`-XX:AllocatePrefetchInstr=3`** (`prefetchw`) is in the two best rows, but also in one of the worst, and did nothing for the hot counter
+(424,000 and 637,000/s, against 493,000 and 666,000). It was not adopted.
+
+## Spinning with many operations in flight
+
+The hot counter was 20% faster in runs whose followers happened to spin. With 1,024 in flight the operations move in about four batches,
+and each stage sleeps between them. Loops with large frames now spin too, the WAL thread spins beside a spinning loop, and only
+idle time, not work, counts toward the limit of 1 ms.
+
+| Run | Before | After |
+|---|---|---|
+| Hot counter, per second, two pairs | 318,000; 363,000 | 305,000; 560,000 |
+| The same on a busy host | 290,000; 267,000; 319,000 | 341,000; 450,000; 355,000 |
+| Zipf keys, per second | 404,000 | 433,000 |
+| One update at a time, median (the WAL thread alone) | 0.52 ms; 0.61 ms on the busy host | 0.46 ms; 0.55 ms |
+
+It costs 1 to 2.5 more cores over the three servers while such a load lasts.
+
+## Not built
+
+- Writing the WAL on the spinning loop would save the same wake-up without another core, but a stalled disk would then stall the loop
+  that has to hand its shards over.
+- Reusing the arrays of deleted records would remove an estimated half of the cards that a young collection scans.
+- Skipping heartbeats on a connection that has traffic would save about a tenth of a large cluster's packets, but doubles the silence of a
+  live client, on which taker expiry depends.
