@@ -43,6 +43,10 @@ public final class LeaderPlanner {
   private final IntUnaryOperator loopIndexes;
   private final double totalLoad;
   private final double baseWeight;
+
+  /** The heaviest shard that a cold node may get. Many transactions wait for a heavier one. */
+  private final double maxColdWeight;
+
   private final Map<Integer, NodeLoad> healthyNodes = new HashMap<>();
   private final Set<Integer> downNodeIds = new HashSet<>();
 
@@ -51,6 +55,7 @@ public final class LeaderPlanner {
     this.loopIndexes = loopIndexes;
     totalLoad = loads.stream().mapToDouble(Double::doubleValue).sum();
     baseWeight = Math.max(SIGNIFICANT_LOAD, totalLoad / 4) / loads.size();
+    maxColdWeight = baseWeight + 1.25 * loads.stream().sorted().toList().get(loads.size() / 2);
   }
 
   /**
@@ -141,7 +146,7 @@ public final class LeaderPlanner {
     boolean isTargetWarm =
         totalLoad < SIGNIFICANT_LOAD
             || target.warmth >= 1
-            || target.leaderWeight + weight <= target.warmth * meanWeight;
+            || (weight <= maxColdWeight && target.leaderWeight + weight <= target.warmth * meanWeight);
     return isTargetWarm
         && source.leaderWeight - target.leaderWeight
             > Math.max(TOLERANCE * meanWeight, 1.5 * weight)

@@ -30,6 +30,10 @@ import lockstep.transport.EventLoop;
  */
 final class Balancer {
   private static final int ROUNDS_PER_LOAD_REPORT = 4;
+
+  /** Under a significant load, a hand-over delays transactions for about this many rounds. */
+  private static final int ROUNDS_PER_BUSY_LEADER_CHANGE = 3;
+
   private static final int FAILURE_TIMEOUTS_UNTIL_DOWN = 4;
   private static final double LOAD_SMOOTHING = 0.3;
   private static final int WARM_UP_STEP_COUNT = 4;
@@ -82,9 +86,12 @@ final class Balancer {
         directory.getDescriptor().getCurrentNodes().stream().map(this::assessNode).toList();
     List<Route> routes = services.routes().getRoutes();
     List<Double> currentLoads = Arrays.stream(loads).boxed().toList();
+    boolean canMoveLeader =
+        roundCount % ROUNDS_PER_BUSY_LEADER_CHANGE == 0
+            || Arrays.stream(loads).sum() < LeaderPlanner.SIGNIFICANT_LOAD;
     backgroundExecutor.execute(
         () -> {
-          List<PlacementChange> changes = planChanges(nodes, routes, currentLoads);
+          List<PlacementChange> changes = planChanges(nodes, routes, currentLoads, canMoveLeader);
           loop.execute(
               () -> {
                 isPlanning = false;
@@ -108,7 +115,7 @@ final class Balancer {
   }
 
   private List<PlacementChange> planChanges(
-      List<NodeCondition> nodes, List<Route> routes, List<Double> currentLoads) {
+      List<NodeCondition> nodes, List<Route> routes, List<Double> currentLoads, boolean canMoveLeader) {
     List<Object> input = List.of(nodes, routes);
     if (!input.equals(settledInput)) {
       List<PlacementChange> changes =
@@ -117,6 +124,9 @@ final class Balancer {
         return changes;
       }
       settledInput = input;
+    }
+    if (!canMoveLeader) {
+      return List.of();
     }
     PlacementChange change =
         LeaderPlanner.planChange(

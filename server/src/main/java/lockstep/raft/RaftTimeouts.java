@@ -26,7 +26,7 @@ public record RaftTimeouts(long failureNanos) {
 
   /** Time for which a node must have been healthy before it leads its full share of the load. */
   public long getWarmUpNanos() {
-    return 52 * failureNanos;
+    return 120 * failureNanos;
   }
 
   /** Time for which a leader accepts no commands while the target of a hand-over catches up. */

@@ -184,17 +184,17 @@ final class GroupMaintenance {
    */
   private @Nullable Member findEmergencySuccessor(long nowNanos) {
     long warmUpNanos = context.getServices().timeouts().getWarmUpNanos();
-    Member successor = findSuccessor(peer -> peer.isHealthyFor(warmUpNanos, nowNanos));
-    if (successor == null) {
-      successor = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
+    for (long minNanos : new long[] {warmUpNanos, warmUpNanos / 2, getSettlingNanos()}) {
+      Member successor = findSuccessor(peer -> peer.isHealthyFor(minNanos, nowNanos));
+      if (successor != null) {
+        return successor;
+      }
     }
-    return successor != null
-        ? successor
-        : findSuccessor(
-            peer ->
-                peer.isHealthyFor(0, nowNanos)
-                    && (directory.isStopping()
-                        || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos)));
+    return findSuccessor(
+        peer ->
+            peer.isHealthyFor(0, nowNanos)
+                && (directory.isStopping()
+                    || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos)));
   }
 
   /** Returns the first fit voter that precedes this replica, or any if this node is degraded. */

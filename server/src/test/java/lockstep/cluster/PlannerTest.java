@@ -233,6 +233,21 @@ class PlannerTest {
     assertThat(loads.get(Objects.requireNonNull(planLeaderChange()).shard())).isEqualTo(2000);
   }
 
+  @Test
+  void givesAColdNodeNoHeavyShard() {
+    createCluster(5, 5);
+    moveLeadersOff(1);
+    for (Route route : routes) {
+      loads.set(route.shard(), route.shard() < SHARD_COUNT / 3 ? 8000.0 : 2000.0);
+    }
+    nodes.set(1, new NodeCondition(1, nodes.get(1).zone(), Health.HEALTHY, 0.99));
+    runUntilSettled();
+    assertThat(routes)
+        .filteredOn(route -> route.membership().members().get(0).nodeId() == 1)
+        .isNotEmpty()
+        .allMatch(route -> loads.get(route.shard()) == 2000);
+  }
+
   private void moveLeadersOff(int nodeId) {
     for (Route route : List.copyOf(routes)) {
       List<Member> members = route.membership().members();

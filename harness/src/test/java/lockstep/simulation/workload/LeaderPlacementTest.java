@@ -17,7 +17,7 @@ class LeaderPlacementTest {
 
   @Test
   void onlyIdleShardsReturnToARestartedServer() {
-    nodes.scheduler.runFor(20 * SECOND);
+    nodes.scheduler.runFor(40 * SECOND);
     SimulatedServer preferred = nodes.getLeader(BUSY_SHARD);
     assertThat(nodes.getLeader(IDLE_SHARD)).isEqualTo(preferred);
 
@@ -33,7 +33,7 @@ class LeaderPlacementTest {
 
   @Test
   void busyShardStaysWithASuccessorThatIsNotPreferred() {
-    nodes.scheduler.runFor(20 * SECOND);
+    nodes.scheduler.runFor(40 * SECOND);
     SimulatedServer preferred = nodes.getLeader(BUSY_SHARD);
     preferred.startOutage(false);
     readBusyShard(2 * SECOND);
