@@ -146,7 +146,8 @@ public final class LeaderPlanner {
     boolean isTargetWarm =
         totalLoad < SIGNIFICANT_LOAD
             || target.warmth >= 1
-            || (weight <= maxColdWeight && target.leaderWeight + weight <= target.warmth * meanWeight);
+            || (weight <= maxColdWeight
+                && target.leaderWeight + weight <= target.warmth * meanWeight);
     return isTargetWarm
         && source.leaderWeight - target.leaderWeight
             > Math.max(TOLERANCE * meanWeight, 1.5 * weight)

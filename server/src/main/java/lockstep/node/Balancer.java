@@ -115,7 +115,10 @@ final class Balancer {
   }
 
   private List<PlacementChange> planChanges(
-      List<NodeCondition> nodes, List<Route> routes, List<Double> currentLoads, boolean canMoveLeader) {
+      List<NodeCondition> nodes,
+      List<Route> routes,
+      List<Double> currentLoads,
+      boolean canMoveLeader) {
     List<Object> input = List.of(nodes, routes);
     if (!input.equals(settledInput)) {
       List<PlacementChange> changes =

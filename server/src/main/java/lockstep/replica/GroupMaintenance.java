@@ -165,17 +165,28 @@ final class GroupMaintenance {
       }
       return;
     }
-    Member preferred = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
-    if (preferred == null || isBusy == null || !context.tryStartRebalance()) {
+    if (isBusy == null) {
       return;
     }
     if (isBusy && !isTransferRequested) {
-      // The preferred node may have just started. The planner gives it load gradually instead.
-      LOGGER.info("shard {}: becoming the preferred leader, because the shard is busy", shard);
-      preferLeader(directory.getOwnNodeId());
-    } else {
+      // The preferred node may have just started. The planner gives it load gradually instead, and
+      // must not count this shard as that node's meanwhile.
+      if (hasLivePredecessor() && context.tryStartRebalance()) {
+        LOGGER.info("shard {}: becoming the preferred leader, because the shard is busy", shard);
+        preferLeader(directory.getOwnNodeId());
+      }
+      return;
+    }
+    Member preferred = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
+    if (preferred != null && context.tryStartRebalance()) {
       startTransfer(preferred, "it is the preferred leader");
     }
+  }
+
+  private boolean hasLivePredecessor() {
+    return raft.getMembership().getVoters().stream()
+        .takeWhile(voter -> voter.replicaId() != raft.getReplicaId())
+        .anyMatch(voter -> directory.isAlive(voter.nodeId()));
   }
 
   /**
