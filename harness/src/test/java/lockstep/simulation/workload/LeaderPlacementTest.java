@@ -25,6 +25,10 @@ class LeaderPlacementTest {
     readBusyShard(2 * SECOND);
     SimulatedServer successor = nodes.getLeader(BUSY_SHARD);
     preferred.endOutage();
+    readBusyShard(3 * SECOND);
+    // The planner reads the member order, and resumes 5 s after the restart.
+    assertThat(nodes.getStatus(successor).routes().get(BUSY_SHARD).replicas())
+        .startsWith(successor.getOptions().nodeId());
     readBusyShard(20 * SECOND);
 
     assertThat(nodes.getLeader(BUSY_SHARD)).isEqualTo(successor);
