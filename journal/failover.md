@@ -11,8 +11,8 @@ A temporary patch timed each task's stages in the workers: from its put to its h
 It also logged the servers' commit latencies each second. A sampler logged CPU and run-queue time by thread, packets, steal time and
 a ping. Settings were read from a file, so that one run could compare several. A pause of all workers for 0.5 s made a backlog on demand.
 
-All runs had 30,000 tasks/s, 400 clients and no TLS, and passed their audit. **The machines were noisy.** A server lost between 0
-and 1.9 cores to steal, changing from minute to minute, and that alone doubled latencies. Each run was made once, so only the
+The runs had 30,000 tasks/s and 400 clients, and passed their audit. Those from "Compilation" on used TLS. **The machines were noisy.** A server lost between 0
+and 2 cores to steal, changing from minute to minute, and that alone doubled latencies. Each run was made once, so only the
 comparisons within one run, and the causes seen in the traces, are reliable.
 
 ## Where the time went
@@ -25,15 +25,16 @@ Medians in ms, at the start:
 | For 7 s after SIGKILL | 330–510 | 30 | 130–210 | 530–970 |
 | After the channel returned to the restarted server | 830–910 | 25 | 150–240 | 470–630 |
 
-1. **The backlog drained slowly.** Late tasks spent 812 ms of 1,105 in the channel. With a server down the capacity was about 32,000/s.
+1. **The backlog drained slowly.** Late tasks spent 812 ms of 1,105 in the channel. With a server down the capacity was little above the rate.
    The event loop of the channel's leader was saturated: 72% running and 17% waiting for a CPU. Its commits took 25 to 50 ms,
    the others' 12 ms.
-2. **The channel returned to a cold JVM.** That caused most late tasks: 7,400 of the 8,300 on one load machine.
+2. **The channel returned to a cold JVM.** That caused most late tasks: about 7,300 of the 8,300 on one load machine.
 3. **Hand-overs under a backlog.** Once the first two were fixed, most transactions slower than 650 ms began within a second of a
    planned hand-over of shard 0 or of a shard with a hot driver.
 4. **Lock waits** on depots and hot drivers. See `hot-keys.md`.
-5. **SIGKILL was a silent failure.** The kernel took 0.8 s to free the heap before it closed the sockets. With huge pages
-   the sockets close before the failure timeout.
+5. **Deoptimization.** See [Compilation](#compilation).
+6. **SIGKILL was a silent failure.** The kernel took 0.8 s to free the heap before it closed the sockets. With huge pages
+   it took 0.1 to 0.25 s.
 
 No task waited for a client's backoff or a retransmission timer that the traces could show. An election took 10 to 45 ms.
 
@@ -41,9 +42,11 @@ No task waited for a client's backoff or a retransmission timer that the traces 
 
 | Change | Evidence |
 |---|---|
-| A busy shard stays with its successor, and the planner loads a restarted server in doubling steps over 8 s | The second wave of 500 ms is gone from the traces |
+| A busy shard stays with its successor, and the planner loads a restarted server in doubling steps | The channel's second stall, of 500 ms, is gone from the traces |
+| Those steps take 25 s, not 8; only light shards; one move per 750 ms, not 250 | Shard 0 and the counter reached a server that was still compiling. A rolling restart went from 294,722 late tasks (five servers, 20 s apart) to 63 (three, 40 s apart) |
+| The successor becomes the preferred leader as soon as the old one is back | While that caught up, the planner counted the channel as its load, and moved four shards to the real leader |
 | A new leader decides that only after a second of counting its inputs | Without it, a shard that had just been handed over looked idle and moved again at once |
-| A stopping server prefers a successor that has been up for 13 s | Not measured apart |
+| A stopping server prefers a successor that has been up for 30 s | Not measured apart |
 | Light shards move first, and a node's busiest never | Cause 3. The planner used to pick the heaviest, for the coldest server |
 | While a node is down, only moves that relieve an event loop | An input of the channel costs a fraction of another shard's, so its leader shed shards whose loops were the least busy in the cluster |
 
@@ -67,6 +70,27 @@ that a connection owes it across resends. A controller on the frame rate would h
 
 Turns of 32 values instead of 8 took the other servers from 27,000 to 23,000 incoming packets a second, in different runs.
 
+## Compilation
+
+A failover takes branches that have never run, so C2's uncommon traps fire on every server. `-XX:PerMethodTrapLimit=0
+-XX:PerBytecodeTrapLimit=0` compiles those branches too. Four runs on the same machines, alternating, each with a freeze and a SIGKILL:
+
+| Options | Core-seconds of compilation per survivor, in the 5 s after the first freeze | Tasks later than 1 s |
+|---|---|---|
+| Default | Not summed | All 2,250,000; one server lost 2 cores to steal |
+| Without traps | 1.0–2.1 | 0; the first freeze was at the end of the warm-up |
+| Default | 2.1–8.1 | 179,498 |
+| Without traps | 0.4–2.7 | 142 in the 40 s with the faults; then 7,307 during hand-overs to the restarted server |
+
+The loops' CPU time was no higher without traps, within the noise. **The cost in peak throughput was not measured.** Two earlier
+runs with these options seemed to show no gain, because steal hid it.
+
+## Result
+
+docs/performance.md has the final runs: 13,731 and 718,155 late tasks over three faults. The run without late tasks above was the
+best of many, and did not repeat. A run with the old pause goal and no huge pages had 606,316 late tasks; the next, with a young
+generation of 2 GiB and huge pages, had 504 (see `tail-latency.md`).
+
 ## Wrong guesses
 
 - **Pacing and spacing were suspected of causing the calm latency.** Without them it is higher: no client spacing gave a p50 of 155 ms
@@ -79,5 +103,9 @@ Turns of 32 values instead of 8 took the other servers from 27,000 to 23,000 inc
 ## Not built
 
 - **Compiling the channel's leader code in advance.** A server that has never led a channel compiles for 2 to 3 s on two cores,
-  which adds about 250 ms of backlog. A warm-up would need real traffic through sockets at each start.
+  which adds about 250 ms of backlog. Without uncommon traps it still compiles for 2 to 4 core-seconds. A warm-up would need real traffic through sockets at each start.
 - **A rate limit for catching up.** A restarted server receives 150 to 230 MB in its first second, which added 100 to 500 ms of backlog.
+- **Keeping a server's shards away until it has caught up on all of them.** Readiness is judged per shard. In both final runs, the
+  first hand-over after the power loss coincided with a stall of 1.6 to 3 s.
+- **Choosing the successor by load.** The member order decides, so the channel can join the counter on one server. That happened
+  after the SIGKILL and the freeze of the worse final run.
