@@ -43,7 +43,7 @@ No task waited for a client's backoff or a retransmission timer that the traces 
 | Change | Evidence |
 |---|---|
 | A busy shard stays with its successor, and the planner loads a restarted server in doubling steps | The channel's second stall, of 500 ms, is gone from the traces |
-| Those steps take 25 s, not 8; only light shards; one move per 750 ms, not 250 | Shard 0 and the counter reached a server that was still compiling. A rolling restart went from 294,722 late tasks (five servers, 20 s apart) to 63 (three, 40 s apart) |
+| Those steps take 25 s, not 8; only light shards; one move per 750 ms, not 250 | Shard 0 and the counter reached a server that was still compiling. A rolling restart went from 294,814 late tasks (five servers, 20 s apart) to 63 (three, 40 s apart) |
 | The successor becomes the preferred leader as soon as the old one is back | While that caught up, the planner counted the channel as its load, and moved four shards to the real leader |
 | A new leader decides that only after a second of counting its inputs | Without it, a shard that had just been handed over looked idle and moved again at once |
 | A stopping server prefers a successor that has been up for 30 s | Not measured apart |
@@ -80,7 +80,7 @@ A failover takes branches that have never run, so C2's uncommon traps fire on ev
 | Default | Not summed | All 2,250,000; one server lost 2 cores to steal |
 | Without traps | 1.0–2.1 | 0; the first freeze was at the end of the warm-up |
 | Default | 2.1–8.1 | 179,498 |
-| Without traps | 0.4–2.7 | 142 in the 40 s with the faults; then 7,307 during hand-overs to the restarted server |
+| Without traps | 0.4–2.7 | 142 in the 40 s with the faults; then 7,235 during hand-overs to the restarted server |
 
 The loops' CPU time was no higher without traps, within the noise. **The cost in peak throughput was not measured.** Two earlier
 runs with these options seemed to show no gain, because steal hid it.
