@@ -88,3 +88,27 @@ The gains of the changes within one build were not measured apart.
   probably the coordinator of contended keys, and would saturate near 100,000/s.
 - **The mesh of connections.** 4,000 clients cost an idle server 9,600 incoming packets a second. Linear scaling on this network
   needs clients that talk to a few servers, which forward in batches. That adds a hop, and was not built.
+
+## After the contention fix
+
+`hot-keys.md` describes redirection and the fixed common coordinator, which address the first item above. One run each, on commit 46a1501
+without the change to leader moves of 31e4ea3:
+
+| Work | Servers | Offered or in flight | Completed per second | Note |
+|---|---|---|---|---|
+| Dispatch, 2,400 clients | 30 | 130,000/s | 61,200 | The same as before |
+| Transfers | 5 | 32,768 | 244,000 | p50 118 ms, p99 338 ms |
+| Transfers | 15 | 98,304 | 314,000 | p50 168 ms, p99 2.1 s |
+| Transfers | 30 | 196,608 | 474,000 | p50 303 ms, p99 2.2 s |
+
+The simulator had predicted 100,000 dispatches/s at commits of 25 ms. On the machines the round trip between servers was 25 to 35 ms, so
+a commit took longer than that. Each server received 9,000 to 18,000 frames a second from clients and about as many bare
+acknowledgements, its tunnel used 66% to 83% of a core, and its loops 18% to 38%, except 62% for one loop, probably that of shard 0.
+Handlers in `dosync` still outnumbered those in `deref` ten to one.
+
+Twice the transfers in flight raised the figure for 5 servers by 77% (together with the newer code) and the others by under 10%. With two
+transfers in flight for every three refs, the larger clusters probably wait for locks.
+
+Relaying clients through one server each would cut their packets several times. It was designed and not built: it needs flow control per
+relayed connection, a way to pass on the client's identity, and much faster detection of a frozen relay, and it only helps on a network
+that is limited by packets.
