@@ -101,6 +101,9 @@ without the change to leader moves of 31e4ea3:
 | Transfers | 15 | 98,304 | 314,000 | p50 168 ms, p99 2.1 s |
 | Transfers | 30 | 196,608 | 474,000 | p50 303 ms, p99 2.2 s |
 
+On commit 98c5119, dispatch completed 54,000 of 58,000/s on 5 servers and 72,400 of 95,000/s on 15. A first attempt at those two runs
+never started, probably because servers of the previous cluster were still running and took the fresh ones in.
+
 The simulator had predicted 100,000 dispatches/s at commits of 25 ms. On the machines the round trip between servers was 25 to 35 ms, so
 a commit took longer than that. Each server received 9,000 to 18,000 frames a second from clients and about as many bare
 acknowledgements, its tunnel used 66% to 83% of a core, and its loops 18% to 38%, except 62% for one loop, probably that of shard 0.
