@@ -176,3 +176,56 @@ that had started 13 s earlier. Code that is not yet compiled is the likely cause
 | `ChannelTest.frozenTakerLosesItsValuesAndDemandInOneSmallCommand` | As strict as before: exact log sizes at 2 s, 5 s and the expiry, and now also an unchanged epoch at 5 s |
 | `ChannelTest.takersAreServedInTurnsOfAtMostEightValues` | Strict enough: a turn of 7 or 9 values, or no rotation, changes the expected lists. It covers one rotation |
 | `RecordTable`, `RecordCapture`, `PeerLane`, `Replica`, `WalBatch`, `CycleExecutor`, `NettyConnection` | No path to a wrong answer was found |
+
+## Audit after the last fixes
+
+A third model, which wrote none of the system, repeated the audit on 98c5119. The scenarios ran on one virtual machine of 32 cores,
+three at a time on 8 cores each; `membership` had 16. The table lists every run. The promises are those of the first table, and the
+scenarios and checkers had not changed since ca7739d.
+
+**No run lost or doubled an operation, or gave a wrong answer. `membership` missed its limit of 1 s at 5,000 tasks/s.**
+
+| Scenario | Result |
+|---|---|
+| `hot-counter` | Held. 19,999 swaps/s; exactly 1 to 1,760,537; longest swap 215 to 428 ms per fault |
+| `lost-replies` | Held. 2,733,773 operations; 6 failovers with 8,906 retained results on the killed leaders |
+| `churn` | Held. 30 minutes, 912 killed clients. Peaks in the middle and last thirds: 13,493 and 13,439 sessions, 165 and 166 MiB of live heap, 882 and 886 MiB of disk. All sessions then expired |
+| `worker-failure` | Held. 1.4 s after the kill, 5.3 s after the freeze; 5,000 late acks refused |
+| `lost-majority` | Held. 0 of 9,740 answered. Elsewhere p50/p99 were 1.7/12.2 ms before and 1.6/13.9 during |
+| `disk-damage` | Held. 0 of 70,655 answered; healed in 1.0 to 3.7 s |
+| `kill-all` | Held. 6 crashes, 217,115 operations, no redelivery; healthy after at most 10.2 s |
+| `random-faults` | Held. Seed 1741144501, 26 rounds, 614,150 operations |
+| `membership --rate 5000` | **Missed the limit of 1 s**: 471,768 tasks were late, by up to 6.5 s. Audit and history clean |
+| The same, with CPU samples and GC logs | **Missed it again**: 1,011,691 were late, by up to 15.4 s. Audit and history clean |
+| `membership --rate 2000` | Held. 480,006 tasks, p50 7.3 ms, p99 73 ms, longest 623 ms |
+| Simulator | Seeds 1 to 20,000 passed |
+
+In the second run at 5,000/s the host took 23% of the 16 cores, and another 23% was idle. 30 of 358 logged GC pauses exceeded the failure
+timeout of 250 ms, and servers reported a silent peer 90 times (110 in the first run). Throughput stayed near the offered rate, so
+a backlog hardly drained. In the run at 2,000/s the host took 2%. The runs therefore do not separate the rate from the host's load, and
+none compared the new JVM options with the old ones.
+
+Three more checks ran on 9e44b99, which lacks only the last changes to leader placement and two compiler options:
+
+| Check | Result |
+|---|---|
+| `PlantedBugsTest` | The simulator caught all 29 bugs, each within 70 seeds |
+| Simulator | Seeds 200,001 to 202,500 passed |
+| `bench transfer --pattern zipf --refs 2000 --clients 16 --rate 4000` on 8 cores, with two kills, a freeze and four reconnections | 253,850 transfers, none lost or doubled; 2,217 took over 1 s. It was meant to exercise redirection, which no metric counts |
+
+### Review of the changes since ca7739d
+
+No bug was found.
+
+| Subject | Finding |
+|---|---|
+| Redirection | `Reject` ends the attempt and is the retained result of its sequence number, so only the new request can commit. An abandoned request is not submitted again, and resolves as not applied |
+| Program order | Operations on one key are never redirected. Concurrent `dosync-async` calls can be reordered; no page promised an order, and `guarantees.md` now says so |
+| Entries that stay open | Any output closes the entry and waits for its commit. Each call that can end a term closes it first |
+| `EntryApplier` | The loop reaches the state machine only through `acquireMachine`, which drains the queue, and a leader queues nothing |
+| `IdTable` and `Subscription`, whose order differs between replicas | Each use that affects replicated state or a snapshot sorts first, or does not depend on the order |
+| Shared timestamps | They never decrease within a term, and ties go to the attempt id, so a session's swaps stay in order |
+| `ChannelTest` (turns of 32), `TransactionTest` (a wait of 300 ms), `LeaderPlacementTest` (a longer warm-up), `RoutingTest` | They follow changed rules, with equally exact assertions |
+| `PlannerTest`, the successor of a busy shard | Replaced, because the rule changed: it now requires that the other shards leave the busy shard's loop, not its server |
+
+Not audited: separate machines, `membership` at 30,000/s, a real power loss, TLS, backups and the sandbox on processes.
