@@ -51,6 +51,13 @@ background pool. The total CPU time is the same. Its gain was not measured apart
 **`-XX:AllocatePrefetchInstr=3`** (`prefetchw`) is in the two best rows, but also in one of the worst, and did nothing for the hot counter
 (424,000 and 637,000/s, against 493,000 and 666,000). It was not adopted.
 
+## The final build
+
+On one slow host commit 98c5119 completed only 24,000 to 25,000 tasks/s, which raised the suspicion that the turns of 32 values or the
+compiler options of `failover.md` had cost capacity. They had not. In three alternating pairs on another host, p99 was 199, 33 and 40 ms
+without those changes and 54, 27 and 25 ms with them. On a third, with a server killed, commit ca7739d made 13,031 tasks late, by up to
+3.5 s, and 98c5119 none, with a maximum of 741 ms; that was one pair.
+
 ## Spinning with many operations in flight
 
 The hot counter was 20% faster in runs whose followers happened to spin. With 1,024 in flight the operations move in about four batches,
