@@ -205,6 +205,9 @@ timeout of 250 ms, and servers reported a silent peer 90 times (110 in the first
 a backlog hardly drained. In the run at 2,000/s the host took 2%. The runs therefore do not separate the rate from the host's load, and
 none compared the new JVM options with the old ones.
 
+A later pair of runs at 5,000/s, side by side on 16 cores each while the host took under 1%, did. Commit 98c5119 made 49 tasks late, by up to
+1.5 s, and ca7739d made 20,453 late, by up to 2.6 s. Both failed the scenario for that reason.
+
 Three more checks ran on 9e44b99, which lacks only the last changes to leader placement and two compiler options:
 
 | Check | Result |
