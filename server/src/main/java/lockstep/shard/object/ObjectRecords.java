@@ -25,12 +25,9 @@ final class ObjectRecords {
   private static final int MIN_SPARE_BYTES = 4;
   private static final int MAX_SPARE_BYTES = 127;
 
-  /** The JVM rounds an array's size up to a multiple of this. */
-  private static final int ALIGNMENT_BYTES = 8;
-
   private ObjectRecords() {}
 
-  static byte[] createRecord(ObjectName name, StoredObject object) {
+  static byte[] createRecord(ObjectName name, StoredObject object, RecordPool pool) {
     byte[] nameBytes = name.getBytes();
     WireWriter header = new WireWriter();
     header.writeByte(0);
@@ -40,16 +37,23 @@ final class ObjectRecords {
     header.writeBytes(
         ATTRIBUTES_CODEC.encode(
             new Attributes(object.kind(), object.validator(), object.metadata())));
-    return appendValue(header.getBuffer(), header.size(), object.value());
+    return appendValue(header.getBuffer(), header.size(), object.value(), pool);
   }
 
-  /** Returns the record with {@code content}, the result of {@link #copyContent}. */
-  static byte[] createRecord(byte[] content) {
-    return appendValue(new byte[CONTENT_OFFSET], CONTENT_OFFSET, content);
-  }
+  /** Returns the codec of a record's content, which decodes into arrays from {@code pool}. */
+  static Codec<byte[]> createCodec(RecordPool pool) {
+    return new Codec<>() {
+      @Override
+      public void write(WireWriter writer, byte[] record) {
+        writer.writeVarInt(getContentBytes(record));
+        writer.writeRaw(record, CONTENT_OFFSET, getContentBytes(record));
+      }
 
-  static byte[] copyContent(byte[] record) {
-    return Arrays.copyOfRange(record, CONTENT_OFFSET, getContentEnd(record));
+      @Override
+      public byte[] read(WireReader reader) {
+        return appendValue(new byte[CONTENT_OFFSET], CONTENT_OFFSET, reader.readBytes(), pool);
+      }
+    };
   }
 
   static int getContentBytes(byte[] record) {
@@ -57,12 +61,12 @@ final class ObjectRecords {
   }
 
   /** Returns a record with {@code value}: if possible and {@code canOverwrite}, the same array. */
-  static byte[] replaceValue(byte[] record, byte[] value, boolean canOverwrite) {
+  static byte[] replaceValue(byte[] record, byte[] value, boolean canOverwrite, RecordPool pool) {
     WireReader reader = readAfterName(record);
     reader.skip(reader.readVarInt());
     int spareBytes = record.length - reader.getOffset() - value.length;
     if (!canOverwrite || spareBytes < 0 || spareBytes > MAX_SPARE_BYTES) {
-      return appendValue(record, reader.getOffset(), value);
+      return appendValue(record, reader.getOffset(), value, pool);
     }
     storeValue(record, reader.getOffset(), value);
     return record;
@@ -120,9 +124,9 @@ final class ObjectRecords {
     return ATTRIBUTES_CODEC.read(reader);
   }
 
-  private static byte[] appendValue(byte[] header, int headerLength, byte[] value) {
-    int minLength = headerLength + value.length + MIN_SPARE_BYTES;
-    byte[] record = new byte[(minLength + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES];
+  private static byte[] appendValue(
+      byte[] header, int headerLength, byte[] value, RecordPool pool) {
+    byte[] record = pool.takeArray(headerLength + value.length + MIN_SPARE_BYTES);
     System.arraycopy(header, 0, record, 0, headerLength);
     storeValue(record, headerLength, value);
     return record;

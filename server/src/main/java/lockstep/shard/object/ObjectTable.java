@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The atoms and refs of a shard. */
 public final class ObjectTable {
-  private static final Codec<byte[]> RECORD_CODEC = Codec.of(byte[].class);
 
   private final RecordTable records = new RecordTable();
+  private final Codec<byte[]> recordCodec = ObjectRecords.createCodec(records.pool);
   private final BundleStore bundles;
   private final WatchTable watches;
 
@@ -61,7 +61,7 @@ public final class ObjectTable {
     }
     if (write instanceof ObjectWrite.Replace replace) {
       bundles.countReference(replace.object().validator(), 1);
-      byte[] record = ObjectRecords.createRecord(write.name(), replace.object());
+      byte[] record = ObjectRecords.createRecord(write.name(), replace.object(), records.pool);
       if (previous == null) {
         records.insertRecord(record);
       } else {
@@ -83,12 +83,12 @@ public final class ObjectTable {
   }
 
   public void capture(SnapshotWriter snapshot) {
-    snapshot.addLazily(RECORD_CODEC, records.captureRecords()::listContents);
+    RecordCapture capture = records.captureRecords();
+    snapshot.addLazily(recordCodec, capture::sortRecords, capture::finish);
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    for (byte[] content : snapshot.readAll(RECORD_CODEC)) {
-      byte[] record = ObjectRecords.createRecord(content);
+    for (byte[] record : snapshot.readAll(recordCodec)) {
       records.insertRecord(record);
       bundles.countReference(ObjectRecords.decodeValidator(record), 1);
     }

@@ -1,7 +1,6 @@
 package lockstep.shard.object;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -30,35 +29,24 @@ final class RecordCapture {
   <T> List<T> mapRecords(Function<byte[], T> mapper) {
     requireUnfinished();
     List<T> results = Arrays.stream(slots).filter(Objects::nonNull).map(mapper).toList();
-    isFinished = true;
+    finish();
     return results;
   }
 
   /**
-   * Returns the records' contents, to be read once from first to last. Their order does not depend
-   * on the table's layout.
+   * Returns the records in an order that does not depend on the table's layout. They stay unchanged
+   * until {@link #finish}.
    */
-  List<byte[]> listContents() {
+  List<byte[]> sortRecords() {
     requireUnfinished();
     int[] order = IntStream.range(0, slots.length).filter(slot -> slots[slot] != null).toArray();
     IntArrays.quickSort(order, this::compareSlots);
-    isFinished = order.length == 0;
-    return new AbstractList<>() {
-      @Override
-      public int size() {
-        return order.length;
-      }
+    return Arrays.stream(order).mapToObj(slot -> slots[slot]).toList();
+  }
 
-      @Override
-      public byte[] get(int index) {
-        requireUnfinished();
-        byte[] content = ObjectRecords.copyContent(slots[order[index]]);
-        if (index == order.length - 1) {
-          isFinished = true;
-        }
-        return content;
-      }
-    };
+  /** Lets the table overwrite the records again. */
+  void finish() {
+    isFinished = true;
   }
 
   private int compareSlots(int first, int second) {

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class RecordTable {
   private static final int MIN_CAPACITY = 16;
 
+  /** The pool holds at most the size of the records divided by this. */
+  private static final int POOL_DIVISOR = 32;
+
+  final RecordPool pool = new RecordPool();
+
   private byte[] @Nullable [] records = new byte[MIN_CAPACITY][];
   private int[] hashes = new int[MIN_CAPACITY];
   private final List<WeakReference<RecordCapture>> captures = new ArrayList<>();
@@ -48,10 +53,10 @@ final class RecordTable {
 
   /** Overwrites the occupied {@code slot} with a record of the same name. */
   void replaceRecord(int slot, byte[] record) {
-    byteCount +=
-        ObjectRecords.getContentBytes(record)
-            - ObjectRecords.getContentBytes(requireNonNull(records[slot]));
+    byte[] previous = requireNonNull(records[slot]);
+    byteCount += ObjectRecords.getContentBytes(record) - ObjectRecords.getContentBytes(previous);
     records[slot] = record;
+    recycleArray(previous);
   }
 
   /**
@@ -61,10 +66,17 @@ final class RecordTable {
   void replaceValue(int slot, byte[] value) {
     byte[] previous = requireNonNull(records[slot]);
     byteCount -= ObjectRecords.getContentBytes(previous);
-    byte[] record = ObjectRecords.replaceValue(previous, value, !isCaptured());
+    byte[] record = ObjectRecords.replaceValue(previous, value, !isCaptured(), pool);
     byteCount += ObjectRecords.getContentBytes(record);
     if (record != previous) {
       records[slot] = record;
+      recycleArray(previous);
+    }
+  }
+
+  private void recycleArray(byte[] record) {
+    if (!isCaptured()) {
+      pool.addArray(record, byteCount / POOL_DIVISOR);
     }
   }
 
@@ -91,7 +103,9 @@ final class RecordTable {
 
   /** Empties the occupied {@code slot}. Invalidates all slots. */
   void removeRecord(int slot) {
-    byteCount -= ObjectRecords.getContentBytes(requireNonNull(records[slot]));
+    byte[] removed = requireNonNull(records[slot]);
+    byteCount -= ObjectRecords.getContentBytes(removed);
+    recycleArray(removed);
     size--;
     int mask = records.length - 1;
     int gap = slot;

@@ -23,7 +23,7 @@ public final class SnapshotWriter {
   static final Codec<Integer> COUNT_CODEC = Codec.of(Integer.class);
   private static final int CHUNK_BYTES = 64 << 10;
 
-  private record Section<T>(Codec<T> codec, Supplier<List<T>> records) {}
+  private record Section<T>(Codec<T> codec, Supplier<List<T>> records, Runnable onEncoded) {}
 
   private final List<Section<?>> sections = new ArrayList<>();
 
@@ -38,7 +38,12 @@ public final class SnapshotWriter {
 
   /** Adds a list that {@code records} computes from immutable data while the stream is read. */
   public <T> void addLazily(Codec<T> codec, Supplier<List<T>> records) {
-    sections.add(new Section<>(codec, records));
+    addLazily(codec, records, () -> {});
+  }
+
+  /** Also runs {@code onEncoded} once the stream no longer reads the records. */
+  public <T> void addLazily(Codec<T> codec, Supplier<List<T>> records, Runnable onEncoded) {
+    sections.add(new Section<>(codec, records, onEncoded));
   }
 
   /**
@@ -92,6 +97,8 @@ public final class SnapshotWriter {
             boolean hasNext = iterator.hasNext();
             if (hasNext) {
               section.codec().write(chunk, iterator.next());
+            } else {
+              section.onEncoded().run();
             }
             return hasNext;
           };

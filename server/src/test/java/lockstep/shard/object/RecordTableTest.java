@@ -34,6 +34,8 @@ class RecordTableTest {
     input.mark(1);
     assertThat(input.read()).isNotNegative();
     input.reset();
+    names.forEach(name -> table.applyWrite(new ObjectWrite.Delete(name)));
+    names.forEach(name -> table.applyWrite(new ObjectWrite.Replace(name, initial, true)));
     names.forEach(name -> table.setValue(name, createValue(91, 3)));
 
     ObjectTable restored = new ObjectTable(new BundleStore(), new WatchTable());
@@ -42,6 +44,23 @@ class RecordTableTest {
       assertThat(restored.findObject(name).value()).isEqualTo(createValue(90, 1));
       assertThat(table.findObject(name).value()).isEqualTo(createValue(91, 3));
     }
+  }
+
+  @Test
+  void poolReusesSimilarLengthsAndIsEmptiedAtItsBound() {
+    RecordPool pool = new RecordPool();
+    byte[] first = pool.takeArray(400);
+    byte[] second = pool.takeArray(400);
+
+    pool.addArray(first, 1000);
+    assertThat(pool.takeArray(401)).isNotSameAs(first);
+    assertThat(pool.takeArray(300)).isNotSameAs(first);
+    assertThat(pool.takeArray(380)).isSameAs(first);
+    assertThat(pool.takeArray(380)).isNotSameAs(first);
+
+    pool.addArray(first, 1000);
+    pool.addArray(second, 700);
+    assertThat(pool.takeArray(400)).isNotSameAs(first).isNotSameAs(second);
   }
 
   private static byte[] createValue(int length, int content) {
@@ -54,7 +73,7 @@ class RecordTableTest {
   void behavesLikeMapWhileGrowingAndShrinking() {
     Random random = new Random(1);
     ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
-    Map<ObjectName, Integer> expectedLengths = new HashMap<>();
+    Map<ObjectName, byte[]> expectedValues = new HashMap<>();
     List<ObjectName> names =
         IntStream.range(0, 3000)
             .mapToObj(index -> ObjectName.of("n".repeat(index % 500) + index))
@@ -63,23 +82,22 @@ class RecordTableTest {
       for (int step = 0; step < 20_000; step++) {
         ObjectName name = names.get(random.nextInt(names.size()));
         StoredObject found = table.findObject(name);
-        assertThat(found == null ? null : found.value().length)
-            .isEqualTo(expectedLengths.get(name));
+        assertThat(found == null ? null : found.value()).isEqualTo(expectedValues.get(name));
         if (random.nextInt(100) < deletePercent) {
           table.applyWrite(new ObjectWrite.Delete(name));
-          expectedLengths.remove(name);
+          expectedValues.remove(name);
           continue;
         }
-        byte[] value = new byte[random.nextInt(200)];
+        byte[] value = createValue(random.nextInt(200), step);
         StoredObject object =
             new StoredObject(ObjectKind.ATOM, value, null, new byte[random.nextInt(300)]);
         table.applyWrite(
             found != null && random.nextBoolean()
                 ? new ObjectWrite.SetValue(name, value)
                 : new ObjectWrite.Replace(name, object, true));
-        expectedLengths.put(name, value.length);
+        expectedValues.put(name, value);
       }
-      assertThat(table.getObjectCount()).isEqualTo(expectedLengths.size());
+      assertThat(table.getObjectCount()).isEqualTo(expectedValues.size());
     }
   }
 }
