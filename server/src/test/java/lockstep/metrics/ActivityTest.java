@@ -1,0 +1,30 @@
+package lockstep.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import org.junit.jupiter.api.Test;
+
+class ActivityTest {
+  @Test
+  void countsRefusalsAndRedirectionsAmongRequests() {
+    Activity activity = new Activity();
+    for (Result result :
+        List.of(
+            new Result.Done(),
+            new Result.Redirected(),
+            new Result.Redirected(),
+            new Result.Failed(FailureKind.LIMIT_EXCEEDED, "too large"))) {
+      activity.countOutput(new ServerMessage.Reply(0, 1, 1, 1, result, List.of()));
+    }
+
+    Activity.Totals totals = Activity.Totals.ZERO.add(activity.getTotals());
+
+    assertThat(totals.requestCount()).isEqualTo(4);
+    assertThat(totals.redirectionCount()).isEqualTo(2);
+    assertThat(totals.refusalCount()).isEqualTo(1);
+  }
+}
