@@ -19,7 +19,9 @@ public final class Activity {
       long readCount,
       long deliveryCount,
       long redeliveryCount,
-      long refusalCount, long redirectionCount, long termCount,
+      long refusalCount,
+      long redirectionCount,
+      long termCount,
       LatencyHistogram.Counts commitLatencies) {
     public static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
 
@@ -29,7 +31,8 @@ public final class Activity {
           readCount + other.readCount,
           deliveryCount + other.deliveryCount,
           redeliveryCount + other.redeliveryCount,
-          refusalCount + other.refusalCount, redirectionCount + other.redirectionCount,
+          refusalCount + other.refusalCount,
+          redirectionCount + other.redirectionCount,
           termCount + other.termCount,
           commitLatencies.add(other.commitLatencies));
     }
@@ -56,7 +59,10 @@ public final class Activity {
     if (message instanceof ServerMessage.Reply reply) {
       requestCount++;
       if (reply.result() instanceof Result.Taken taken) {
-        countDelivery(taken.delivery()); } else if (reply.result() instanceof Result.Redirected) { redirectionCount++; } else if (reply.result() instanceof Result.Failed failed
+        countDelivery(taken.delivery());
+      } else if (reply.result() instanceof Result.Redirected) {
+        redirectionCount++;
+      } else if (reply.result() instanceof Result.Failed failed
           && failed.kind() == FailureKind.LIMIT_EXCEEDED) {
         refusalCount++;
       }
@@ -80,6 +86,10 @@ public final class Activity {
         requestCount,
         readCount,
         deliveryCount,
-        redeliveryCount, refusalCount, redirectionCount, termCount, commitLatencies.getCounts());
+        redeliveryCount,
+        refusalCount,
+        redirectionCount,
+        termCount,
+        commitLatencies.getCounts());
   }
 }

@@ -85,12 +85,17 @@ public final class Node {
     StatusCollector.collectStatus(this, onStatus);
   }
 
-  /** Returns whether this node leads any shard. Thread-safe. */
-  public boolean isLeading() {
+  /** Returns whether this node leads a shard that has a voter on another live node. Thread-safe. */
+  public boolean hasShardToHandOver() {
     ClusterNode current = getCluster();
     return current != null
         && current.getServices().routes().getRoutes().stream()
-            .anyMatch(route -> route.isLedBy(options.nodeId()));
+            .filter(route -> route.isLedBy(options.nodeId()))
+            .flatMap(route -> route.membership().getVoters().stream())
+            .anyMatch(
+                voter ->
+                    voter.nodeId() != options.nodeId()
+                        && current.getServices().directory().isAlive(voter.nodeId()));
   }
 
   /** Stops listening and closes the files. Call it after the environment's threads have stopped. */

@@ -153,7 +153,7 @@ public final class Server implements Closeable {
       Polling.waitUntil(
           "the hand-over",
           HAND_OVER_TIMEOUT,
-          () -> node.isLeading() ? "it still leads shards" : null);
+          () -> node.hasShardToHandOver() ? "it still leads shards" : null);
     } catch (IOException timeout) {
       LOGGER.warn("Stopping anyway: {}", timeout.getMessage());
     }
