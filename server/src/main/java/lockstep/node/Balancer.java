@@ -3,6 +3,7 @@ package lockstep.node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeState;
@@ -31,12 +32,8 @@ import lockstep.transport.EventLoop;
 final class Balancer {
   private static final int ROUNDS_PER_LOAD_REPORT = 4;
 
-  /** Under a significant load, a hand-over delays transactions for about this many rounds. */
-  private static final int ROUNDS_PER_BUSY_LEADER_CHANGE = 3;
-
   private static final int FAILURE_TIMEOUTS_UNTIL_DOWN = 4;
   private static final double LOAD_SMOOTHING = 0.3;
-  private static final int WARM_UP_STEP_COUNT = 4;
 
   private final EventLoop loop;
   private final Executor backgroundExecutor;
@@ -46,7 +43,7 @@ final class Balancer {
   private final FailureDetector links;
   private final long replacementDelayNanos;
   private final long startNanos;
-  private final long[] reportedInputCounts;
+  private final LeaderMovePacer pacer;
   private final double[] loads;
 
   private long roundCount;
@@ -69,8 +66,8 @@ final class Balancer {
     directory = services.directory();
     replacementDelayNanos = options.replacementDelay().toNanos();
     startNanos = loop.nanoTime();
-    reportedInputCounts = new long[directory.getDescriptor().shardCount()];
-    loads = new double[reportedInputCounts.length];
+    pacer = new LeaderMovePacer(services.timeouts());
+    loads = new double[directory.getDescriptor().shardCount()];
   }
 
   void runRound() {
@@ -86,9 +83,7 @@ final class Balancer {
         directory.getDescriptor().getCurrentNodes().stream().map(this::assessNode).toList();
     List<Route> routes = services.routes().getRoutes();
     List<Double> currentLoads = Arrays.stream(loads).boxed().toList();
-    boolean canMoveLeader =
-        roundCount % ROUNDS_PER_BUSY_LEADER_CHANGE == 0
-            || Arrays.stream(loads).sum() < LeaderPlanner.SIGNIFICANT_LOAD;
+    boolean canMoveLeader = pacer.canMoveLeader(roundCount, Arrays.stream(loads).sum());
     backgroundExecutor.execute(
         () -> {
           List<PlacementChange> changes = planChanges(nodes, routes, currentLoads, canMoveLeader);
@@ -103,6 +98,7 @@ final class Balancer {
   void handleLoads(List<ShardLoad> reported) {
     for (ShardLoad load : reported) {
       loads[load.shard()] += LOAD_SMOOTHING * (load.inputsPerSecond() - loads[load.shard()]);
+      load.laggingNodeIds().forEach(nodeId -> pacer.recordLag(nodeId, loop.nanoTime()));
     }
   }
 
@@ -147,16 +143,11 @@ final class Balancer {
   }
 
   private void reportLoads() {
-    double seconds = ROUNDS_PER_LOAD_REPORT * services.timeouts().failureNanos() / 1e9;
-    List<ShardLoad> reported = new ArrayList<>();
-    for (ShardHost host : loops.getHosts()) {
-      int shard = host.getShard();
-      long inputCount = host.getUsage().inputCount();
-      if (services.routes().getRoute(shard).isLedBy(directory.getOwnNodeId())) {
-        reported.add(new ShardLoad(shard, (inputCount - reportedInputCounts[shard]) / seconds));
-      }
-      reportedInputCounts[shard] = inputCount;
-    }
+    List<ShardLoad> reported =
+        loops.getHosts().stream()
+            .map(host -> host.getUsage().load())
+            .filter(Objects::nonNull)
+            .toList();
     if (getPlannerNodeId() == directory.getOwnNodeId()) {
       handleLoads(reported);
     } else {
@@ -192,15 +183,7 @@ final class Balancer {
               : Health.UNSTABLE;
     }
     long healthyNanos = peer == null ? nowNanos - startNanos : peer.getHealthyNanos(nowNanos);
-    return new NodeCondition(node.nodeId(), node.zone(), health, computeWarmth(healthyNanos));
-  }
-
-  /** Doubles at fixed intervals, from the end of the settling time until the node is warm. */
-  private double computeWarmth(long healthyNanos) {
-    RaftTimeouts timeouts = services.timeouts();
-    long remainingNanos = Math.max(0, timeouts.getWarmUpNanos() - healthyNanos);
-    long rampNanos = timeouts.getWarmUpNanos() - timeouts.getSettlingNanos();
-    return Math.scalb(
-        1.0, -(int) Math.ceil((double) WARM_UP_STEP_COUNT * remainingNanos / rampNanos));
+    double warmth = pacer.computeWarmth(node.nodeId(), healthyNanos, nowNanos);
+    return new NodeCondition(node.nodeId(), node.zone(), health, warmth);
   }
 }

@@ -51,8 +51,13 @@ public sealed interface ControlMessage {
   @Tag(5)
   record ChangePlacement(PlacementChange change) implements ControlMessage {}
 
-  /** How many messages from clients and other shards a shard's leader handles. */
-  record ShardLoad(int shard, double inputsPerSecond) {}
+  /**
+   * A leader's report on its shard.
+   *
+   * @param inputsPerSecond the messages from clients and other shards that it handles
+   * @param laggingNodeIds the nodes whose voters could not take over at once
+   */
+  record ShardLoad(int shard, double inputsPerSecond, List<Integer> laggingNodeIds) {}
 
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}

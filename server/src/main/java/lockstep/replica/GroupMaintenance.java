@@ -1,9 +1,11 @@
 package lockstep.replica;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 import lockstep.cluster.LeaderPlanner;
 import lockstep.cluster.PlacementChange;
+import lockstep.peer.ControlMessage.ShardLoad;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.Leader;
@@ -32,10 +34,10 @@ final class GroupMaintenance {
   private boolean isTransferRequested;
 
   private long sampleNanos;
-  private long sampleInputCount = -1;
+  private long sampleInputCount;
 
   /** Null until the first sample of this term is complete. */
-  private @Nullable Boolean isBusy;
+  private @Nullable ShardLoad load;
 
   GroupMaintenance(int shard, RaftReplica raft, Leadership leadership, ReplicaContext context) {
     this.shard = shard;
@@ -45,11 +47,19 @@ final class GroupMaintenance {
     this.context = context;
     this.directory = context.getServices().directory();
     lastTransferNanos = context.nanoTime() - getSettlingNanos();
+    sampleNanos = context.nanoTime();
   }
 
-  /** {@code inputCount} is the number of messages that the node has handled as the leader. */
-  void handleTick(long inputCount) {
-    sampleLoad(inputCount);
+  @Nullable ShardLoad getLoad() {
+    return load;
+  }
+
+  void countInput() {
+    sampleInputCount++;
+  }
+
+  void handleTick() {
+    sampleLoad();
     if (!leader.canChangeMembership()) {
       return;
     }
@@ -61,18 +71,20 @@ final class GroupMaintenance {
     }
   }
 
-  /** A shard is busy if all shards at its load would make a significant one. */
-  private void sampleLoad(long inputCount) {
+  private void sampleLoad() {
     long elapsedNanos = context.nanoTime() - sampleNanos;
-    if (sampleInputCount >= 0 && elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+    if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
       return;
     }
-    if (sampleInputCount >= 0) {
-      double load = (inputCount - sampleInputCount) * 1e9 / elapsedNanos;
-      isBusy = load * directory.getDescriptor().shardCount() >= LeaderPlanner.SIGNIFICANT_LOAD;
-    }
+    List<Integer> laggingNodeIds =
+        raft.getMembership().getVoters().stream()
+            .filter(voter -> voter.replicaId() != raft.getReplicaId())
+            .filter(voter -> !leader.isReadyToLead(voter))
+            .map(Member::nodeId)
+            .toList();
+    load = new ShardLoad(shard, sampleInputCount * 1e9 / elapsedNanos, laggingNodeIds);
     sampleNanos = context.nanoTime();
-    sampleInputCount = inputCount;
+    sampleInputCount = 0;
   }
 
   /** Carries out {@code change} if it still applies. The planner asks again otherwise. */
@@ -165,9 +177,13 @@ final class GroupMaintenance {
       }
       return;
     }
-    if (isBusy == null) {
+    if (load == null) {
       return;
     }
+    // A shard is busy if all shards at its load would make a significant one.
+    boolean isBusy =
+        load.inputsPerSecond() * directory.getDescriptor().shardCount()
+            >= LeaderPlanner.SIGNIFICANT_LOAD;
     if (isBusy && !isTransferRequested) {
       // The preferred node may have just started. The planner gives it load gradually instead, and
       // must not count this shard as that node's meanwhile.

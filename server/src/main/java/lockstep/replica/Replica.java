@@ -86,6 +86,13 @@ final class Replica {
     return maintenance;
   }
 
+  /** Counts a message that the leader handles. */
+  void countInput() {
+    if (maintenance != null) {
+      maintenance.countInput();
+    }
+  }
+
   Checkpointer getCheckpointer() {
     return checkpointer;
   }
@@ -170,7 +177,7 @@ final class Replica {
     raft.handleTick();
     advance();
     if (leadership != null && maintenance != null) {
-      maintenance.handleTick(host.getInputCount());
+      maintenance.handleTick();
       leadership.handleTick();
     } else if (!hasAppliedSinceTick) {
       applyCommittedEntries();

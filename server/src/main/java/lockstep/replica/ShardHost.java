@@ -93,14 +93,10 @@ public final class ShardHost {
     }
   }
 
-  long getInputCount() {
-    return usage.getInputCount();
-  }
-
   public void handleClientMessage(ClientEndpoint client, ShardMessage message) {
     Leadership leadership = getLeadership();
-    if (leadership != null) {
-      usage.countInput();
+    if (replica != null && leadership != null) {
+      replica.countInput();
       leadership.handleClientMessage(client, message);
     } else {
       context.sendToClient(client, new ServerMessage.NotLeader(getRoute().toShardRoute()));
@@ -119,7 +115,7 @@ public final class ShardHost {
     } else if (message instanceof ReplicaMessage.Link link) {
       Leadership leadership = replica.getLeadership();
       if (leadership != null) {
-        usage.countInput();
+        replica.countInput();
         leadership.handleLinkMessage(link.sourceShard(), link.message());
       }
     } else if (message instanceof ReplicaMessage.SnapshotRequest request) {

@@ -1,5 +1,8 @@
 package lockstep.replica;
 
+import lockstep.peer.ControlMessage.ShardLoad;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a shard costs the node.
  *
@@ -7,7 +10,7 @@ package lockstep.replica;
  * @param followerPosition the lowest position that its live followers need
  * @param heapBytes estimated memory of its state and its cached entries
  * @param logBytes size of its entries since its last snapshot
- * @param inputCount messages that it has handled as leader since the node started
+ * @param load null unless the node leads the shard and has measured its load
  * @param isSettled whether it has no replica, or one that serves as a voter
  */
 public record ShardUsage(
@@ -16,6 +19,6 @@ public record ShardUsage(
     long stateBytes,
     long heapBytes,
     long logBytes,
-    long inputCount,
+    @Nullable ShardLoad load,
     boolean isCheckpointing,
     boolean isSettled) {}

@@ -13,19 +13,10 @@ final class UsageTracker {
   private final StateSizeEstimate size = new StateSizeEstimate();
   private long pinnedPosition;
   private long logBytes;
-  private long inputCount;
-  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, false, false);
+  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, null, false, false);
 
   ShardUsage getUsage() {
     return usage;
-  }
-
-  long getInputCount() {
-    return inputCount;
-  }
-
-  void countInput() {
-    inputCount++;
   }
 
   void countLogBytes(int bytes) {
@@ -47,6 +38,7 @@ final class UsageTracker {
       pinnedPosition = Math.min(identityPosition, entryPosition);
     }
     size.handleTick(replica, logBytes - (replica == null ? 0 : replica.getUnappliedBytes()));
+    GroupMaintenance maintenance = replica == null ? null : replica.getMaintenance();
     usage =
         new ShardUsage(
             pinnedPosition,
@@ -54,7 +46,7 @@ final class UsageTracker {
             size.getStateBytes(),
             size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
             logBytes,
-            inputCount,
+            maintenance == null ? null : maintenance.getLoad(),
             identityPosition >= syncedPosition
                 || (replica != null && replica.getCheckpointer().isBusy()),
             isServing);
