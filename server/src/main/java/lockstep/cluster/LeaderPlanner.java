@@ -24,6 +24,18 @@ public final class LeaderPlanner {
   /** The work of a follower, as a fraction of that of its leader. */
   private static final double FOLLOWER_SHARE = 0.4;
 
+  /** A shard that weighs this fraction of a node's mean is dominant: its successor keeps a reserve. */
+  private static final double DOMINANT_SHARE = 0.5;
+
+  /**
+   * The reserve, as a fraction of the dominant shard's weight. It is below 1 so that the successor
+   * leads a few shards, and has compiled the code of a leader.
+   */
+  private static final double RESERVE_SHARE = 0.7;
+
+  /** With fewer nodes, a reserve would leave nearly all other shards to one or two nodes. */
+  private static final int MIN_NODE_COUNT_FOR_RESERVE = 5;
+
   /** The weights of one healthy node. */
   private static final class NodeLoad {
     final double warmth;
@@ -32,10 +44,18 @@ public final class LeaderPlanner {
     final Map<Integer, Double> loopWeights = new HashMap<>();
 
     double leaderWeight;
+
+    /** The capacity that is kept free for dominant shards of which the node is the successor. */
+    double reservedWeight;
+
     int heaviestShard = -1;
 
     NodeLoad(double warmth) {
       this.warmth = warmth;
+    }
+
+    double getTotalWeight() {
+      return leaderWeight + reservedWeight;
     }
   }
 
@@ -84,6 +104,10 @@ public final class LeaderPlanner {
       return null;
     }
     routes.forEach(planner::addWeight);
+    if (planner.downNodeIds.isEmpty()
+        && planner.healthyNodes.size() >= MIN_NODE_COUNT_FOR_RESERVE) {
+      routes.forEach(planner::addReserve);
+    }
     return planner.findBestChange(routes);
   }
 
@@ -106,6 +130,26 @@ public final class LeaderPlanner {
           node.heaviestShard = route.shard();
         }
       }
+    }
+  }
+
+  /**
+   * The second voter is elected if the leader fails, and must then drain a backlog. Relieving it
+   * only after the failure would be too late, and each hand-over would add to that backlog.
+   */
+  private void addReserve(Route route) {
+    double weight = getWeight(route.shard());
+    List<Member> voters = route.membership().getVoters();
+    NodeLoad successor = voters.size() < 2 ? null : healthyNodes.get(voters.get(1).nodeId());
+    if (successor == null || loads.get(route.shard()) < DOMINANT_SHARE * getMeanWeight()) {
+      return;
+    }
+    double reserve = RESERVE_SHARE * weight;
+    successor.reservedWeight += reserve;
+    successor.loopWeights.merge(
+        loopIndexes.applyAsInt(route.shard()), (1 - FOLLOWER_SHARE) * reserve, Double::sum);
+    if (successor.heaviestShard >= 0 && weight > getWeight(successor.heaviestShard)) {
+      successor.heaviestShard = -1;
     }
   }
 
@@ -142,14 +186,14 @@ public final class LeaderPlanner {
    */
   private boolean isMoveDue(int shard, NodeLoad source, NodeLoad target) {
     double weight = getWeight(shard);
-    double meanWeight = (totalLoad + baseWeight * loads.size()) / healthyNodes.size();
+    double meanWeight = getMeanWeight();
     boolean isTargetWarm =
         totalLoad < SIGNIFICANT_LOAD
             || target.warmth >= 1
             || (weight <= maxColdWeight
                 && target.leaderWeight + weight <= target.warmth * meanWeight);
     return isTargetWarm
-        && source.leaderWeight - target.leaderWeight
+        && source.getTotalWeight() - target.getTotalWeight()
             > Math.max(TOLERANCE * meanWeight, 1.5 * weight)
         && (downNodeIds.isEmpty()
             || computeLoopGain(shard, source, target) > TOLERANCE * meanWeight);
@@ -160,8 +204,8 @@ public final class LeaderPlanner {
    * favors light shards, whose pause delays few requests.
    */
   private double computeGain(int shard, NodeLoad source, NodeLoad target) {
-    return source.leaderWeight
-        - target.leaderWeight
+    return source.getTotalWeight()
+        - target.getTotalWeight()
         - getWeight(shard)
         + computeLoopGain(shard, source, target);
   }
@@ -174,6 +218,10 @@ public final class LeaderPlanner {
             - target.loopWeights.getOrDefault(loopIndex, 0.0);
     double movedShare = 1 - FOLLOWER_SHARE;
     return source.loopWeights.size() * movedShare * (difference - movedShare * getWeight(shard));
+  }
+
+  private double getMeanWeight() {
+    return (totalLoad + baseWeight * loads.size()) / healthyNodes.size();
   }
 
   private double getWeight(int shard) {
