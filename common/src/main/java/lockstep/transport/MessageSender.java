@@ -14,10 +14,13 @@ public final class MessageSender<M> {
   private final Connection connection;
   private final Codec<M> codec;
   private final WireWriter frame = new WireWriter();
-  private final Runnable flushTask = this::flush;
+  private final Runnable flushTask = this::runScheduledFlush;
   private long minFrameIntervalNanos;
   private long lastFlushNanos;
   private int messageCount;
+
+  /** Stays true after an early {@link #flush}: a second timer would double the rate of frames. */
+  private boolean isFlushScheduled;
 
   public MessageSender(EventLoop loop, Connection connection, Codec<M> codec) {
     this.loop = loop;
@@ -36,7 +39,7 @@ public final class MessageSender<M> {
   /** Adds {@code message} to the current frame. Must be called on the loop. */
   public void send(M message) {
     messageCount++;
-    if (frame.size() == 0) {
+    if (!isFlushScheduled) {
       scheduleFlush();
     }
     codec.write(frame, message);
@@ -58,7 +61,13 @@ public final class MessageSender<M> {
     }
   }
 
+  private void runScheduledFlush() {
+    isFlushScheduled = false;
+    flush();
+  }
+
   private void scheduleFlush() {
+    isFlushScheduled = true;
     long delayNanos =
         minFrameIntervalNanos == 0 ? 0 : lastFlushNanos + minFrameIntervalNanos - loop.nanoTime();
     if (delayNanos > 0) {
