@@ -22,7 +22,7 @@ public final class LeaderPlanner {
   private static final double TOLERANCE = 0.25;
 
   /** The work of a follower, as a fraction of that of its leader. */
-  private static final double FOLLOWER_SHARE = 0.4;
+  private static final double FOLLOWER_SHARE = 0.15;
 
   /** A shard that weighs this fraction of a node's mean is dominant: its successor keeps a reserve. */
   private static final double DOMINANT_SHARE = 0.5;
@@ -181,22 +181,27 @@ public final class LeaderPlanner {
   }
 
   /**
-   * While a node is down the others have a backlog, which each hand-over adds to. Only moves that
-   * relieve an event loop are then worth it.
+   * A move must even out the nodes or relieve a busy event loop. While a node is down the others
+   * have a backlog, which each hand-over adds to, so only the second reason counts.
    */
   private boolean isMoveDue(int shard, NodeLoad source, NodeLoad target) {
-    double weight = getWeight(shard);
-    double meanWeight = getMeanWeight();
-    boolean isTargetWarm =
-        totalLoad < SIGNIFICANT_LOAD
-            || target.warmth >= 1
-            || (weight <= maxColdWeight
-                && target.leaderWeight + weight <= target.warmth * meanWeight);
-    return isTargetWarm
-        && source.getTotalWeight() - target.getTotalWeight()
-            > Math.max(TOLERANCE * meanWeight, 1.5 * weight)
-        && (downNodeIds.isEmpty()
-            || computeLoopGain(shard, source, target) > TOLERANCE * meanWeight);
+    double tolerance = TOLERANCE * getMeanWeight();
+    boolean evensOutNodes =
+        downNodeIds.isEmpty()
+            && source.getTotalWeight() - target.getTotalWeight()
+                > Math.max(tolerance, 1.5 * getWeight(shard));
+    if (totalLoad < SIGNIFICANT_LOAD) {
+      return evensOutNodes;
+    }
+    double gain = computeGain(shard, source, target);
+    boolean relievesLoop = Math.min(gain, computeLoopGain(shard, source, target)) > tolerance;
+    return isWarmEnough(target, getWeight(shard)) && (relievesLoop || (evensOutNodes && gain > 0));
+  }
+
+  private boolean isWarmEnough(NodeLoad node, double addedWeight) {
+    double maxWeight = node.warmth > 0 ? Math.max(maxColdWeight, node.warmth * getMeanWeight()) : 0;
+    return node.warmth >= 1
+        || (addedWeight <= maxColdWeight && node.leaderWeight + addedWeight <= maxWeight);
   }
 
   /**

@@ -187,6 +187,47 @@ class PlannerTest {
   }
 
   @Test
+  void keepsCapacityFreeOnTheSuccessorOfADominantShard() {
+    createCluster(5, 5);
+    Collections.fill(loads, 2000.0);
+    loads.set(5, 45_000.0);
+    runUntilSettled();
+    List<Member> voters = routes.get(5).membership().getVoters();
+    assertThat(voters.get(0).nodeId()).isZero();
+    assertThat(countLeaders().get(voters.get(1).nodeId())).isBetween(1L, 9L);
+    assertThat(countLeaders().get(voters.get(2).nodeId())).isGreaterThan(14);
+  }
+
+  @Test
+  void keepsNoCapacityFreeInASmallCluster() {
+    createCluster(3, 3);
+    Collections.fill(loads, 2000.0);
+    loads.set(0, 45_000.0);
+    runUntilSettled();
+    assertThat(countLeaders().get(1)).isGreaterThan(20);
+    assertThat(countLeaders().get(2)).isGreaterThan(20);
+  }
+
+  @Test
+  void relievesABusyLoopOfANodeWithAnAverageLoad() {
+    createCluster(4, 4);
+    Collections.fill(loads, 2000.0);
+    // Shards go round the nodes and the loops alike, so each node leads on one loop only.
+    runUntilSettled();
+    assertThat(
+            routes.stream()
+                .collect(
+                    groupingBy(
+                        route ->
+                            List.of(
+                                route.membership().members().get(0).nodeId(),
+                                route.shard() % LOOP_COUNT),
+                        counting()))
+                .values())
+        .allMatch(count -> count <= 7);
+  }
+
+  @Test
   void relievesTheLoopOfABusyShardFirst() {
     createCluster(5, 5);
     Collections.fill(loads, 2000.0);
