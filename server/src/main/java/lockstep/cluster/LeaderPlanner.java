@@ -24,7 +24,9 @@ public final class LeaderPlanner {
   /** The work of a follower, as a fraction of that of its leader. */
   private static final double FOLLOWER_SHARE = 0.15;
 
-  /** A shard that weighs this fraction of a node's mean is dominant: its successor keeps a reserve. */
+  /**
+   * A shard that weighs this fraction of a node's mean is dominant: its successor keeps a reserve.
+   */
   private static final double DOMINANT_SHARE = 0.5;
 
   /**

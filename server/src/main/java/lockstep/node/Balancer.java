@@ -1,6 +1,5 @@
 package lockstep.node;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -18,9 +17,7 @@ import lockstep.peer.ControlMessage.ShardLoad;
 import lockstep.peer.FailureDetector;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
-import lockstep.raft.RaftTimeouts;
 import lockstep.replica.NodeServices;
-import lockstep.replica.ShardHost;
 import lockstep.transport.EventLoop;
 
 /**

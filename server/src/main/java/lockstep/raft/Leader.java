@@ -186,7 +186,7 @@ public final class Leader implements Role {
   private long appendEntry(LogEntry entry) {
     state.appendEntry(entry);
     for (int index = 0; index < replicators.size(); index++) {
-      replicators.get(index).sendEntries();
+      replicators.get(index).handleAppended(entry.getSizeBytes());
     }
     return log.getLastIndex();
   }

@@ -43,6 +43,13 @@ public record Membership(List<Member> members, long nextReplicaId) {
     return members.stream().filter(Member::isVoter).toList();
   }
 
+  /** Returns whether {@code replicaId} is preferred as the leader to {@code otherReplicaId}. */
+  boolean precedes(long replicaId, long otherReplicaId) {
+    return members.stream()
+        .takeWhile(member -> member.replicaId() != otherReplicaId)
+        .anyMatch(member -> member.replicaId() == replicaId);
+  }
+
   public int getQuorumSize() {
     return getVoters().size() / 2 + 1;
   }

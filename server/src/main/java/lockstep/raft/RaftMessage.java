@@ -57,4 +57,11 @@ public sealed interface RaftMessage {
   /** The heartbeat for a follower that needs entries up to {@code baseIndex}, which are deleted. */
   @Tag(6)
   record SnapshotRequired(long term, long baseIndex, long readRound) implements LeaderMessage {}
+
+  /**
+   * Entries that the leader of {@code term} appended after the last entry of a candidate, relayed
+   * by a follower. The effect is that of a delayed {@link Append} from that leader.
+   */
+  @Tag(7)
+  record LogSuffix(long term, long previousIndex, List<LogEntry> entries) implements RaftMessage {}
 }

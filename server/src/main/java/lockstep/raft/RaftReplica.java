@@ -4,6 +4,7 @@ import java.util.Objects;
 import lockstep.raft.RaftMessage.Append;
 import lockstep.raft.RaftMessage.AppendRejected;
 import lockstep.raft.RaftMessage.LeaderMessage;
+import lockstep.raft.RaftMessage.LogSuffix;
 import lockstep.raft.RaftMessage.SnapshotRequired;
 import lockstep.raft.RaftMessage.VoteReply;
 import lockstep.raft.RaftMessage.VoteRequest;
@@ -25,6 +26,7 @@ public final class RaftReplica {
   private final RaftState state;
   private final RaftHost host;
   private final ElectionTimer electionTimer;
+  private final SuffixRelay suffixRelay;
   private Role role;
   private String electionCause = NO_LEADER_CAUSE;
   private @Nullable RefusedPreVote refusedPreVote;
@@ -36,6 +38,7 @@ public final class RaftReplica {
     this.host = host;
     state = new RaftState(saved, host, timeouts);
     electionTimer = new ElectionTimer(state);
+    suffixRelay = new SuffixRelay(state);
     role = new Follower(state);
   }
 
@@ -101,6 +104,8 @@ public final class RaftReplica {
       handleLeaderMessage(source, leaderMessage);
     } else if (message instanceof VoteRequest request) {
       handleVoteRequest(source, request);
+    } else if (message instanceof LogSuffix suffix) {
+      handleLogSuffix(suffix);
     } else if (message instanceof VoteReply reply) {
       if (role instanceof Candidate candidate) {
         candidate.handleReply(source, reply);
@@ -231,7 +236,25 @@ public final class RaftReplica {
     boolean isUpToDate = state.isCandidateUpToDate(request);
     boolean isGranted = isUpToDate && request.term() > getTerm();
     state.send(source, new VoteReply(isGranted ? request.term() : getTerm(), true, isGranted));
-    if (!isUpToDate && role instanceof Follower && request.term() > getTerm()) {
+    if (request.term() <= getTerm()) {
+      return;
+    }
+    boolean isPreVoting = role instanceof Candidate && undecidedVote == null;
+    boolean isPreferred = state.getMembership().precedes(source.replicaId(), state.replicaId);
+    if (isPreferred && (isUpToDate || suffixRelay.tryRelay(source, request))) {
+      // Two pre-votes that both succeed would split the vote.
+      role = isPreVoting ? new Follower(state) : role;
+      if (!isUpToDate) {
+        electionTimer.scheduleAfterPreVote();
+      }
+    } else if (!isUpToDate && (role instanceof Follower || isPreVoting)) {
+      electionTimer.expire();
+      campaignIfDue();
+    }
+  }
+
+  private void handleLogSuffix(LogSuffix suffix) {
+    if (role instanceof Candidate && suffixRelay.tryAppend(suffix)) {
       electionTimer.expire();
       campaignIfDue();
     }
@@ -262,10 +285,13 @@ public final class RaftReplica {
     electionTimer.scheduleByRank(leaderNodeId);
     RefusedPreVote refused = refusedPreVote;
     refusedPreVote = null;
-    if (refused != null && host.nanoTime() - refused.nanos() < state.timeouts.failureNanos()) {
+    campaignIfDue();
+    // The first successor does not support a later one that only detected the failure sooner.
+    if (role instanceof Follower
+        && refused != null
+        && host.nanoTime() - refused.nanos() < state.timeouts.failureNanos()) {
       handlePreVote(refused.source(), refused.request());
     }
-    campaignIfDue();
   }
 
   private boolean canCampaign() {

@@ -27,6 +27,7 @@ final class Replicator {
   private final LongArrayFIFOQueue inFlightIndexes = new LongArrayFIFOQueue();
 
   private final LongArrayFIFOQueue inFlightSizes = new LongArrayFIFOQueue();
+  private final CatchUpLimiter catchUp = new CatchUpLimiter();
   private long inFlightBytes;
 
   private boolean isProbing;
@@ -93,7 +94,15 @@ final class Replicator {
     return Math.max(syncedIndex, log.getBaseIndex()) + 1;
   }
 
+  /** Reports an entry of {@code bytes} that the leader has appended. */
+  void handleAppended(int bytes) {
+    catchUp.countAppended(bytes);
+    sendEntries();
+  }
+
   void handleTick() {
+    catchUp.handleTick(state.getCommitIndex(), isLaggingVoter() && !isProbing && isActive());
+    sendEntries();
     // A replica that has fetched a snapshot says so only in reply, while the log moves on.
     boolean needsSnapshot =
         nextIndex <= log.getBaseIndex() && state.host.isNodeAlive(target.nodeId());
@@ -136,10 +145,12 @@ final class Replicator {
   }
 
   /** Sends the entries that the replica lacks, as far as the window allows. */
-  void sendEntries() {
+  private void sendEntries() {
     while (!isProbing && nextIndex <= log.getLastIndex() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
       if (nextIndex <= log.getBaseIndex()) {
         startProbing(nextIndex);
+      } else if (!catchUp.hasCredit() && isLaggingVoter()) {
+        return;
       } else if (nextIndex < log.getFirstCachedIndex()) {
         loadEntries();
         return;
@@ -147,6 +158,11 @@ final class Replicator {
         sendAppend(collectCachedEntries());
       }
     }
+  }
+
+  /** The planner limits the number of learners, so their rate needs no limit. */
+  private boolean isLaggingVoter() {
+    return nextIndex <= state.getCommitIndex() && state.getMembership().isVoter(target.replicaId());
   }
 
   private void startProbing(long index) {
@@ -211,6 +227,9 @@ final class Replicator {
       long bytes = 0;
       for (int offset = 0; offset < entries.size(); offset++) {
         bytes += entries.get(offset).getSizeBytes();
+      }
+      if (isLaggingVoter()) {
+        catchUp.countSent(bytes);
       }
       nextIndex += entries.size();
       inFlightIndexes.enqueue(nextIndex - 1);

@@ -113,11 +113,15 @@ final class RaftGroup {
 
   void advance(int failureTimeoutCount) {
     for (int tick = 0; tick < 5 * failureTimeoutCount; tick++) {
-      nowNanos += FAILURE_NANOS / 5;
-      for (Host host : hosts) {
-        host.replica.handleTick();
-        settle();
-      }
+      advanceOneTick();
+    }
+  }
+
+  void advanceOneTick() {
+    nowNanos += FAILURE_NANOS / 5;
+    for (Host host : hosts) {
+      host.replica.handleTick();
+      settle();
     }
   }
 

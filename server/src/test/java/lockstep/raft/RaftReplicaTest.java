@@ -30,13 +30,126 @@ class RaftReplicaTest {
   }
 
   @Test
-  void electsTheVoterWithTheLongerLogWithoutWaitingForATimer() {
+  void electsTheNextVoterAfterRelayingTheEntriesThatItLacks() {
     RaftGroup group = startGroup(3);
     group.isolate(1);
     group.propose(0, "a");
+    group.propose(0, "b");
+    group.fail(0);
+    assertThat(group.get(1).getLeader()).isNotNull();
+    assertThat(group.get(1).getTerm()).isEqualTo(2);
+    assertThat(group.getPayloads(1)).containsExactly("a", "b");
+  }
+
+  @Test
+  void electsAVoterWithAMuchLongerLogWithoutWaitingForATimer() {
+    RaftGroup group = startGroup(3);
+    group.isolate(1);
+    String payload = "a".repeat(2 << 20);
+    group.propose(0, payload);
     group.fail(0);
     assertThat(group.get(2).getLeader()).isNotNull();
+    assertThat(group.getPayloads(1)).containsExactly(payload);
+  }
+
+  @Test
+  void electsTheVoterWithTheLongerLogIfTheRelayedEntriesAreLost() {
+    RaftGroup group = startGroup(3);
+    group.isolate(1);
+    group.propose(0, "a");
+    group.isDropped =
+        envelope ->
+            envelope.source() == 0
+                || envelope.target() == 0
+                || envelope.message() instanceof RaftMessage.LogSuffix;
+    group.suspectedNodes.add(0);
+    group.get(1).handleNodeFailure(0);
+    group.get(2).handleNodeFailure(0);
+    group.advance(2);
+    assertThat(group.get(2).getLeader()).isNotNull();
     assertThat(group.getPayloads(1)).containsExactly("a");
+  }
+
+  @Test
+  void ignoresRelayedEntriesThatDoNotContinueTheLog() {
+    RaftGroup group = startGroup(3);
+    group.isDropped = envelope -> true;
+    group.get(1).handleNodeFailure(0);
+    long lastIndex = group.get(1).getLog().getLastIndex();
+    List<LogEntry> entries = List.of(new LogEntry(1, null, new byte[] {1}));
+    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(1, lastIndex + 1, entries)));
+    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(0, lastIndex, entries)));
+    assertThat(group.get(1).getLog().getLastIndex()).isEqualTo(lastIndex);
+
+    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(1, lastIndex, entries)));
+    assertThat(group.get(1).getLog().getLastIndex()).isEqualTo(lastIndex + 1);
+  }
+
+  @Test
+  void electsTheNextVoterEvenIfALaterOneDetectsTheFailureFirst() {
+    RaftGroup group = startGroup(3);
+    group.isolate(0);
+    group.get(2).handleNodeFailure(0);
+    group.advance(1);
+    group.get(1).handleNodeFailure(0);
+    group.settle();
+    assertThat(group.get(1).getLeader()).isNotNull();
+    assertThat(group.get(1).getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void simultaneousPreVotesDoNotSplitTheVote() {
+    RaftGroup group = startGroup(3);
+    group.isDropped = envelope -> true;
+    group.get(2).handleNodeFailure(0);
+    group.advance(1);
+    group.droppedMessages.clear();
+    group.isolate(0);
+    group.get(1).handleNodeFailure(0);
+    long lastIndex = group.get(2).getLog().getLastIndex();
+    group.deliver(new Envelope(2, 1, new RaftMessage.VoteRequest(2, lastIndex, 1, true)));
+    group.settle();
+    assertThat(group.get(1).getLeader()).isNotNull();
+    assertThat(group.get(1).getTerm()).isEqualTo(2);
+  }
+
+  /** Returns a group whose node 2 has just returned, and lacks 200 entries of 64 KiB. */
+  private static RaftGroup startGroupWithLaggingVoter() {
+    RaftGroup group = startGroup(3);
+    group.isolate(2);
+    proposeForTicks(group, 200);
+    group.heal();
+    return group;
+  }
+
+  private static void proposeForTicks(RaftGroup group, int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      group.propose(0, "a".repeat(64 << 10));
+      group.advanceOneTick();
+    }
+  }
+
+  private static long getLag(RaftGroup group, int node) {
+    return group.get(0).getLog().getLastIndex() - group.get(node).getLog().getLastIndex();
+  }
+
+  @Test
+  void limitsTheCatchUpOfAVoterWhileTheOthersCommit() {
+    RaftGroup group = startGroupWithLaggingVoter();
+    proposeForTicks(group, 40);
+    assertThat(getLag(group, 2)).isBetween(100L, 180L);
+    proposeForTicks(group, 160);
+    assertThat(getLag(group, 2)).isZero();
+  }
+
+  @Test
+  void catchesAVoterUpAtFullSpeedOnceCommitsNeedIt() {
+    RaftGroup group = startGroupWithLaggingVoter();
+    proposeForTicks(group, 10);
+    assertThat(getLag(group, 2)).isGreaterThan(100);
+    group.isolate(1);
+    proposeForTicks(group, 2);
+    assertThat(group.get(0).getCommitIndex()).isEqualTo(group.get(0).getLog().getLastIndex());
   }
 
   @Test
