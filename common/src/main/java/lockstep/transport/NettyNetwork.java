@@ -192,7 +192,7 @@ public final class NettyNetwork implements Network {
             return;
           }
           NettyConnection connection =
-              new NettyConnection(channel, loop, acceptor.createHandler(preamble.lane()));
+              new NettyConnection(channel, loop, acceptor.createHandler(preamble.lane(), loop));
           channel.pipeline().addLast(connection);
           channel.config().setAutoRead(true);
           connection.start(credentials, /* isAccepted= */ true);

@@ -18,7 +18,7 @@ public interface Network {
   interface Acceptor {
     EventLoop selectLoop(int lane);
 
-    /** Called on the loop that {@link #selectLoop} returned for {@code lane}. */
-    ConnectionHandler createHandler(int lane);
+    /** Called on {@code loop}, which {@link #selectLoop} returned for this connection. */
+    ConnectionHandler createHandler(int lane, EventLoop loop);
   }
 }

@@ -49,7 +49,7 @@ final class NetworkFixture implements Closeable, Network.Acceptor {
   }
 
   @Override
-  public ConnectionHandler createHandler(int lane) {
+  public ConnectionHandler createHandler(int lane, EventLoop selectedLoop) {
     RecordingHandler handler = handlerFactory.get();
     accepted.add(handler);
     return handler;

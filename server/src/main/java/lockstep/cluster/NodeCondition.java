@@ -17,9 +17,7 @@ public record NodeCondition(int nodeId, String zone, Health health, double warmt
      */
     UNSTABLE,
 
-    /**
-     * Down for several failure timeouts. It keeps its replicas; leaders are balanced without it.
-     */
+    /** Down for the settling time. It keeps its replicas; leaders are balanced without it. */
     DOWN,
 
     /** Draining, or down for so long that its replicas are rebuilt elsewhere. */

@@ -29,7 +29,7 @@ import lockstep.transport.EventLoop;
 final class Balancer {
   private static final int ROUNDS_PER_LOAD_REPORT = 4;
 
-  private static final int FAILURE_TIMEOUTS_UNTIL_DOWN = 4;
+  private static final int PAUSE_ROUND_COUNT = 3;
   private static final double LOAD_SMOOTHING = 0.3;
 
   private final EventLoop loop;
@@ -39,11 +39,15 @@ final class Balancer {
   private final PeerDirectory directory;
   private final FailureDetector links;
   private final long replacementDelayNanos;
-  private final long startNanos;
   private final LeaderMovePacer pacer;
   private final double[] loads;
 
   private long roundCount;
+  private long lastRoundNanos;
+
+  /** When this node started, or resumed after a pause that its peers took for a failure. */
+  private long startNanos;
+
   private boolean isPlanning;
 
   /** The nodes and routes for which the replica planner last found nothing to do. */
@@ -63,11 +67,17 @@ final class Balancer {
     directory = services.directory();
     replacementDelayNanos = options.replacementDelay().toNanos();
     startNanos = loop.nanoTime();
+    lastRoundNanos = startNanos;
     pacer = new LeaderMovePacer(services.timeouts());
     loads = new double[directory.getDescriptor().shardCount()];
   }
 
   void runRound() {
+    long nowNanos = loop.nanoTime();
+    if (nowNanos - lastRoundNanos > PAUSE_ROUND_COUNT * services.timeouts().failureNanos()) {
+      startNanos = nowNanos;
+    }
+    lastRoundNanos = nowNanos;
     boolean isLoadRound = ++roundCount % ROUNDS_PER_LOAD_REPORT == 0;
     if (isLoadRound) {
       reportLoads();
@@ -94,7 +104,9 @@ final class Balancer {
 
   void handleLoads(List<ShardLoad> reported) {
     for (ShardLoad load : reported) {
-      loads[load.shard()] += LOAD_SMOOTHING * (load.inputsPerSecond() - loads[load.shard()]);
+      // A node that has just become the planner has no history.
+      double weight = loads[load.shard()] == 0 ? 1 : LOAD_SMOOTHING;
+      loads[load.shard()] += weight * (load.inputsPerSecond() - loads[load.shard()]);
       load.laggingNodeIds().forEach(nodeId -> pacer.recordLag(nodeId, loop.nanoTime()));
     }
   }
@@ -167,9 +179,7 @@ final class Balancer {
     if (node.state() == NodeState.DRAINING
         || (peer != null && peer.isDownFor(replacementDelayNanos, nowNanos))) {
       health = Health.LEAVING;
-    } else if (peer != null
-        && peer.isDownFor(
-            FAILURE_TIMEOUTS_UNTIL_DOWN * services.timeouts().failureNanos(), nowNanos)) {
+    } else if (peer != null && peer.isDownFor(settlingNanos, nowNanos)) {
       health = Health.DOWN;
     } else if (peer != null) {
       health = peer.isHealthyFor(settlingNanos, nowNanos) ? Health.HEALTHY : Health.UNSTABLE;

@@ -74,6 +74,10 @@ final class ClientSession implements Session, ClientEndpoint {
   public void handleFrame(WireReader frame) {
     lastActivityNanos = homeLoop.readClock();
     frameCount++;
+    if (homeLoop.getHosts().isEmpty()) {
+      // Such a loop sends only heartbeat replies itself, and would spin as if for a serial caller.
+      homeLoop.getEventLoop().reportConcurrency();
+    }
     if (!isPaused && !readMessages(frame)) {
       isPaused = true;
       connection.setReadingPaused(true);

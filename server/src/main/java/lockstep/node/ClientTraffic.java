@@ -9,8 +9,8 @@ final class ClientTraffic {
   /** Frames between two heartbeats from which a client counts as active. */
   private static final int ACTIVE_FRAME_COUNT = 8;
 
-  /** Limits the active clients to 20,000 frames per second in total. */
-  private static final long SPACING_MICROS_PER_CLIENT = 50;
+  /** Limits the active clients to 10,000 frames per second in total. */
+  private static final long SPACING_MICROS_PER_CLIENT = 100;
 
   /** Total frames per second that justify one millisecond of spacing. */
   private static final long FRAME_RATE_PER_MILLISECOND = 300;

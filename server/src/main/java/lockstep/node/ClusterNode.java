@@ -60,11 +60,12 @@ final class ClusterNode implements ShardLoops {
     clients = new ClientRegistry(services.directory(), services.routes(), options.limits());
     owners = new ShardLoop[descriptor.shardCount()];
     control = new ControlPlane(options, environment, this, storage, services);
-    for (int index = 0; index < environment.shardLoops().size(); index++) {
+    for (int index = 0; index < environment.getWorkerLoops().size(); index++) {
       loops.add(new ShardLoop(index, environment, this, services));
     }
     for (int shard = 0; shard < descriptor.shardCount(); shard++) {
-      owners[shard] = loops.get(Placement.getLoopIndex(descriptor, shard, loops.size()));
+      owners[shard] =
+          loops.get(Placement.getLoopIndex(descriptor, shard, environment.shardLoops().size()));
       hosts.add(new ShardHost(shard, owners[shard]));
       owners[shard].getHosts().add(hosts.get(shard));
     }

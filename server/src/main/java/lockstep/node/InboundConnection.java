@@ -21,38 +21,30 @@ final class InboundConnection implements ConnectionHandler {
 
   private final Node node;
   private final int lane;
+  private final EventLoop loop;
+  private final Runnable onClosed;
 
   private @Nullable Connection connection;
   private Session session = this::handleHandshake;
   private boolean isAccepted;
 
-  InboundConnection(Node node, int lane) {
+  InboundConnection(Node node, int lane, EventLoop loop, Runnable onClosed) {
     this.node = node;
     this.lane = lane;
-  }
-
-  /** Returns the loop that serves {@code lane}. */
-  static EventLoop selectLoop(NodeEnvironment environment, int lane) {
-    return lane == ControlMessage.LANE
-        ? environment.controlLoop()
-        : environment.shardLoops().get(getLoopIndex(environment, lane));
-  }
-
-  private static int getLoopIndex(NodeEnvironment environment, int lane) {
-    return (lane - 1) % environment.shardLoops().size();
+    this.loop = loop;
+    this.onClosed = onClosed;
   }
 
   @Override
   public void handleOpen(Connection opened) {
     connection = opened;
-    selectLoop(node.getEnvironment(), lane)
-        .schedule(
-            HANDSHAKE_TIMEOUT.toNanos(),
-            () -> {
-              if (!isAccepted) {
-                opened.close();
-              }
-            });
+    loop.schedule(
+        HANDSHAKE_TIMEOUT.toNanos(),
+        () -> {
+          if (!isAccepted) {
+            opened.close();
+          }
+        });
   }
 
   @Override
@@ -64,6 +56,7 @@ final class InboundConnection implements ConnectionHandler {
 
   @Override
   public void handleClose(String reason) {
+    onClosed.run();
     session.handleClose();
     session = frame -> {};
   }
@@ -110,7 +103,7 @@ final class InboundConnection implements ConnectionHandler {
       return;
     }
     accept();
-    session = cluster.openClientSession(getConnection(), getLoopIndex(node.getEnvironment(), lane));
+    session = cluster.openClientSession(getConnection(), getLoopIndex());
   }
 
   private void handlePeerHello(PeerHello hello) {
@@ -126,7 +119,7 @@ final class InboundConnection implements ConnectionHandler {
             ? cluster.openControlSession(getConnection(), hello.boot())
             : cluster
                 .getLoops()
-                .get(getLoopIndex(node.getEnvironment(), lane))
+                .get(getLoopIndex())
                 .openReplicationSession(getConnection(), hello.boot());
   }
 
@@ -171,6 +164,10 @@ final class InboundConnection implements ConnectionHandler {
   private void send(HandshakeReply reply) {
     byte[] frame = HandshakeReply.CODEC.encode(reply);
     getConnection().send(frame, frame.length);
+  }
+
+  private int getLoopIndex() {
+    return node.getEnvironment().getWorkerLoops().indexOf(loop);
   }
 
   private Connection getConnection() {

@@ -12,9 +12,6 @@ import lockstep.replica.WalReplay;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.NodeStorage;
 import lockstep.storage.WriteAheadLog;
-import lockstep.transport.ConnectionHandler;
-import lockstep.transport.EventLoop;
-import lockstep.transport.Network;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +56,8 @@ public final class Node {
     Node node = new Node(options, environment, replay);
     try {
       node.resumeCluster(replay);
-      node.listener = environment.network().listen(options.listenAddress(), node.new Acceptor());
+      node.listener =
+          environment.network().listen(options.listenAddress(), new InboundAcceptor(node));
     } catch (DamagedStorageException e) {
       node.lifecycle.handleIoFailure(e);
     } catch (IOException e) {
@@ -196,18 +194,6 @@ public final class Node {
     @Override
     public void handleFailure(IOException cause) {
       environment.supervisor().halt(cause);
-    }
-  }
-
-  private final class Acceptor implements Network.Acceptor {
-    @Override
-    public EventLoop selectLoop(int lane) {
-      return InboundConnection.selectLoop(environment, lane);
-    }
-
-    @Override
-    public ConnectionHandler createHandler(int lane) {
-      return new InboundConnection(Node.this, lane);
     }
   }
 }

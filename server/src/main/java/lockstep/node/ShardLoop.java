@@ -75,7 +75,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
 
   ShardLoop(int index, NodeEnvironment environment, ClusterNode node, NodeServices services) {
     this.index = index;
-    this.eventLoop = environment.shardLoops().get(index);
+    this.eventLoop = environment.getWorkerLoops().get(index);
     this.backgroundExecutor = environment.backgroundExecutor();
     this.node = node;
     this.services = services;
@@ -84,7 +84,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     lane = new PeerLane<>(eventLoop, environment.network(), index + 1, services.directory(), this);
     broadcaster =
         new ClientBroadcaster(services.directory().getOwnNodeId(), this::sendToAllClients);
-    environment.shardLoops().forEach(loop -> mailboxes.add(new ArrayList<>()));
+    environment.getWorkerLoops().forEach(loop -> mailboxes.add(new ArrayList<>()));
     nextRebalanceNanos = readClock();
   }
 
@@ -161,14 +161,21 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     commitLatency.handleTick();
     eventLoop.setPollInterval(
         Math.min(getCommitLatencyNanos() / POLLS_PER_COMMIT, MAX_POLL_INTERVAL_NANOS));
-    lane.refreshConnections();
+    refreshLane();
     lane.spaceFrames(getCommitLatencyNanos());
     hosts.forEach(ShardHost::handleTick);
     schedule(services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT, this::handleTick);
   }
 
+  /** A loop without shards sends nothing to peers. */
+  private void refreshLane() {
+    if (!hosts.isEmpty()) {
+      lane.refreshConnections();
+    }
+  }
+
   void handleLivenessChange(Peer peer) {
-    lane.refreshConnections();
+    refreshLane();
     if (!peer.isAlive()) {
       hosts.forEach(host -> host.handleNodeFailure(peer.getNodeId()));
     }

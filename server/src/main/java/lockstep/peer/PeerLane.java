@@ -30,7 +30,7 @@ public final class PeerLane<M> {
   private static final int MIN_FRAMES_PER_COMMIT = 4;
 
   /** Below this, the pacing of the loop's polls already merges the frames. */
-  private static final long MIN_FRAME_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long MIN_FRAME_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
 
   /** The loop's side of the lane. */
   public interface Host<M> {

@@ -185,7 +185,10 @@ public final class Server implements Closeable {
     private final AtomicBoolean isEnding = new AtomicBoolean();
     private final NodeThreads threads =
         new NodeThreads(
-            configuration.nodeOptions().nodeId(), configuration.eventLoopCount(), this::halt);
+            configuration.nodeOptions().nodeId(),
+            configuration.eventLoopCount(),
+            configuration.getClientLoopCount(),
+            this::halt);
     private @Nullable DiskSpaceSampler diskSpace;
     private @Nullable Node node;
 
@@ -198,6 +201,8 @@ public final class Server implements Closeable {
           new NodeEnvironment(
               threads.getControlLoop(),
               threads.getShardLoops(),
+              threads.getClientLoops(),
+              configuration.getClientLoopThreshold(),
               configuration.httpAddress() == null
                   ? threads.getWalExecutor()
                   : monitor.measureTasks(threads.getWalExecutor()),

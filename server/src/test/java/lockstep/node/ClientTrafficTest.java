@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientTrafficTest {
   @ParameterizedTest
-  @CsvSource({"400, 50, 20000", "4, 5000, 200", "4000, 1, 0", "100, 9, 3000"})
+  @CsvSource({"200, 50, 20000", "4, 5000, 400", "4000, 1, 0", "100, 9, 3000"})
   void spacesOnlyManyActiveClients(int clientCount, int frameCount, int expectedMicros) {
     ClientTraffic traffic = new ClientTraffic();
     for (int client = 0; client < clientCount; client++) {

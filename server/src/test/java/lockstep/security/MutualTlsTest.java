@@ -278,7 +278,7 @@ class MutualTlsTest {
     }
 
     @Override
-    public ConnectionHandler createHandler(int lane) {
+    public ConnectionHandler createHandler(int lane, EventLoop selectedLoop) {
       return new Endpoint() {
         @Override
         public void handleOpen(Connection opened) {

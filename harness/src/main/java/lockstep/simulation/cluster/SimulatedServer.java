@@ -198,6 +198,8 @@ public final class SimulatedServer {
         new NodeEnvironment(
             started.createLoop(),
             shardLoops,
+            shardLoops.size() > 1 ? List.of(started.createLoop()) : List.of(),
+            /* clientLoopThreshold= */ 1,
             disk.createSyncingThread(started),
             background,
             network.attachProcess(host, started),

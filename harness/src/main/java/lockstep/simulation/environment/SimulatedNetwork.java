@@ -148,7 +148,8 @@ public final class SimulatedNetwork {
         Socket accepted = new Socket(SimulatedNetwork.this, target, acceptingLoop);
         Socket.connectPair(connecting, accepted);
         loop.addSocketEvent(() -> connecting.open(handler));
-        acceptingLoop.addSocketEvent(() -> accepted.open(acceptor.createHandler(lane)));
+        acceptingLoop.addSocketEvent(
+            () -> accepted.open(acceptor.createHandler(lane, acceptingLoop)));
       }
     }
   }
