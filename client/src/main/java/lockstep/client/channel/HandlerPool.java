@@ -13,7 +13,8 @@ import java.util.concurrent.TimeUnit;
  * would need a new thread too. journal/tail-latency.md has the measurements.
  */
 final class HandlerPool implements Executor {
-  private static final int IDLE_TIMEOUT_SECONDS = 60;
+  /** The idle threads of an earlier burst make each wake-up in the process dearer. */
+  private static final int IDLE_TIMEOUT_SECONDS = 10;
 
   private final ThreadPoolExecutor handlers;
 
