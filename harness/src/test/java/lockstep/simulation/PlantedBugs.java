@@ -33,7 +33,11 @@ final class PlantedBugs {
             "return request.lastTerm() > log.getLastTerm()",
             "return true || request.lastTerm() > log.getLastTerm()"),
         new PlantedBug(
-            "a read skips ReadIndex",
+            "a delta omits the end of its base",
+            "shard.object.ValueDelta",
+            "int suffixCount = length - offset;",
+            "int suffixCount = 0;"),
+        new PlantedBug( "a read skips ReadIndex",
             "replica.OutputQueue",
             "&& barrier.readRound() <= confirmedReadRound",
             ""),

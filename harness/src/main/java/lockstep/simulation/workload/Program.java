@@ -53,7 +53,7 @@ record Program(long operationId, List<Step> steps, int paddingBytes) {
    *
    * @param hasValidator whether the object must have a validator
    */
-  record Value(Version version, boolean hasValidator, byte[] padding) {
+  record Value(Version version, boolean hasValidator, int paddingHash, byte[] padding) {
     static final Codec<Value> CODEC = Codec.of(Value.class);
   }
 

@@ -1,4 +1,5 @@
 package lockstep.shard.leader;
+import lockstep.shard.object.ValueDelta;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,8 +69,12 @@ final class Outcomes {
     byte[] result = completed.result();
     BundleId validatorBundle = null;
     for (Evaluation.Write write : completed.writes()) {
-      ObjectWrite encoded = encodeWrite(write, view.getObject(write.name()));
-      if (result != null && Arrays.equals(result, encoded.findValue())) {
+      StoredObject object = write.object();
+      boolean isResult = result != null && object != null && Arrays.equals(result, object.value());
+      // Followers must retain the result, and have no base for a patch of another shard's object.
+      boolean canPatch = !isResult || view.isLocal(write.name());
+      ObjectWrite encoded = encodeWrite(write, view.getObject(write.name()), canPatch);
+      if (isResult) {
         result = null;
         writes.add(0, encoded);
       } else {
@@ -97,14 +102,14 @@ final class Outcomes {
     return new Command.Commit(sessionId, sequence, outcome);
   }
 
-  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous) {
-    StoredObject object = write.object();
-    if (object == null) {
+  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous, boolean canPatch) { StoredObject object = write.object(); if (object == null) {
       return new ObjectWrite.Delete(write.name());
     }
-    return write.isValueChanged() && previous != null && haveEqualAttributes(previous, object)
-        ? new ObjectWrite.SetValue(write.name(), object.value())
-        : new ObjectWrite.Replace(write.name(), object, write.isValueChanged());
+    if (!write.isValueChanged() || previous == null || !haveEqualAttributes(previous, object)) {
+      return new ObjectWrite.Replace(write.name(), object, write.isValueChanged());
+    }
+    ValueDelta delta = canPatch ? ValueDelta.compute(previous.value(), object.value()) : null;
+    return delta == null ? new ObjectWrite.SetValue(write.name(), object.value()) : new ObjectWrite.Patch(write.name(), delta);
   }
 
   private static boolean haveEqualAttributes(StoredObject first, StoredObject second) {

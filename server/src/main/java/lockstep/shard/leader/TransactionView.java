@@ -102,6 +102,10 @@ final class TransactionView implements TransactionInput {
     return PutAccess.NOT_RESERVED;
   }
 
+  boolean isLocal(ObjectName name) {
+ return state.isLocal(name);
+}
+
   /** Returns a shard whose released values have a validator that uses {@code id}, or null. */
   @Nullable Integer findBundleSource(BundleId id) {
     for (LinkMessage.KeyState key : remoteObjects.values()) {

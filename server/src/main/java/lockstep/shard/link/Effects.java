@@ -37,14 +37,14 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
     return writes.isEmpty() && acknowledgements.isEmpty() && puts.isEmpty();
   }
 
-  /** Returns the size of the values, validators and metadata. */
+  /** Returns the size of the values, deltas, validators and metadata. */
   public long countBytes() {
     long byteCount = 0;
     for (int index = 0; index < writes.size(); index++) {
       ObjectWrite write = writes.get(index);
       if (write instanceof ObjectWrite.SetValue setValue) {
         byteCount += setValue.value().length;
-      } else if (write instanceof ObjectWrite.Replace replace) {
+      } else if (write instanceof ObjectWrite.Patch patch) { byteCount += patch.delta().edits().length; } else if (write instanceof ObjectWrite.Replace replace) {
         byteCount += replace.object().countBytes();
       }
     }

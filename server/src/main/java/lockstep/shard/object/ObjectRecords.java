@@ -62,14 +62,20 @@ final class ObjectRecords {
 
   /** Returns a record with {@code value}: if possible and {@code canOverwrite}, the same array. */
   static byte[] replaceValue(byte[] record, byte[] value, boolean canOverwrite, RecordPool pool) {
-    WireReader reader = readAfterName(record);
-    reader.skip(reader.readVarInt());
-    int spareBytes = record.length - reader.getOffset() - value.length;
+    int valueOffset = getValueOffset(record);
+    int spareBytes = record.length - valueOffset - value.length;
     if (!canOverwrite || spareBytes < 0 || spareBytes > MAX_SPARE_BYTES) {
-      return appendValue(record, reader.getOffset(), value, pool);
+      return appendValue(record, valueOffset, value, pool);
     }
-    storeValue(record, reader.getOffset(), value);
-    return record;
+    storeValue(record, valueOffset, value); return record; }
+
+  static boolean isBase(byte[] record, ValueDelta delta) {
+    return delta.hasBase(record, getValueOffset(record), getContentEnd(record));
+  }
+
+  /** Returns the value that {@code delta} makes of its base, the value in {@code record}. */
+  static byte[] applyDelta(byte[] record, ValueDelta delta) {
+    return delta.applyTo(record, getValueOffset(record));
   }
 
   static StoredObject decodeObject(byte[] record) {
@@ -103,6 +109,12 @@ final class ObjectRecords {
   static int compareNames(byte[] first, byte[] second) {
     return Arrays.compare(
         first, NAME_OFFSET, getNameEnd(first), second, NAME_OFFSET, getNameEnd(second));
+  }
+
+  private static int getValueOffset(byte[] record) {
+    WireReader reader = readAfterName(record);
+    reader.skip(reader.readVarInt());
+    return reader.getOffset();
   }
 
   private static int getContentEnd(byte[] record) {

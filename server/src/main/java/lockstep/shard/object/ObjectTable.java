@@ -31,9 +31,7 @@ public final class ObjectTable {
     return records.getByteCount();
   }
 
-  public boolean containsObject(ObjectName name) {
-    return records.getRecord(records.findSlot(name)) != null;
-  }
+  
 
   public @Nullable StoredObject findObject(ObjectName name) {
     byte[] record = records.getRecord(records.findSlot(name));
@@ -43,17 +41,33 @@ public final class ObjectTable {
   public void setValue(ObjectName name, byte[] value) {
     int slot = records.findSlot(name);
     if (records.getRecord(slot) == null) {
-      throw new IllegalStateException("cannot set the value of absent object " + name);
+      throw new IllegalStateException("cannot set the value of absent object " + name); } replaceValue(name, slot, value); }
+
+  /** Returns whether the object that {@code write} builds on, if any, is the present one. */
+  public boolean canApply(ObjectWrite write) {
+    if (write instanceof ObjectWrite.Replace || write instanceof ObjectWrite.Delete) {
+      return true;
     }
+    byte[] record = records.getRecord(records.findSlot(write.name()));
+    return record != null
+        && (!(write instanceof ObjectWrite.Patch patch) || ObjectRecords.isBase(record, patch.delta()));
+  }
+
+  private void applyPatch(ObjectName name, ValueDelta delta) {
+    int slot = records.findSlot(name);
+    byte[] record = records.getRecord(slot);
+    if (record == null || !ObjectRecords.isBase(record, delta)) {
+      throw new IllegalStateException("object " + name + " is not the base of its patch");
+    }
+    replaceValue(name, slot, ObjectRecords.applyDelta(record, delta));
+  }
+
+  private void replaceValue(ObjectName name, int slot, byte[] value) {
     records.replaceValue(slot, value);
     watches.recordWrite(name, value);
   }
 
-  public void applyWrite(ObjectWrite write) {
-    if (write instanceof ObjectWrite.SetValue setValue) {
-      setValue(write.name(), setValue.value());
-      return;
-    }
+  public void applyWrite(ObjectWrite write) { if (write instanceof ObjectWrite.SetValue setValue) { setValue(write.name(), setValue.value()); return; } else if (write instanceof ObjectWrite.Patch patch) { applyPatch(write.name(), patch.delta()); return; }
     int slot = records.findSlot(write.name());
     byte[] previous = records.getRecord(slot);
     if (previous != null) {

@@ -22,7 +22,11 @@ public sealed interface ObjectWrite {
   @Tag(2)
   record Delete(ObjectName name) implements ObjectWrite {}
 
-  /** Returns the value that this write stores, or null for a deletion. */
+  /** The short form of a {@link SetValue} whose value resembles the present one. */
+  @Tag(3)
+  record Patch(ObjectName name, ValueDelta delta) implements ObjectWrite {}
+
+  /** Returns the value that this write contains, or null for a deletion or a patch. */
   default byte @Nullable [] findValue() {
     if (this instanceof SetValue write) {
       return write.value();

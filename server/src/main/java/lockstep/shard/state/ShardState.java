@@ -44,7 +44,7 @@ public final class ShardState {
     this.shardCount = shardCount;
     links = new LinkTable(shardCount);
     claims = new ClaimTable(shard, shardCount, objects, channels);
-    coordinator = new Coordinator(shard, shardCount, sessions, claims, links, bundles);
+    coordinator = new Coordinator(shard, shardCount, sessions, objects, claims, links, bundles);
     participant = new Participant(claims, objects, bundles);
   }
 

@@ -18,6 +18,7 @@ import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.LinkTable;
 import lockstep.shard.object.BundleStore;
+import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
@@ -93,6 +94,7 @@ public final class Coordinator {
   private final int shard;
   private final int shardCount;
   private final SessionTable sessions;
+  private final ObjectTable objects;
   private final ClaimTable claims;
   private final LinkTable links;
   private final BundleStore bundles;
@@ -105,12 +107,14 @@ public final class Coordinator {
       int shard,
       int shardCount,
       SessionTable sessions,
+      ObjectTable objects,
       ClaimTable claims,
       LinkTable links,
       BundleStore bundles) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.sessions = sessions;
+    this.objects = objects;
     this.claims = claims;
     this.links = links;
     this.bundles = bundles;
@@ -141,7 +145,7 @@ public final class Coordinator {
   /** Commits a transaction that used only free keys of this shard. */
   public void commitLocally(Session session, long sequence, Outcome outcome) {
     claims.applyEffects(outcome.effects(), null);
-    sessions.completeRequest(session, sequence, outcome.createResult());
+    sessions.completeRequest(session, sequence, outcome.createResult(objects));
   }
 
   public void beginAttempt(
@@ -213,14 +217,14 @@ public final class Coordinator {
     claims.applyEffects(parts.getOrDefault(shard, Effects.NONE), attempt.claim);
     claims.removeClaim(attempt.claim);
     if (putPositions.isEmpty()) {
-      sessions.completeRequest(attempt.session, attempt.sequence, outcome.createResult());
+      sessions.completeRequest(attempt.session, attempt.sequence, outcome.createResult(objects));
     } else {
       withholdResult(
           new WithheldResult(
               attemptId,
               attempt.session.getId(),
               attempt.sequence,
-              outcome.createResult(),
+              outcome.createResult(objects),
               putPositions));
     }
   }

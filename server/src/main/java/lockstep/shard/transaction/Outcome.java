@@ -1,4 +1,6 @@
 package lockstep.shard.transaction;
+import lockstep.shard.object.ObjectWrite;
+import lockstep.shard.object.ObjectTable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,13 +12,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The value form of a call that returned.
  *
- * @param result the encoded return value, or null if it is the value of the first write
+ * @param result the encoded return value, or null if it is the value of the first write, which is then no patch for another shard
  * @param validatorBundle the bundle of the validators that the call installed, if any
  */
 public record Outcome(
     Effects effects, byte @Nullable [] result, @Nullable BundleId validatorBundle) {
-  Result createResult() {
-    return new Result.Returned(
-        result != null ? result : requireNonNull(effects.writes().get(0).findValue()));
+  /** The local effects must have been applied to {@code objects}. */
+  Result createResult(ObjectTable objects) {
+    if (result != null) {
+      return new Result.Returned(result);
+    }
+    ObjectWrite write = effects.writes().get(0);
+    byte[] value = write.findValue();
+    return new Result.Returned(value != null ? value : requireNonNull(objects.findObject(write.name())).value());
   }
 }

@@ -44,7 +44,7 @@ public final class Participant {
           || bundles.findContent(id) != null
           || (bundle != null && id.equals(bundle.id()));
     }
-    return write instanceof ObjectWrite.Delete || objects.containsObject(write.name());
+    return objects.canApply(write);
   }
 
   public void applyCommand(int coordinator, LinkCommand command) {
