@@ -70,11 +70,10 @@ final class Outcomes {
     BundleId validatorBundle = null;
     for (Evaluation.Write write : completed.writes()) {
       StoredObject object = write.object();
-      boolean isResult = result != null && object != null && Arrays.equals(result, object.value());
-      // Followers must retain the result, and have no base for a patch of another shard's object.
-      boolean canPatch = !isResult || view.isLocal(write.name());
-      ObjectWrite encoded = encodeWrite(write, view.getObject(write.name()), canPatch);
-      if (isResult) {
+      ObjectWrite encoded = encodeWrite(write, view.getObject(write.name()));
+      // Followers have no base for the patch of another shard's object.
+      boolean isValueKnown = !(encoded instanceof ObjectWrite.Patch) || view.isLocal(write.name());
+      if (isValueKnown && object != null && Arrays.equals(result, object.value())) {
         result = null;
         writes.add(0, encoded);
       } else {
@@ -102,13 +101,13 @@ final class Outcomes {
     return new Command.Commit(sessionId, sequence, outcome);
   }
 
-  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous, boolean canPatch) { StoredObject object = write.object(); if (object == null) {
+  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous) { StoredObject object = write.object(); if (object == null) {
       return new ObjectWrite.Delete(write.name());
     }
     if (!write.isValueChanged() || previous == null || !haveEqualAttributes(previous, object)) {
       return new ObjectWrite.Replace(write.name(), object, write.isValueChanged());
     }
-    ValueDelta delta = canPatch ? ValueDelta.compute(previous.value(), object.value()) : null;
+    ValueDelta delta = ValueDelta.compute(previous.value(), object.value());
     return delta == null ? new ObjectWrite.SetValue(write.name(), object.value()) : new ObjectWrite.Patch(write.name(), delta);
   }
 
