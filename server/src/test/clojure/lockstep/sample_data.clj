@@ -89,14 +89,16 @@
                (ls/ref client)))
         (range shard-count)))
 
-(defn create-counters! [client shard-count]
-  (run! #(ls/create! % 0) (get-counters client shard-count)))
+(defn create-counters!
+  "A counter is a large value, so that its increments are logged as deltas."
+  [client shard-count]
+  (run! #(ls/create! % (create-value 0)) (get-counters client shard-count)))
 
 (defn increment-counters!
   "Increments the counters of shards 0, 1 and 2 in one transaction."
   [client]
   (let [[x y z] (get-counters client 3)]
-    (ls/dosync (alter x inc) (alter y inc) (alter z inc))))
+    (ls/dosync (alter x update :index inc) (alter y update :index inc) (alter z update :index inc))))
 
 (defn read-counters [client shard-count]
-  (mapv deref (get-counters client shard-count)))
+  (mapv (comp :index deref) (get-counters client shard-count)))

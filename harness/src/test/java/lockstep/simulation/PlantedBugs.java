@@ -37,7 +37,8 @@ final class PlantedBugs {
             "shard.object.ValueDelta",
             "int suffixCount = length - offset;",
             "int suffixCount = 0;"),
-        new PlantedBug( "a read skips ReadIndex",
+        new PlantedBug(
+            "a read skips ReadIndex",
             "replica.OutputQueue",
             "&& barrier.readRound() <= confirmedReadRound",
             ""),

@@ -69,7 +69,9 @@ final class ProgramRun {
       return new Version(key.id(), 0, 0);
     }
     Value value = Value.CODEC.decode(object.value());
-    if (value.version().key() != key.id() || value.hasValidator() != (object.validator() != null) || value.paddingHash() != Arrays.hashCode(value.padding())) {
+    if (value.version().key() != key.id()
+        || value.hasValidator() != (object.validator() != null)
+        || value.paddingHash() != Arrays.hashCode(value.padding())) {
       throw new ViolationException("stored object", key + " holds " + value + " in " + object);
     }
     return value.version();
@@ -168,7 +170,8 @@ final class ProgramRun {
     accesses.put(key.id(), new Access(previous, true));
     addWrite(key.name(), createObject(next, object, validator, metadata), true);
     if (key.mirror() != null) {
-      addWrite(key.mirror(), next.number() % 2 == 0 ? null : createObject(next, null, null, null), true);
+      addWrite(
+          key.mirror(), next.number() % 2 == 0 ? null : createObject(next, null, null, null), true);
     }
   }
 
@@ -182,14 +185,20 @@ final class ProgramRun {
   }
 
   /** The padding starts as that of {@code previous}, so that many writes are logged as deltas. */
-  private StoredObject createObject( Version version, @Nullable StoredObject previous, @Nullable Call validator, byte @Nullable [] metadata) {
+  private StoredObject createObject(
+      Version version,
+      @Nullable StoredObject previous,
+      @Nullable Call validator,
+      byte @Nullable [] metadata) {
     byte[] padding = new byte[program.paddingBytes()];
     Arrays.fill(padding, (byte) program.operationId());
     if (previous != null) {
       byte[] kept = Value.CODEC.decode(previous.value()).padding();
       System.arraycopy(kept, 0, padding, 0, Math.min(kept.length, padding.length));
     }
-    byte[] value = Value.CODEC.encode(new Value(version, validator != null, Arrays.hashCode(padding), padding));
+    byte[] value =
+        Value.CODEC.encode(
+            new Value(version, validator != null, Arrays.hashCode(padding), padding));
     ObjectKind kind = version.key() % 2 == 0 ? ObjectKind.ATOM : ObjectKind.REF;
     return new StoredObject(kind, value, validator, metadata);
   }

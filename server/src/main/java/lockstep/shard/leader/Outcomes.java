@@ -1,5 +1,4 @@
 package lockstep.shard.leader;
-import lockstep.shard.object.ValueDelta;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Effects;
 import lockstep.shard.object.ObjectWrite;
+import lockstep.shard.object.ValueDelta;
 import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -101,14 +101,18 @@ final class Outcomes {
     return new Command.Commit(sessionId, sequence, outcome);
   }
 
-  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous) { StoredObject object = write.object(); if (object == null) {
+  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous) {
+    StoredObject object = write.object();
+    if (object == null) {
       return new ObjectWrite.Delete(write.name());
     }
     if (!write.isValueChanged() || previous == null || !haveEqualAttributes(previous, object)) {
       return new ObjectWrite.Replace(write.name(), object, write.isValueChanged());
     }
     ValueDelta delta = ValueDelta.compute(previous.value(), object.value());
-    return delta == null ? new ObjectWrite.SetValue(write.name(), object.value()) : new ObjectWrite.Patch(write.name(), delta);
+    return delta == null
+        ? new ObjectWrite.SetValue(write.name(), object.value())
+        : new ObjectWrite.Patch(write.name(), delta);
   }
 
   private static boolean haveEqualAttributes(StoredObject first, StoredObject second) {

@@ -103,8 +103,8 @@ final class TransactionView implements TransactionInput {
   }
 
   boolean isLocal(ObjectName name) {
- return state.isLocal(name);
-}
+    return state.isLocal(name);
+  }
 
   /** Returns a shard whose released values have a validator that uses {@code id}, or null. */
   @Nullable Integer findBundleSource(BundleId id) {

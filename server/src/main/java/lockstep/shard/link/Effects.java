@@ -44,7 +44,9 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
       ObjectWrite write = writes.get(index);
       if (write instanceof ObjectWrite.SetValue setValue) {
         byteCount += setValue.value().length;
-      } else if (write instanceof ObjectWrite.Patch patch) { byteCount += patch.delta().edits().length; } else if (write instanceof ObjectWrite.Replace replace) {
+      } else if (write instanceof ObjectWrite.Patch patch) {
+        byteCount += patch.delta().edits().length;
+      } else if (write instanceof ObjectWrite.Replace replace) {
         byteCount += replace.object().countBytes();
       }
     }

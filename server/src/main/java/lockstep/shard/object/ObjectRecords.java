@@ -67,7 +67,9 @@ final class ObjectRecords {
     if (!canOverwrite || spareBytes < 0 || spareBytes > MAX_SPARE_BYTES) {
       return appendValue(record, valueOffset, value, pool);
     }
-    storeValue(record, valueOffset, value); return record; }
+    storeValue(record, valueOffset, value);
+    return record;
+  }
 
   static boolean isBase(byte[] record, ValueDelta delta) {
     return delta.hasBase(record, getValueOffset(record), getContentEnd(record));

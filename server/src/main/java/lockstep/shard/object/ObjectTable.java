@@ -31,8 +31,6 @@ public final class ObjectTable {
     return records.getByteCount();
   }
 
-  
-
   public @Nullable StoredObject findObject(ObjectName name) {
     byte[] record = records.getRecord(records.findSlot(name));
     return record == null ? null : ObjectRecords.decodeObject(record);
@@ -41,7 +39,10 @@ public final class ObjectTable {
   public void setValue(ObjectName name, byte[] value) {
     int slot = records.findSlot(name);
     if (records.getRecord(slot) == null) {
-      throw new IllegalStateException("cannot set the value of absent object " + name); } replaceValue(name, slot, value); }
+      throw new IllegalStateException("cannot set the value of absent object " + name);
+    }
+    replaceValue(name, slot, value);
+  }
 
   /** Returns whether the object that {@code write} builds on, if any, is the present one. */
   public boolean canApply(ObjectWrite write) {
@@ -50,7 +51,8 @@ public final class ObjectTable {
     }
     byte[] record = records.getRecord(records.findSlot(write.name()));
     return record != null
-        && (!(write instanceof ObjectWrite.Patch patch) || ObjectRecords.isBase(record, patch.delta()));
+        && (!(write instanceof ObjectWrite.Patch patch)
+            || ObjectRecords.isBase(record, patch.delta()));
   }
 
   private void applyPatch(ObjectName name, ValueDelta delta) {
@@ -67,7 +69,14 @@ public final class ObjectTable {
     watches.recordWrite(name, value);
   }
 
-  public void applyWrite(ObjectWrite write) { if (write instanceof ObjectWrite.SetValue setValue) { setValue(write.name(), setValue.value()); return; } else if (write instanceof ObjectWrite.Patch patch) { applyPatch(write.name(), patch.delta()); return; }
+  public void applyWrite(ObjectWrite write) {
+    if (write instanceof ObjectWrite.SetValue setValue) {
+      setValue(write.name(), setValue.value());
+      return;
+    } else if (write instanceof ObjectWrite.Patch patch) {
+      applyPatch(write.name(), patch.delta());
+      return;
+    }
     int slot = records.findSlot(write.name());
     byte[] previous = records.getRecord(slot);
     if (previous != null) {

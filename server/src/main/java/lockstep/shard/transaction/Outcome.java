@@ -1,18 +1,19 @@
 package lockstep.shard.transaction;
-import lockstep.shard.object.ObjectWrite;
-import lockstep.shard.object.ObjectTable;
 
 import static java.util.Objects.requireNonNull;
 
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Effects;
+import lockstep.shard.object.ObjectTable;
+import lockstep.shard.object.ObjectWrite;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The value form of a call that returned.
  *
- * @param result the encoded return value, or null if it is the value of the first write, which is then no patch for another shard
+ * @param result the encoded return value, or null if it is the value of the first write, which is
+ *     then no patch for another shard
  * @param validatorBundle the bundle of the validators that the call installed, if any
  */
 public record Outcome(
@@ -24,6 +25,7 @@ public record Outcome(
     }
     ObjectWrite write = effects.writes().get(0);
     byte[] value = write.findValue();
-    return new Result.Returned(value != null ? value : requireNonNull(objects.findObject(write.name())).value());
+    return new Result.Returned(
+        value != null ? value : requireNonNull(objects.findObject(write.name())).value());
   }
 }

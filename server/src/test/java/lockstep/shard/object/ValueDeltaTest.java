@@ -30,7 +30,8 @@ class ValueDeltaTest {
       for (int editCount = random.nextInt(4); editCount > 0; editCount--) {
         int newCount = random.nextInt(20);
         int start = random.nextInt(value.length + 1);
-        int end = Math.min(value.length, start + (random.nextBoolean() ? newCount : random.nextInt(20)));
+        int end =
+            Math.min(value.length, start + (random.nextBoolean() ? newCount : random.nextInt(20)));
         value = replaceRange(value, start, end, createBytes(newCount, alphabetSize));
       }
 
