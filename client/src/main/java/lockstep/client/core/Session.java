@@ -51,6 +51,10 @@ final class Session {
   private long id;
 
   private long attachId;
+
+  /** Whether the unanswered requests followed the last attach at once. */
+  private boolean hasResentRequests;
+
   private boolean hasRecentReply;
   private boolean isClosing;
   private boolean isCloseSent;
@@ -142,8 +146,26 @@ final class Session {
     }
   }
 
+  /**
+   * Attaches, and resends the unanswered requests without waiting for the answer. That saves a
+   * round trip, and suits a leader that has just announced itself and so is likely to accept them.
+   */
+  void attachAndResend() {
+    attach();
+    if (state == State.ATTACHING && id != 0) {
+      resendRequests();
+      hasResentRequests = true;
+    }
+  }
+
+  private void resendRequests() {
+    sendRelease();
+    window.getUnanswered().forEach(this::send);
+  }
+
   /** Binds the session to the leader's connection, or does so when there is one. */
   void attach() {
+    hasResentRequests = false;
     if (!shard.isConnected()) {
       shard.connect();
       return;
@@ -224,8 +246,9 @@ final class Session {
     state = State.ATTACHED;
     isCloseSent = false;
     shard.resetRetryDelay();
-    sendRelease();
-    window.getUnanswered().forEach(this::send);
+    if (!hasResentRequests) {
+      resendRequests();
+    }
     if (id == 0) {
       id = attached.sessionId();
       takers.handleSessionOpened(attached.takerEpoch(), window.listUnsent());
@@ -316,7 +339,7 @@ final class Session {
   private void abandon(Request request) {
     if (!request.isAbandoned) {
       request.isAbandoned = true;
-      if (state == State.ATTACHED) {
+      if (state == State.ATTACHED || (state == State.ATTACHING && hasResentRequests)) {
         shard.send(new ClientMessage.Abandon(shard.index, request.sequence));
       }
     }

@@ -44,6 +44,7 @@ final class ShardClient {
   private long highestIndex;
   private long nextReadId = 1;
   private boolean wasUsed;
+  private boolean isLeaderUntried;
   private boolean isRetryScheduled;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
@@ -122,9 +123,12 @@ final class ShardClient {
       scheduleRetry();
       return;
     }
-    if (session != null && session.isInUse()) {
+    if (session != null && session.isInUse() && isLeaderUntried) {
+      session.attachAndResend();
+    } else if (session != null && session.isInUse()) {
       session.attach();
     }
+    isLeaderUntried = false;
     unansweredReads.forEach(this::sendRead);
   }
 
@@ -186,6 +190,7 @@ final class ShardClient {
     if (isNewLeader) {
       leader = route.leader();
       leaderTerm = route.term();
+      isLeaderUntried = true;
     }
     if (areReplicasNew) {
       replicas = route.replicas();

@@ -88,6 +88,22 @@ class SessionTest {
   }
 
   @Test
+  void resendsToANewLeaderOnlyOnceAndBeforeItAnswersTheAttach() {
+    submit(CLOSE, 2);
+    leader.acceptAttach();
+    follower.announceLeadership(2);
+    List<ClientMessage> messages = follower.drain();
+    assertThat(messages.subList(1, messages.size()))
+        .containsExactly(
+            new ClientMessage.Request(0, 1, 1, CLOSE), new ClientMessage.Request(0, 2, 1, CLOSE));
+
+    long attachId = ((ClientMessage.Attach) messages.get(0)).attachId();
+    submit(CLOSE, 1);
+    follower.send(new ServerMessage.Attached(0, attachId, SESSION_ID, 1));
+    assertThat(listSequences(follower.drainRequests())).containsExactly(3L);
+  }
+
+  @Test
   void attachesAgainForANewTermOnTheSameNode() {
     submit(CLOSE, 1);
     leader.acceptAttach();
