@@ -38,6 +38,8 @@ final class ServerProcess implements ServerInstance {
     command.add(JavaExecutable.PATH);
     command.addAll(readDefaultJvmOptions());
     command.add("-XX:MaxRAMPercentage=" + (double) TOTAL_HEAP_PERCENT / nodeCount);
+    // Servers that share a machine use its memory only as they need it.
+    command.add("-XX:-AlwaysPreTouch");
     if (sharesCores) {
       int coreCount = Math.max(2, Runtime.getRuntime().availableProcessors() / (nodeCount + 1));
       command.add("-XX:ActiveProcessorCount=" + coreCount);
