@@ -85,11 +85,56 @@ A failover takes branches that have never run, so C2's uncommon traps fire on ev
 The loops' CPU time was no higher without traps, within the noise. **The cost in peak throughput was not measured.** Two earlier
 runs with these options seemed to show no gain, because steal hid it.
 
-## Result
+## Result of the first round
 
-docs/performance.md has the final runs: 13,731 and 718,155 late tasks over three faults. The run without late tasks above was the
+Two runs had 13,731 and 718,155 late tasks over three faults. The run without late tasks above was the
 best of many, and did not repeat. A run with the old pause goal and no huge pages had 606,316 late tasks; the next, with a young
 generation of 2 GiB and huge pages, had 504 (see `tail-latency.md`).
+
+## Second round
+
+The same method, on one set of machines. One server was about 1.7 times as fast as three of the others, which lost up to 1.5 cores
+to steal. Each run was made once.
+
+The handlers are a closed system: 12,000 of them each need a `deref`, a `dosync`, the counter and a refill of their demand. Once that
+cycle takes 400 ms, the capacity is 30,000/s. So a backlog drains only as fast as the latency *under that backlog* allows, and
+whatever saturates first decides.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The successor led 16 to 20 other shards | With 6 other shards, on the fast server, a freeze drained in 1 s. With 20, on a slow one, a power loss made 807,064 tasks late | The planner reserves capacity on the second voter. It needs no choice of that voter: the reserve moves the counter or shard 0 away too, if they can go |
+| The reserved successor lost the election | That same run: the third voter won. The usual reason is that the dead leader's last frame reaches one follower only | `SuffixRelay`. Handing over after the election was rejected, because 400 clients would attach twice |
+| Split votes | Two shards took 0.3 and 0.8 s to elect, and the transactions on them 1.4 s. Nodes detect a failure up to 70 ms apart, which exceeds the stagger of 50 ms | A later voter withdraws its pre-vote for an earlier one |
+| Clients ignored the spacing | 100 producers sent 13,500 frames a second, not 5,000. A heartbeat flushed the frame and left its timer running, so each one added a timer | One timer per sender. 5,000 frames a second at a spacing of 20 ms |
+| Half of the channel's loop was other work | 66% busy on a server that led little else, against 30% to 39% for its other loops | Client loops. 50% busy afterwards. The two client loops use 35% to 80% of a core together |
+| Shard 0 and the counter shared a loop at 80% to 88% | The planner moved leaders only between unequal *nodes* | It also relieves a single loop. A follower now weighs 0.15 of a leader, as measured, not 0.4 |
+| Hand-overs in the first seconds | The new planner had no loads yet, took the counter for idle, and moved it to the channel's leader. A planner that resumed from a freeze moved five more shards | No moves for 5 s after a failure or after the planner's own pause |
+| Catching up | It added 450 to 700 ms of backlog where the successor was saturated, and 60 ms where it was not | `CatchUpLimiter`. Its gain was not measured apart |
+| The attach | The first deliveries came 130 ms after the election | Clients resend right behind the attach. Not measured apart |
+
+With all but the last, a freeze, a SIGKILL and another freeze made 1,037 tasks late, none of them at the SIGKILL.
+
+The stall of 1.6 to 3 s at the first hand-over to a returned server did not appear in any run of this round; the slowest hand-over
+that was looked at took 213 ms. The warm-up now starts only when the server is current on all its shards, but the cause remains a guess.
+
+Capacity with one server down, in thousands of tasks a second, at an offer of 37,000. The variants took turns of 5 s in one run:
+
+| Variant | Three turns | Adopted |
+|---|---|---|
+| Frames to peers 3 ms apart (before) | 35.9, 39.1, 34.6 | |
+| Not spaced; the base of the rows below | 36.3, 38.8, 35.7 | Yes, below 7 servers. The calm p50 was 152 ms against 170 |
+| Clients' frames at most 10 ms apart | 37.5, 36.3, 33.0 | |
+| 10,000 frames a second from all clients, not 20,000 | 37.8, 36.7, 37.6 | Yes |
+| Refills at an eighth of the capacity | 36.9, 37.7, 36.8 | |
+| Polls at most 1.2 ms apart | 37.7, 37.4, 36.5 | |
+| Spinning between polls | 36.8, 37.8, 35.5 | No. The calm p50 was 147 ms against 168, for one more core |
+| Client loops poll 0.3 ms apart, not 1 ms | 38.7, 37.6, 36.3 | They are not paced at all |
+
+The differences are within the noise, and the backlog was empty in some of the second turns. Every tunnel was 70% to 76% busy in
+all of them, which is probably the limit. Compressing the frames to peers was rejected: zlib shrinks the log to a fifth, but mostly because
+the benchmark pads its values with the alphabet.
+
+@@RESULT
 
 ## Wrong guesses
 
@@ -102,10 +147,11 @@ generation of 2 GiB and huge pages, had 504 (see `tail-latency.md`).
 
 ## Not built
 
-- **Compiling the channel's leader code in advance.** A server that has never led a channel compiles for 2 to 3 s on two cores,
-  which adds about 250 ms of backlog. Without uncommon traps it still compiles for 2 to 4 core-seconds. A warm-up would need real traffic through sockets at each start.
-- **A rate limit for catching up.** A restarted server receives 150 to 230 MB in its first second, which added 100 to 500 ms of backlog.
-- **Keeping a server's shards away until it has caught up on all of them.** Readiness is judged per shard. In both final runs, the
-  first hand-over after the power loss coincided with a stall of 1.6 to 3 s.
-- **Choosing the successor by load.** The member order decides, so the channel can join the counter on one server. That happened
-  after the SIGKILL and the freeze of the worse final run.
+- **Compiling the channel's leader code in advance.** A server that has never led a channel compiles on two cores for 1 s, or for 3 to 5 s
+  if it has just restarted. Every server also recompiles about 15 hot methods of the replication path when a connection first closes.
+  A warm-up would need real traffic through sockets at each start.
+- **Weighing servers by their speed.** The planner counts inputs, so the fast server idled as the successor while slow ones led 20 shards.
+- **Admitting resent puts in their original order.** After a freeze, each producer's puts arrive as one batch, so a task that was put at the
+  moment of the failure can be the last of 12,000, and wait 800 ms.
+- **A shorter failure timeout.** Detection is 200 to 250 ms of the 350 ms without deliveries. Collections pause a server for up to 55 ms here,
+  and larger clusters already have false detections.
