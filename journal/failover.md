@@ -134,8 +134,6 @@ The differences are within the noise, and the backlog was empty in some of the s
 all of them, which is probably the limit. Compressing the frames to peers was rejected: zlib shrinks the log to a fifth, but mostly because
 the benchmark pads its values with the alphabet.
 
-@@RESULT
-
 ## Wrong guesses
 
 - **Pacing and spacing were suspected of causing the calm latency.** Without them it is higher: no client spacing gave a p50 of 155 ms

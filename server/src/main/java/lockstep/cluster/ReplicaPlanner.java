@@ -32,14 +32,22 @@ public final class ReplicaPlanner {
   private final List<PlacementChange> changes = new ArrayList<>();
   private int moveCount;
 
+  /** Moves in progress can cancel a small difference, so the large ones are removed first. */
+  private int minCountDifference;
+
   private ReplicaPlanner(int replicaCount, List<NodeCondition> conditions) {
     this.replicaCount = replicaCount;
     conditions.forEach(node -> nodes.put(node.nodeId(), node));
   }
 
-  /** Returns at most one change per shard. A node absent from {@code nodes} counts as leaving. */
+  /**
+   * Returns at most one change per shard. A node absent from {@code nodes} counts as leaving. Light
+   * shards move first, so a busy one, whose log is costly to copy, moves only if it must.
+   *
+   * @param loads inputs per second of each shard
+   */
   public static List<PlacementChange> planChanges(
-      int replicaCount, List<NodeCondition> nodes, List<Route> routes) {
+      int replicaCount, List<NodeCondition> nodes, List<Route> routes, List<Double> loads) {
     ReplicaPlanner planner = new ReplicaPlanner(replicaCount, nodes);
     routes.forEach(route -> getNodeIds(route).forEach(nodeId -> planner.addToCount(nodeId, 1)));
     List<Route> settled = new ArrayList<>();
@@ -48,10 +56,13 @@ public final class ReplicaPlanner {
         settled.add(route);
       }
     }
+    settled.sort(Comparator.comparing(route -> loads.get(route.shard())));
     settled.stream().filter(planner::needsRepair).forEach(planner::startMove);
     if (nodes.stream()
         .noneMatch(node -> node.health() == Health.UNSTABLE || node.health() == Health.DOWN)) {
-      settled.stream().filter(route -> !planner.needsRepair(route)).forEach(planner::startMove);
+      List<Route> healthy = settled.stream().filter(route -> !planner.needsRepair(route)).toList();
+      planner.minCountDifference = Math.max(2, planner.findMaxCountDifference(healthy) / 2);
+      healthy.forEach(planner::startMove);
     }
     return planner.changes;
   }
@@ -98,12 +109,20 @@ public final class ReplicaPlanner {
     if (move != null
         && (needsRepair(route)
             || move.zoneGain() > 0
-            || (move.zoneGain() == 0 && move.countDifference() >= 2))) {
+            || (move.zoneGain() == 0 && move.countDifference() >= minCountDifference))) {
       addChange(route, Kind.ADD_REPLICA, move.target());
       addToCount(move.target(), 1);
       addToCount(move.source(), route.membership().members().size() < replicaCount ? 0 : -1);
       moveCount++;
     }
+  }
+
+  private int findMaxCountDifference(List<Route> routes) {
+    return routes.stream()
+        .map(route -> findBestMove(getNodeIds(route)))
+        .mapToInt(move -> move != null && move.zoneGain() == 0 ? move.countDifference() : 0)
+        .max()
+        .orElse(0);
   }
 
   private @Nullable Move findBestMove(List<Integer> nodeIds) {

@@ -127,7 +127,8 @@ final class Balancer {
     List<Object> input = List.of(nodes, routes);
     if (!input.equals(settledInput)) {
       List<PlacementChange> changes =
-          ReplicaPlanner.planChanges(directory.getDescriptor().replicaCount(), nodes, routes);
+          ReplicaPlanner.planChanges(
+              directory.getDescriptor().replicaCount(), nodes, routes, currentLoads);
       if (!changes.isEmpty()) {
         return changes;
       }

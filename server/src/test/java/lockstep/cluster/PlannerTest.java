@@ -80,7 +80,7 @@ class PlannerTest {
 
   private void runUntilSettled() {
     for (int round = 0; round < 2000; round++) {
-      List<PlacementChange> changes = ReplicaPlanner.planChanges(3, nodes, routes);
+      List<PlacementChange> changes = ReplicaPlanner.planChanges(3, nodes, routes, loads);
       changes.forEach(this::applyChange);
       assertThat(routes).allMatch(route -> route.membership().getVoters().size() >= 3);
       if (!promoteLearner() && changes.isEmpty()) {
@@ -108,7 +108,7 @@ class PlannerTest {
   @Test
   void leavesANewClusterAlone() {
     createCluster(3, 3);
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
     assertThat(planLeaderChange()).isNull();
   }
 
@@ -129,6 +129,19 @@ class PlannerTest {
   }
 
   @Test
+  void growsWithoutMovingABusyShard() {
+    createCluster(5, 1);
+    Collections.fill(loads, 2000.0);
+    loads.set(0, 50_000.0);
+    List<Member> members = routes.get(0).membership().members();
+    addNode("zone-0");
+    addNode("zone-0");
+    runUntilSettled();
+    assertThat(countReplicas().values()).hasSize(7).allMatch(count -> count == 27 || count == 28);
+    assertThat(routes.get(0).membership().members()).isEqualTo(members);
+  }
+
+  @Test
   void spreadsEachShardOverNewZones() {
     createCluster(3, 1);
     addNode("zone-1");
@@ -142,7 +155,7 @@ class PlannerTest {
     createCluster(4, 4);
     addNode("zone-4");
     setHealth(1, Health.UNSTABLE);
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
     assertThat(planLeaderChange()).isNull();
   }
 
@@ -150,7 +163,7 @@ class PlannerTest {
   void keepsTheReplicasOfALostNodeIfNoOtherNodeCanTakeThem() {
     createCluster(3, 3);
     setHealth(2, Health.LEAVING);
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes)).isEmpty();
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
   }
 
   @Test
