@@ -123,9 +123,10 @@
     :dead-letter (set-dead-letter options value)
     :retry-delay-ms (.withRetryDelay options (Duration/ofMillis value))
     :on-error (.withErrorListener options (reify Consumer (accept [_ error] (value error))))
+    :thread-factory (.withThreadFactory options value)
     (throw (IllegalArgumentException.
             (str "unknown option " option " of consume; expected :concurrency, :prefetch,"
-                 " :max-attempts, :dead-letter, :retry-delay-ms or :on-error")))))
+                 " :max-attempts, :dead-letter, :retry-delay-ms, :on-error or :thread-factory")))))
 
 (defn consume
   "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
@@ -142,7 +143,8 @@
                      if there is none (default unlimited, or 5 with :dead-letter)
     :dead-letter     a channel; the move to a Lockstep channel is atomic
     :retry-delay-ms  the first delay (default 100); it grows to 30 s
-    :on-error        called with each exception (default: the uncaught exception handler)"
+    :on-error        called with each exception (default: the uncaught exception handler)
+    :thread-factory  a ThreadFactory for the handlers, such as (.factory (Thread/ofVirtual))"
   ^ChannelConsumer [^RemoteChannel channel handler & {:as options}]
   (check-channel channel)
   (check-argument (ifn? handler) "a function as the handler" handler)

@@ -70,6 +70,12 @@
           (async/compose (fn [_]
                            (CompletableFuture/completedFuture (record-count log attempt task))))))))
 
+(defn- find-virtual-thread-factory
+  "Returns nil before JDK 24, where a virtual thread that waits for a monitor blocks its carrier."
+  []
+  (when (>= (.feature (Runtime/version)) 24)
+    (eval '(.factory (Thread/ofVirtual)))))
+
 (defn start-consumer
   "Dispatches the tasks on `channel-name` until the returned consumer is closed."
   [client prefix channel-name ^DispatchSettings settings log]
@@ -79,4 +85,5 @@
                  (if (= "ASYNC" (str (.mode settings)))
                    (create-async-handler tasks counter log)
                    (create-blocking-handler tasks counter settings log))
-                 {:concurrency (.concurrency settings)})))
+                 {:concurrency (.concurrency settings)
+                  :thread-factory (find-virtual-thread-factory)})))

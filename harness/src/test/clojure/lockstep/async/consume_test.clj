@@ -43,6 +43,16 @@
                  {:concurrency 8 :on-error #(swap! errors conj %)})
     (is (= [60 []] [@counter @errors]))))
 
+(deftest runs-handlers-on-daemon-threads-of-the-given-factory
+  (let [threads (atom #{})]
+    (consume-all (open-filled (range 4))
+                 (fn [_]
+                   (let [thread (Thread/currentThread)]
+                     (swap! threads conj [(.getName thread) (.isDaemon thread)])))
+                 {:thread-factory (reify java.util.concurrent.ThreadFactory
+                                    (newThread [_ task] (Thread. task "given")))})
+    (is (= #{["given" true]} @threads))))
+
 (deftest retries-after-a-growing-delay
   (let [channel (open-filled [:task])
         attempts (atom [])]

@@ -23,6 +23,8 @@ public final class ChannelConsumer implements Closeable {
   /** Failed values that wait for their retry delay, above which no more values are taken. */
   private static final int MAX_DELAYED_COUNT = 1024;
 
+  private static final ThreadLocal<ChannelConsumer> THREAD_OWNER = new ThreadLocal<>();
+
   private final RemoteChannel<?> channel;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
@@ -48,7 +50,7 @@ public final class ChannelConsumer implements Closeable {
     this.executor =
         new HandlerPool(
             task -> {
-              Thread thread = new HandlerThread(task);
+              Thread thread = options.threadFactory().newThread(() -> { THREAD_OWNER.set(this); task.run(); });
               thread.setDaemon(true);
               thread.setContextClassLoader(applicationLoader);
               return thread;
@@ -72,7 +74,7 @@ public final class ChannelConsumer implements Closeable {
   @Override
   public void close() {
     stop();
-    if (!(Thread.currentThread() instanceof HandlerThread thread && equals(thread.getConsumer()))) {
+    if (!equals(THREAD_OWNER.get())) {
       completion.join();
     }
   }
@@ -206,13 +208,5 @@ public final class ChannelConsumer implements Closeable {
     }
   }
 
-  private final class HandlerThread extends Thread {
-    HandlerThread(Runnable task) {
-      super(task, "lockstep-consumer");
-    }
-
-    ChannelConsumer getConsumer() {
-      return ChannelConsumer.this;
-    }
-  }
+  
 }

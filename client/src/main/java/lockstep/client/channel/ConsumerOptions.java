@@ -1,6 +1,7 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.protocol.Limits;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadLetter handles a value that has used up its attempts; if null, it is discarded
  * @param retryDelay the delay before a value is given back; it doubles with each delivery
  * @param errorListener gets each exception of a handler
+ * @param threadFactory creates the threads of the handlers, which are made daemon threads
  */
 public record ConsumerOptions(
     int concurrency,
@@ -22,13 +24,14 @@ public record ConsumerOptions(
     int maxAttempts,
     @Nullable DeliveryHandler<Object> deadLetter,
     Duration retryDelay,
-    Consumer<Throwable> errorListener) {
+    Consumer<Throwable> errorListener,
+    ThreadFactory threadFactory) {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
 
   /** One value at a time, unlimited attempts, and errors to the uncaught exception handler. */
   public static final ConsumerOptions DEFAULTS =
       new ConsumerOptions(
-          1, 0, Integer.MAX_VALUE, null, Duration.ofMillis(100), UncaughtErrors::reportError);
+          1, 0, Integer.MAX_VALUE, null, Duration.ofMillis(100), UncaughtErrors::reportError, task -> new Thread(task, "lockstep-consumer"));
 
   public ConsumerOptions {
     requireAtLeast("concurrency", concurrency, 1);
@@ -49,21 +52,21 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withConcurrency(int count) {
-    return new ConsumerOptions(count, prefetch, maxAttempts, deadLetter, retryDelay, errorListener);
+    return new ConsumerOptions(count, prefetch, maxAttempts, deadLetter, retryDelay, errorListener, threadFactory);
   }
 
   public ConsumerOptions withPrefetch(int count) {
     return new ConsumerOptions(
-        concurrency, count, maxAttempts, deadLetter, retryDelay, errorListener);
+        concurrency, count, maxAttempts, deadLetter, retryDelay, errorListener, threadFactory);
   }
 
   public ConsumerOptions withMaxAttempts(int count) {
-    return new ConsumerOptions(concurrency, prefetch, count, deadLetter, retryDelay, errorListener);
+    return new ConsumerOptions(concurrency, prefetch, count, deadLetter, retryDelay, errorListener, threadFactory);
   }
 
   public ConsumerOptions withDeadLetterHandler(DeliveryHandler<Object> handler) {
     return new ConsumerOptions(
-        concurrency, prefetch, maxAttempts, handler, retryDelay, errorListener);
+        concurrency, prefetch, maxAttempts, handler, retryDelay, errorListener, threadFactory);
   }
 
   /** Moves a value that has used up its attempts to {@code channel}, in one transaction. */
@@ -77,12 +80,17 @@ public record ConsumerOptions(
 
   public ConsumerOptions withRetryDelay(Duration delay) {
     return new ConsumerOptions(
-        concurrency, prefetch, maxAttempts, deadLetter, delay, errorListener);
+        concurrency, prefetch, maxAttempts, deadLetter, delay, errorListener, threadFactory);
   }
 
   public ConsumerOptions withErrorListener(Consumer<Throwable> listener) {
     return new ConsumerOptions(
-        concurrency, prefetch, maxAttempts, deadLetter, retryDelay, listener);
+        concurrency, prefetch, maxAttempts, deadLetter, retryDelay, listener, threadFactory);
+  }
+
+  public ConsumerOptions withThreadFactory(ThreadFactory factory) {
+    return new ConsumerOptions(
+        concurrency, prefetch, maxAttempts, deadLetter, retryDelay, errorListener, factory);
   }
 
   /** Returns the delay after delivery number {@code deliveryCount} has failed. */
