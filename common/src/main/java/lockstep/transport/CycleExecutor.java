@@ -35,17 +35,15 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
   }
 
   @Override
-  @SuppressWarnings("ThreadPriorityCheck") // Spinning must not delay other threads.
+  
   protected int runIo() {
     long nowNanos = System.nanoTime();
     TrafficMeter.Pattern pattern = traffic.getPattern(nowNanos);
+    boolean isSpinning = spinner.shouldSpin(nowNanos, pattern);
     if (pattern == TrafficMeter.Pattern.FRAGMENTED && !hasTasks()) {
-      pacer.awaitNextPoll(nowNanos);
+      pacer.awaitNextPoll(nowNanos, isSpinning);
     }
-    boolean areCallersWaiting =
-        pattern == TrafficMeter.Pattern.SERIAL || pattern == TrafficMeter.Pattern.BATCHED;
-    if (spinner.shouldSpin(nowNanos, areCallersWaiting) && !hasTasks()) {
-      Thread.yield();
+    if (isSpinning && !hasTasks()) { IdleSpinner.spinOnce();
       // A poll does not block while a task is queued.
       addTask(() -> {});
     }

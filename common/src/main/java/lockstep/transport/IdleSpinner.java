@@ -1,11 +1,12 @@
 package lockstep.transport;
+import java.util.concurrent.atomic.AtomicLong;
 
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps an event loop polling while it serves few callers that wait for their results. Waking a
- * sleeping thread takes longer than the work of such a request. journal/wake-ups.md has the
+ * Keeps an event loop polling while it is busy, or serves few callers that wait for their results.
+ * Waking a sleeping thread takes longer than the work of a request. journal/wake-ups.md has the
  * measurements.
  */
 final class IdleSpinner {
@@ -16,9 +17,12 @@ final class IdleSpinner {
 
   /** Bounds the cores that a process spends on spinning. */
   private static final int MAX_SPINNER_COUNT =
-      Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 0;
+      Runtime.getRuntime().availableProcessors() >= 4 ? Runtime.getRuntime().availableProcessors() / 2 : 0;
 
   private static final Semaphore SPINNERS = new Semaphore(MAX_SPINNER_COUNT);
+
+  /** When a loop that does not pace its polls was last spinning, to within half the limit. */
+  private static final AtomicLong UNPACED_SPIN_NANOS = new AtomicLong(System.nanoTime());
 
   private long idleStartNanos = System.nanoTime();
   private int shortPeriodCount;
@@ -27,8 +31,11 @@ final class IdleSpinner {
   private boolean isSpinning;
   private boolean isClosed;
 
-  static boolean isAnyLoopSpinning() {
-    return SPINNERS.availablePermits() < MAX_SPINNER_COUNT;
+  static boolean isUnpacedLoopSpinning(long nowNanos) { return nowNanos - UNPACED_SPIN_NANOS.get() < MAX_SPIN_NANOS; }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Spinning must not delay other threads.
+  static void spinOnce() {
+    Thread.yield();
   }
 
   /** Reports the start of some work, which ends the idle period. */
@@ -40,7 +47,7 @@ final class IdleSpinner {
   }
 
   /** Returns whether the next poll must not block. */
-  boolean shouldSpin(long nowNanos, boolean areCallersWaiting) {
+  boolean shouldSpin(long nowNanos, TrafficMeter.Pattern pattern) {
     if (hasEvent) {
       hasEvent = false;
       shortPeriodCount =
@@ -50,12 +57,14 @@ final class IdleSpinner {
       idleStartNanos = nowNanos;
     }
     if (isClosed
-        || !areCallersWaiting
+        || pattern == TrafficMeter.Pattern.OTHER
         || shortPeriodCount < MIN_SHORT_PERIOD_COUNT
         || nowNanos - idleStartNanos > MAX_SPIN_NANOS) {
       stopSpinning();
     } else if (!isSpinning) {
-      isSpinning = SPINNERS.tryAcquire();
+      isSpinning = SPINNERS.tryAcquire(); }
+    if (isSpinning && pattern != TrafficMeter.Pattern.FRAGMENTED && nowNanos - UNPACED_SPIN_NANOS.get() > MAX_SPIN_NANOS / 2) {
+      UNPACED_SPIN_NANOS.set(nowNanos);
     }
     return isSpinning;
   }

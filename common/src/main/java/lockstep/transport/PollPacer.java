@@ -19,11 +19,13 @@ final class PollPacer {
     intervalNanos = nanos;
   }
 
-  void awaitNextPoll(long nowNanos) {
+  void awaitNextPoll(long nowNanos, boolean isSpinning) {
     long delayNanos = Math.max(nextPollNanos - nowNanos, -BURST_POLL_COUNT * intervalNanos);
     nextPollNanos = nowNanos + delayNanos + intervalNanos;
-    if (delayNanos > 0) {
-      LockSupport.parkNanos(delayNanos);
-    }
+    if (isSpinning) {
+      while (System.nanoTime() - nowNanos < delayNanos) {
+        IdleSpinner.spinOnce();
+      }
+    } else if (delayNanos > 0) { LockSupport.parkNanos(delayNanos); }
   }
 }
