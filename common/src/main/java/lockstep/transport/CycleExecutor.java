@@ -35,7 +35,6 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
   }
 
   @Override
-  
   protected int runIo() {
     long nowNanos = System.nanoTime();
     TrafficMeter.Pattern pattern = traffic.getPattern(nowNanos);
@@ -43,7 +42,8 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
     if (pattern == TrafficMeter.Pattern.FRAGMENTED && !hasTasks()) {
       pacer.awaitNextPoll(nowNanos, isSpinning);
     }
-    if (isSpinning && !hasTasks()) { IdleSpinner.spinOnce();
+    if (isSpinning && !hasTasks()) {
+      IdleSpinner.spinOnce();
       // A poll does not block while a task is queued.
       addTask(() -> {});
     }

@@ -1,8 +1,8 @@
 package lockstep.transport;
-import java.util.concurrent.atomic.AtomicLong;
 
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps an event loop polling while it is busy, or serves few callers that wait for their results.
@@ -17,7 +17,9 @@ final class IdleSpinner {
 
   /** Bounds the cores that a process spends on spinning. */
   private static final int MAX_SPINNER_COUNT =
-      Runtime.getRuntime().availableProcessors() >= 4 ? Runtime.getRuntime().availableProcessors() / 2 : 0;
+      Runtime.getRuntime().availableProcessors() >= 4
+          ? Runtime.getRuntime().availableProcessors() / 2
+          : 0;
 
   private static final Semaphore SPINNERS = new Semaphore(MAX_SPINNER_COUNT);
 
@@ -31,7 +33,9 @@ final class IdleSpinner {
   private boolean isSpinning;
   private boolean isClosed;
 
-  static boolean isUnpacedLoopSpinning(long nowNanos) { return nowNanos - UNPACED_SPIN_NANOS.get() < MAX_SPIN_NANOS; }
+  static boolean isUnpacedLoopSpinning(long nowNanos) {
+    return nowNanos - UNPACED_SPIN_NANOS.get() < MAX_SPIN_NANOS;
+  }
 
   @SuppressWarnings("ThreadPriorityCheck") // Spinning must not delay other threads.
   static void spinOnce() {
@@ -62,8 +66,11 @@ final class IdleSpinner {
         || nowNanos - idleStartNanos > MAX_SPIN_NANOS) {
       stopSpinning();
     } else if (!isSpinning) {
-      isSpinning = SPINNERS.tryAcquire(); }
-    if (isSpinning && pattern != TrafficMeter.Pattern.FRAGMENTED && nowNanos - UNPACED_SPIN_NANOS.get() > MAX_SPIN_NANOS / 2) {
+      isSpinning = SPINNERS.tryAcquire();
+    }
+    if (isSpinning
+        && pattern != TrafficMeter.Pattern.FRAGMENTED
+        && nowNanos - UNPACED_SPIN_NANOS.get() > MAX_SPIN_NANOS / 2) {
       UNPACED_SPIN_NANOS.set(nowNanos);
     }
     return isSpinning;

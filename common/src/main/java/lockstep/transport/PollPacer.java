@@ -26,6 +26,8 @@ final class PollPacer {
       while (System.nanoTime() - nowNanos < delayNanos) {
         IdleSpinner.spinOnce();
       }
-    } else if (delayNanos > 0) { LockSupport.parkNanos(delayNanos); }
+    } else if (delayNanos > 0) {
+      LockSupport.parkNanos(delayNanos);
+    }
   }
 }

@@ -120,7 +120,10 @@ final class ClusterOptions {
 
   private LocalCluster startCluster(Path directory) throws IOException {
     LocalClusterOptions options =
-        new LocalClusterOptions(directory).setNodeCount(nodeCount).setShardCount(shardCount);
+        new LocalClusterOptions(directory)
+            .setNodeCount(nodeCount)
+            .setShardCount(shardCount)
+            .preTouchHeaps();
     if (!serverCores.isEmpty()) {
       options.setCommandPrefix(node -> List.of("taskset", "-c", serverCores.get(node)));
     }

@@ -65,6 +65,7 @@ final class DevCommand implements Callable<Integer> {
             .setLayout(layoutOptions.createLayout())
             .setDefaultBasePort(ServerConfiguration.DEFAULT_PORT)
             .enableHttp()
+            .preTouchHeaps()
             .addJvmOptions(jvmOptions);
     if (nodeCount != null) {
       options.setNodeCount(nodeCount);

@@ -24,6 +24,7 @@ public final class LocalClusterOptions {
   }
 
   final Path directory;
+  boolean preTouchesHeaps;
   final List<String> jvmOptions = new ArrayList<>();
   final Map<String, String> properties = new LinkedHashMap<>();
   ClusterLayout layout = ClusterLayout.DEFAULTS;
@@ -88,6 +89,15 @@ public final class LocalClusterOptions {
   /** Puts a proxy in front of each server of a new cluster. */
   public LocalClusterOptions setAddressMapper(AddressMapper mapper) {
     addressMapper = mapper;
+    return this;
+  }
+
+  /**
+   * Makes the initial heaps of child processes resident. That slows the start, and steadies
+   * latency.
+   */
+  public LocalClusterOptions preTouchHeaps() {
+    preTouchesHeaps = true;
     return this;
   }
 

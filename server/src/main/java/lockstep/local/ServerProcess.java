@@ -23,6 +23,7 @@ final class ServerProcess implements ServerInstance {
 
   private static final String MAIN_CLASS = "lockstep.cli.Main";
   private static final int TOTAL_HEAP_PERCENT = 50;
+  private static final int TOTAL_INITIAL_HEAP_PERCENT = 12;
   private static final int MAX_LOG_EXCERPT_BYTES = 2000;
 
   private final Path logFile;
@@ -38,8 +39,10 @@ final class ServerProcess implements ServerInstance {
     command.add(JavaExecutable.PATH);
     command.addAll(readDefaultJvmOptions());
     command.add("-XX:MaxRAMPercentage=" + (double) TOTAL_HEAP_PERCENT / nodeCount);
-    // Servers that share a machine use its memory only as they need it.
-    command.add("-XX:-AlwaysPreTouch");
+    command.add(
+        options.preTouchesHeaps
+            ? "-XX:InitialRAMPercentage=" + (double) TOTAL_INITIAL_HEAP_PERCENT / nodeCount
+            : "-XX:-AlwaysPreTouch");
     if (sharesCores) {
       int coreCount = Math.max(2, Runtime.getRuntime().availableProcessors() / (nodeCount + 1));
       command.add("-XX:ActiveProcessorCount=" + coreCount);

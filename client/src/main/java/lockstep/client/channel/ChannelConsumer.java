@@ -50,7 +50,14 @@ public final class ChannelConsumer implements Closeable {
     this.executor =
         new HandlerPool(
             task -> {
-              Thread thread = options.threadFactory().newThread(() -> { THREAD_OWNER.set(this); task.run(); });
+              Thread thread =
+                  options
+                      .threadFactory()
+                      .newThread(
+                          () -> {
+                            THREAD_OWNER.set(this);
+                            task.run();
+                          });
               thread.setDaemon(true);
               thread.setContextClassLoader(applicationLoader);
               return thread;
@@ -207,6 +214,4 @@ public final class ChannelConsumer implements Closeable {
       }
     }
   }
-
-  
 }

@@ -31,7 +31,13 @@ public record ConsumerOptions(
   /** One value at a time, unlimited attempts, and errors to the uncaught exception handler. */
   public static final ConsumerOptions DEFAULTS =
       new ConsumerOptions(
-          1, 0, Integer.MAX_VALUE, null, Duration.ofMillis(100), UncaughtErrors::reportError, task -> new Thread(task, "lockstep-consumer"));
+          1,
+          0,
+          Integer.MAX_VALUE,
+          null,
+          Duration.ofMillis(100),
+          UncaughtErrors::reportError,
+          task -> new Thread(task, "lockstep-consumer"));
 
   public ConsumerOptions {
     requireAtLeast("concurrency", concurrency, 1);
@@ -52,7 +58,8 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withConcurrency(int count) {
-    return new ConsumerOptions(count, prefetch, maxAttempts, deadLetter, retryDelay, errorListener, threadFactory);
+    return new ConsumerOptions(
+        count, prefetch, maxAttempts, deadLetter, retryDelay, errorListener, threadFactory);
   }
 
   public ConsumerOptions withPrefetch(int count) {
@@ -61,7 +68,8 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withMaxAttempts(int count) {
-    return new ConsumerOptions(concurrency, prefetch, count, deadLetter, retryDelay, errorListener, threadFactory);
+    return new ConsumerOptions(
+        concurrency, prefetch, count, deadLetter, retryDelay, errorListener, threadFactory);
   }
 
   public ConsumerOptions withDeadLetterHandler(DeliveryHandler<Object> handler) {

@@ -17,7 +17,11 @@ final class WorkerProcesses implements AutoCloseable {
   private static final int STOP_TIMEOUT_SECONDS = 45;
   private static final List<String> JVM_OPTIONS =
       List.of(
-          "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-Xmn512m", "-XX:+PerfDisableSharedMem", "-Djdk.virtualThreadScheduler.parallelism=2");
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=4",
+          "-Xmn512m",
+          "-XX:+PerfDisableSharedMem",
+          "-Djdk.virtualThreadScheduler.parallelism=2");
 
   private final List<Process> processes = new ArrayList<>();
   private final List<AttemptLog> logs = new ArrayList<>();
