@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lockstep.admin.client.Polling;
+import lockstep.admin.client.ShardAdmin;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
@@ -42,7 +43,9 @@ class ResourceExhaustionTest {
                     .setShardCount(1)
                     .setProperty("disk-reserve", "16MiB")
                     .setProperty("wal-segment-size", "1MiB"))) {
-      int follower = (cluster.findLeader("any") + 1) % 3;
+      // The winner of the first election would later hand over to the preferred leader.
+      new ShardAdmin(cluster.getAdmin()).moveLeader(0, 0);
+      int follower = 1;
       Files.writeString(
           cluster.getConfigurationFile(follower),
           "\ndisk-quota=80MiB\n",
