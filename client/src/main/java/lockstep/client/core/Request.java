@@ -77,6 +77,16 @@ final class Request extends Command implements Cancellable {
     (isClosing ? currentSession : router.selectShard(operation).getSession()).submit(this);
   }
 
+  /** Submits this unsent request to its shard, or returns false if that is {@code current}. */
+  boolean tryReroute(ShardClient current) {
+    ShardClient target = router == null ? current : router.selectShard(operation);
+    if (target.index == current.index) {
+      return false;
+    }
+    target.getSession().submit(this);
+    return true;
+  }
+
   @Override
   public void cancel() {
     commands.addAction(

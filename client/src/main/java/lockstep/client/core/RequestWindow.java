@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -177,6 +178,16 @@ final class RequestWindow {
       countHeld(request, -1);
     } else {
       waiting.remove(request);
+    }
+  }
+
+  /** Tests each waiting request once, oldest first, and removes those that match. */
+  void removeWaitingIf(Predicate<Request> predicate) {
+    for (int count = waiting.size(); count > 0; count--) {
+      Request request = waiting.remove();
+      if (!predicate.test(request)) {
+        waiting.add(request);
+      }
     }
   }
 

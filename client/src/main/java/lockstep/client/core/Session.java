@@ -186,6 +186,13 @@ final class Session {
     state = State.DETACHED;
   }
 
+  /** Passes on the unsent transactions for which the router now selects another coordinator. */
+  void rerouteUnsentTransactions() {
+    if (!isClosing) {
+      window.removeWaitingIf(request -> request.tryReroute(shard));
+    }
+  }
+
   /** Handles a message that arrived on the connection to the leader. */
   void handleMessage(ServerMessage message) {
     if (message instanceof ServerMessage.Reply reply) {

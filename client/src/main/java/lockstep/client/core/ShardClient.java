@@ -155,6 +155,9 @@ final class ShardClient {
   }
 
   private void retry() {
+    if (index == ServerMessage.KeyLoad.COMMON_COORDINATOR && session != null && !isReachable()) {
+      session.rerouteUnsentTransactions();
+    }
     isRetryScheduled = false;
     if (connection == null) {
       retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);

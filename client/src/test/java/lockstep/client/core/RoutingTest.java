@@ -228,6 +228,29 @@ class RoutingTest {
     assertThat(handler.events).containsExactly(DONE);
   }
 
+  @Test
+  void unsentTransactionLeavesACommonCoordinatorThatHasNoLeader() {
+    ScriptedCluster sharded = ScriptedCluster.connect(3);
+    ScriptedCluster.Server server = sharded.servers.get(0);
+    List<ObjectName> keys = List.of(findNameOnShard(1), findNameOnShard(2));
+    server.send(
+        new ServerMessage.BusyKeys(
+            List.of(
+                new ServerMessage.KeyLoad(keys.get(0), 400, true),
+                new ServerMessage.KeyLoad(keys.get(1), 500, true))));
+    Operation.Transact transact = createTransaction(keys);
+    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
+    assertThat(((ClientMessage.Attach) server.drain().get(0)).shard()).isZero();
+
+    server.send(new ServerMessage.RouteChanged(new ShardRoute(0, 1, null, NODE_IDS)));
+    sharded.advanceMillis(20);
+
+    assertThat(server.acceptAttach().shard()).isEqualTo(2);
+    assertThat(server.drain())
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(new ClientMessage.Request(2, 1, 1, transact.withRedirect(true)));
+  }
+
   private static Operation.Transact createTransaction(List<ObjectName> keys) {
     return new Operation.Transact(new Call(null, new byte[0]), keys, List.of(), List.of());
   }
