@@ -134,6 +134,25 @@ The differences are within the noise, and the backlog was empty in some of the s
 all of them, which is probably the limit. Compressing the frames to peers was rejected: zlib shrinks the log to a fifth, but mostly because
 the benchmark pads its values with the alphabet.
 
+## Result of the second round
+
+docs/performance.md has the final runs, which used a second set of machines. Late tasks in every run there with the three faults:
+
+| Commit | SIGKILL | Freeze | Power loss | Reconnection |
+|---|---|---|---|---|
+| 2ebb1c7, with the timing patch | 30 | 0 | 4 | 152,553, starting 23 s after the power loss |
+| a00752c | 1 | 0 | 0 | 4,420 |
+| a00752c | 0 | 0 | 4 | 194,783 |
+
+**Membership changes were not solved.** The first round's run had 1,157 late tasks, without a rebuild. This round's had 1,656,296, and one on the
+first set of machines, where a server lost 3 cores to steal, had 576,225. The old and the new build never ran on the same machines, so a
+regression is not excluded. The reserve is a suspect: it leaves about 20 shards to each of three servers, and in a rolling restart it hands
+the channel back and forth between the two that restarted last.
+
+Two earlier attempts from 3 servers did not hold the rate either. One had `-XX:G1RSetUpdatingPauseTimePercent=1`, whose refinement threads took a core
+of each server, and ended in a lost majority because the script stopped a server that was still draining. Growing and shrinking copied the channel's log five
+times, once to a node that gave it up at once; light shards and large imbalances now move first.
+
 ## Wrong guesses
 
 - **Pacing and spacing were suspected of causing the calm latency.** Without them it is higher: no client spacing gave a p50 of 155 ms
@@ -141,10 +160,12 @@ the benchmark pads its values with the alphabet.
 - **The tunnel of the channel's leader was suspected.** Its ping was no slower than the others'. The loop was the limit.
 - **More loops**, to isolate the channel. With 8 the job fell behind without any fault, and with 6 the ping rose to 10–17 ms.
 - **TCP's congestion control.** CUBIC instead of BBR gave a p50 of 165–187 ms against 137.
+- **Learners need no rate limit**, because the planner moves few at a time. A server with an empty disk gets 38 at once.
 - **Earlier refills of demand**, at a tenth of the capacity instead of a quarter: the backlog lasted a second longer.
 
 ## Not built
 
+- **A rate limit for learners and snapshots.** The limit for voters would make each replica take about 20 s, so it needs a budget per server.
 - **Compiling the channel's leader code in advance.** A server that has never led a channel compiles on two cores for 1 s, or for 3 to 5 s
   if it has just restarted. Every server also recompiles about 15 hot methods of the replication path when a connection first closes.
   A warm-up would need real traffic through sockets at each start.

@@ -160,7 +160,7 @@ final class Replicator {
     }
   }
 
-  /** The planner limits the number of learners, so their rate needs no limit. */
+  /** Learners are exempt: they need far more entries, which would take too long at this rate. */
   private boolean isLaggingVoter() {
     return nextIndex <= state.getCommitIndex() && state.getMembership().isVoter(target.replicaId());
   }
