@@ -141,13 +141,17 @@ public final class ReplicaPlanner {
     return new Move(target, source, zoneGain, getCount(source) - getCount(target));
   }
 
-  /** Returns the node whose replica the shard can best do without. */
+  /**
+   * Returns the node whose replica the shard can best do without. The preferred leader, which is
+   * first, is not removed for balance alone: its successor could be a node that is not warm yet.
+   */
   private int selectSurplusNode(List<Integer> nodeIds) {
     return Collections.max(
         nodeIds,
         Comparator.comparing((Integer nodeId) -> getHealth(nodeId) == Health.LEAVING)
             .thenComparingInt(nodeId -> countZonesWithout(nodeIds, nodeId))
             .thenComparing(this::getHealth)
+            .thenComparing(nodeId -> replicaCount == 1 || !nodeId.equals(nodeIds.get(0)))
             .thenComparingInt(this::getCount)
             // A hand-over reorders the members, which must not change the choice.
             .thenComparingInt(nodeId -> nodeId));

@@ -142,6 +142,17 @@ class PlannerTest {
   }
 
   @Test
+  void growsWithoutGivingAColdNodeALeader() {
+    createCluster(3, 1);
+    Collections.fill(loads, 2000.0);
+    IntStream.range(3, 7)
+        .forEach(node -> nodes.add(new NodeCondition(node, "zone-0", Health.HEALTHY, 0)));
+    runUntilSettled();
+    assertThat(countReplicas().values()).hasSize(7).allMatch(count -> count == 27 || count == 28);
+    assertThat(countLeaders()).containsOnlyKeys(0, 1, 2);
+  }
+
+  @Test
   void spreadsEachShardOverNewZones() {
     createCluster(3, 1);
     addNode("zone-1");
