@@ -232,3 +232,54 @@ No bug was found.
 | `PlannerTest`, the successor of a busy shard | Replaced, because the rule changed: it now requires that the other shards leave the busy shard's loop, not its server |
 
 Not audited: separate machines, `membership` at 30,000/s, a real power loss, TLS, backups and the sandbox on processes.
+
+## Audit after deltas, record reuse and the planned successor
+
+A fourth model, which wrote none of the system but the fix below, repeated the audit on a00752c and on 471b1c8, which adds that fix. The promises are
+those of the first table. The scenarios ran side by side on one virtual machine of 32 cores, on 8 cores each; `churn` had 6. The host took at most 1% of
+the cores in every run. The tables list every run.
+
+**No checked history has a lost or doubled operation or a wrong answer. The simulator found one availability bug, which is fixed. `membership`
+missed its limit of 1 s at all three rates. Two checks failed on documented behavior, and were left unchanged.**
+
+| Scenario | a00752c | 471b1c8 |
+|---|---|---|
+| `hot-counter` | Held. Exactly 1 to 2,069,229; longest swap 232 to 558 ms per fault | Held. Exactly 1 to 1,994,980; 153 to 465 ms |
+| `lost-replies` | Held. 2,851,682 operations | Held. 2,804,758 operations |
+| `churn` | Held. 30 minutes, 912 killed clients. Peaks in the middle and last thirds: 13,399 and 13,451 sessions, 164 and 167 MiB of live heap, 883 and 886 MiB of disk | Not run |
+| `worker-failure` | Held. 1.8 s after the kill, 6.3 s after the freeze | Held. 1.9 s and 5.6 s |
+| `lost-majority` | Held. 0 of 9,747 answered | Held. 0 of 9,738 answered |
+| `disk-damage` | Held. 0 of 74,503 answered | Held. 0 of 75,299 answered |
+| `kill-all` | Held. 271,452 operations | Held. 232,239 operations |
+| `random-faults` | Held. Seed 628203477, 29 rounds, 617,644 operations | **Timed out before the history check.** Seed 792714217, 20 rounds |
+| Simulator | **6 of seeds 1 to 30,000 failed** | **1 of seeds 1 to 60,000 failed** |
+| `PlantedBugsTest` | Not run | All 30 bugs caught, the last at seed 783 |
+
+| `membership`, with a clean audit and history each time | Cores | Later than 1 s |
+|---|---|---|
+| 30,000/s, a00752c | 24 | 6,756,201, by up to 33 s; 25,955/s completed |
+| 10,000/s, 471b1c8 | 18 | 21 of 2,400,000, by up to 1.1 s, all while growing |
+| 7,500/s, 471b1c8 | 18 | 129 of 1,800,000, by up to 2.4 s, all while growing |
+
+In the last run the planner moved all three replicas of one shard within 4 s, so its leader went to a server that had just started. That hand-over
+took 0.7 s, and is the likely cause. Commit 378a886 keeps the leader's replica in place. Seeds 60,001 to 75,000 passed on it; no scenario ran on it.
+
+### The failures
+
+| Failure | Cause |
+|---|---|
+| Seeds 5109, 6303, 9748, 19115, 22124 and 29680: a transaction on live shards waited for a lost one | It was redirected to shard 0 within 170 ms after that shard lost its majority, and stayed in the client's queue behind an `Attach` that never committed. The client now chooses another coordinator for unsent transactions. One that was sent still waits |
+| Seed 57589: a watch skipped 9 versions | The checker is too strict. The resume buffer is per shard, and was full: it held 4,086,503 bytes from event 172 on, and the watch needed event 168. The checker sums only the values of the watched key |
+| `random-faults`: two transactions were pending 180 s after the faults | The scenario waits less than the documented lifetime of a session. Both shards got a new leader 1 to 2 s after the wait began, so the sessions of a killed client were still 1 to 2 s from expiry. After a restart on the same data, both counts went to 0 as those sessions expired, so they were deferred requests, which hold no lock |
+
+### Review of the changes since a30f54d
+
+The review covered elections, the catch-up limit, resending behind an `Attach`, client loops, `RecordPool`, deltas and the consumer's thread factory.
+It found no path to a wrong answer, and no weakened test.
+
+- A wrong guess: relayed entries could remove the candidate, which would then lead as a non-voter. In a test no entries were relayed, because a
+  follower that has the removal no longer prefers that candidate.
+- After a forced recovery, a replayed transaction is dropped on a shard that lost the base of its patch. That is within the documented loss.
+- `ResourceExhaustionTest` now pins the preferred leader, which it had assumed. Its quota, load and assertions are unchanged.
+
+Not audited: separate machines, a real power loss, TLS, backups and the sandbox on processes.
