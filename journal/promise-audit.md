@@ -262,7 +262,9 @@ missed its limit of 1 s at all three rates. Two checks failed on documented beha
 | 7,500/s, 471b1c8 | 18 | 129 of 1,800,000, by up to 2.4 s, all while growing |
 
 In the last run the planner moved all three replicas of one shard within 4 s, so its leader went to a server that had just started. That hand-over
-took 0.7 s, and is the likely cause. Commit 378a886 keeps the leader's replica in place. Seeds 60,001 to 75,000 passed on it; no scenario ran on it.
+took 0.7 s, and is the likely cause. Commit 378a886 keeps the leader's replica in place. Seeds 60,001 to 75,000 passed on it.
+After the audit, `membership --rate 10000` on it and on all 32 cores had a clean history and 4 late tasks, of up to 1.1 s, again while growing. With
+more cores than before, that does not show a gain.
 
 ### The failures
 
