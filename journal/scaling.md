@@ -115,3 +115,35 @@ transfers in flight for every three refs, the larger clusters probably wait for 
 Relaying clients through one server each would cut their packets several times. It was designed and not built: it needs flow control per
 relayed connection, a way to pass on the client's identity, and much faster detection of a frozen relay, and it only helps on a network
 that is limited by packets.
+
+## With TLS, value deltas and client loops
+
+All runs are on commit 471b1c8, with mutual TLS and default JVM options, in the order below; all passed their audits. Rates are in thousands a
+second. The first two ran at the same time, on machines taken in order. One of the 30 servers lost 4 cores to steal, so the later runs had their
+servers on the machines that had shown the least steal. The last three ran alone, on the same machines.
+
+| Work | Servers | Clients | Offered or in flight | Completed | p50, p99 | Steal per server: median, most (cores) |
+|---|---|---|---|---|---|---|
+| Dispatch | 30 | 2,400 | 90 | 69.0 | 13 s, 28 s | 0.2, 4.1 |
+| 60 machines, power loss | 5 | 400 | 30 | 18.7 | 47 s, 66 s | 0.3, 1.1 |
+| Transfers | 5 | 72 | 32,768 | 217 | 129 ms, 449 ms | 0.1, 0.5 |
+| Dispatch | 15 | 1,200 | 90 | 72.7 | 10 s, 18 s | 0.1, 1.2 |
+| Dispatch | 5 | 400 | 62 | 62.0 | 245 ms, 545 ms | 0.0, 0.5 |
+| 60 machines, power loss | 5 | 400 | 30 | 30.0 | 226 ms, 729 ms | 0.0, 1.0 |
+| Dispatch | 5 | 400 | 76 | 68.0 | 3.8 s, 16 s | 0.1, 0.7 |
+| Ten times the data, power loss | 15 | 4,000 | 45 | 45.0 | 237 ms, 1.2 s | 0.1, 1.2 |
+| Transfers | 15 | 216 | 98,304 | 393 | 213 ms, 700 ms | 0.2, 0.6 |
+| Transfers | 30 | 432 | 196,608 | 551 | 299 ms, 1.1 s | 0.1, 0.7 |
+| Dispatch | 30 | 288 | 135 | 130.8 | 2.4 s, 8.7 s | 0.0, 0.8 |
+| Dispatch | 30 | 2,400 | 95 | 86.9 | 4.2 s, 15 s | 0.1, 0.9 |
+
+- **The number of clients is still the first limit.** The last two rows differ only in the clients and the offer.
+- **The common coordinator is probably the next.** With 288 clients the loop of shard 0 was 84% busy, and no loop of another server above 50%.
+- **Dispatch is further from linear at 15 servers than before** (36%, from 45%), because 5 servers became faster and 15 did not. Transfers are
+  closer to linear partly because 5 servers were slower (217 against 244).
+- **The two runs on 60 machines disagree.** Steal on the servers was similar, and the load machines were about half idle in both. The first ran
+  beside 66 busy machines and the second beside about 44. The first had about twice the round trip from the channel's leader to its peers, and more
+  false failure detections. The cause was not isolated.
+- The highest rate that holds with 4,000 clients was not searched for: 45,000/s was the only rate tried.
+
+Nine servers on 10 shared cores of one machine, on commit a00752c with TLS and one server killed, held 2,000/s with a p99 of 350 ms and no late task.
