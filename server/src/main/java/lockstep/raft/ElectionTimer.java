@@ -30,8 +30,9 @@ final class ElectionTimer {
   /** Waits for the live voters that are preferred to this one, other than {@code failedNodeId}. */
   void scheduleByRank(int failedNodeId) {
     long rank =
-        state.getMembership().getVoters().stream()
-            .takeWhile(voter -> voter.replicaId() != state.replicaId)
+        state
+            .getMembership()
+            .findPrecedingVoters(state.replicaId)
             .filter(voter -> voter.nodeId() != failedNodeId)
             .filter(voter -> state.host.isNodeAlive(voter.nodeId()))
             .count();

@@ -2,6 +2,7 @@ package lockstep.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,11 @@ public record Membership(List<Member> members, long nextReplicaId) {
     return members.stream()
         .takeWhile(member -> member.replicaId() != otherReplicaId)
         .anyMatch(member -> member.replicaId() == replicaId);
+  }
+
+  /** Returns the voters that are preferred as the leader to {@code replicaId}. */
+  public Stream<Member> findPrecedingVoters(long replicaId) {
+    return getVoters().stream().takeWhile(voter -> voter.replicaId() != replicaId);
   }
 
   public int getQuorumSize() {

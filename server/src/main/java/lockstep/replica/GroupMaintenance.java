@@ -200,8 +200,8 @@ final class GroupMaintenance {
   }
 
   private boolean hasLivePredecessor() {
-    return raft.getMembership().getVoters().stream()
-        .takeWhile(voter -> voter.replicaId() != raft.getReplicaId())
+    return raft.getMembership()
+        .findPrecedingVoters(raft.getReplicaId())
         .anyMatch(voter -> directory.isAlive(voter.nodeId()));
   }
 
