@@ -70,9 +70,8 @@
           (async/compose (fn [_]
                            (CompletableFuture/completedFuture (record-count log attempt task))))))))
 
-(defn- find-virtual-thread-factory
-  "Returns nil before JDK 24, where a virtual thread that waits for a monitor blocks its carrier."
-  []
+(def ^:private virtual-thread-factory
+  "Nil before JDK 24, where a virtual thread that waits for a monitor blocks its carrier."
   (when (>= (.feature (Runtime/version)) 24)
     (eval '(.factory (Thread/ofVirtual)))))
 
@@ -86,4 +85,4 @@
                    (create-async-handler tasks counter log)
                    (create-blocking-handler tasks counter settings log))
                  {:concurrency (.concurrency settings)
-                  :thread-factory (find-virtual-thread-factory)})))
+                  :thread-factory virtual-thread-factory})))
