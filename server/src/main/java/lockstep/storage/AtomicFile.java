@@ -3,6 +3,7 @@ package lockstep.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import lockstep.wire.Codec;
+import lockstep.wire.Crc32c;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
@@ -30,7 +31,7 @@ record AtomicFile<T>(Disk disk, String name, Codec<T> codec) {
       writer.writeVarInt(DiskFormat.VERSION);
       writer.writeString(disk.getFileIdentity(temporaryName));
       codec.write(writer, value);
-      writer.writeFixedLong(DiskFormat.computeChecksum(writer.getBuffer(), 0, writer.size()));
+      writer.writeFixedLong(Crc32c.computeChecksum(writer.getBuffer(), 0, writer.size()));
       file.write(0, ByteBuffer.wrap(writer.getBuffer(), 0, writer.size()));
       file.sync();
     }
@@ -50,7 +51,7 @@ record AtomicFile<T>(Disk disk, String name, Codec<T> codec) {
     int length = bytes.length - Long.BYTES;
     if (length < 1
         || new WireReader(bytes, length, Long.BYTES).readFixedLong()
-            != DiskFormat.computeChecksum(bytes, 0, length)) {
+            != Crc32c.computeChecksum(bytes, 0, length)) {
       throw new DamagedStorageException(name + " fails its checksum");
     }
     try {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import lockstep.wire.Crc32c;
 
 /** Reads what {@link ChunkOutputStream} wrote, and returns no byte of an unverified chunk. */
 final class ChunkInputStream extends InputStream {
@@ -66,7 +67,7 @@ final class ChunkInputStream extends InputStream {
     }
     file.read(fileOffset + HEADER_BYTES, ByteBuffer.wrap(chunk, HEADER_BYTES, length));
     header.putInt(0, previousChecksum);
-    if (DiskFormat.computeChecksum(chunk, 0, HEADER_BYTES + length) != checksum) {
+    if (Crc32c.computeChecksum(chunk, 0, HEADER_BYTES + length) != checksum) {
       throw new DamagedStorageException(name + " fails its checksum at offset " + fileOffset);
     }
     previousChecksum = checksum;

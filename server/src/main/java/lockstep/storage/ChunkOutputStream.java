@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import lockstep.wire.Crc32c;
 
 /**
  * Writes a file as chunks: a checksum, a length and up to 64 KiB of data. Each checksum also covers
@@ -64,7 +65,7 @@ final class ChunkOutputStream extends OutputStream {
     }
     int size = chunk.position();
     chunk.putInt(0, previousChecksum).putInt(Integer.BYTES, size - HEADER_BYTES);
-    previousChecksum = DiskFormat.computeChecksum(chunk.array(), 0, size);
+    previousChecksum = Crc32c.computeChecksum(chunk.array(), 0, size);
     chunk.putInt(0, previousChecksum).position(HEADER_BYTES);
     hasFailed = true;
     file.write(fileOffset, ByteBuffer.wrap(chunk.array(), 0, size));

@@ -1,7 +1,6 @@
 package lockstep.storage;
 
 import java.io.IOException;
-import java.util.zip.CRC32C;
 
 /** What the formats of all files share. */
 final class DiskFormat {
@@ -20,11 +19,5 @@ final class DiskFormat {
               + VERSION
               + ": run the release that wrote the data directory, or a later one");
     }
-  }
-
-  static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 }

@@ -3,6 +3,7 @@ package lockstep.storage;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import lockstep.wire.Crc32c;
 
 /**
  * The layout of the WAL, which is one sequence of 4 KiB pages. A position is a byte offset in that
@@ -69,7 +70,7 @@ final class WalPages {
   }
 
   private static int computeChecksum(byte[] bytes, int page, long incarnation) {
-    return DiskFormat.computeChecksum(bytes, page + Integer.BYTES, PAGE_BYTES - Integer.BYTES)
+    return Crc32c.computeChecksum(bytes, page + Integer.BYTES, PAGE_BYTES - Integer.BYTES)
         ^ Long.hashCode(incarnation);
   }
 

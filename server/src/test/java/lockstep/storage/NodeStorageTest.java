@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import lockstep.wire.Crc32c;
 import lockstep.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 
@@ -148,7 +149,7 @@ class NodeStorageTest {
     boot().commitRecords(10);
     WireWriter writer = new WireWriter();
     writer.writeVarInt(DiskFormat.VERSION + 1);
-    writer.writeFixedLong(DiskFormat.computeChecksum(writer.getBuffer(), 0, writer.size()));
+    writer.writeFixedLong(Crc32c.computeChecksum(writer.getBuffer(), 0, writer.size()));
     disk.setContent(FileNames.METADATA, writer.toByteArray());
     assertRefusedUnchanged(StorageFixture.OPTIONS, "format version " + (DiskFormat.VERSION + 1));
   }

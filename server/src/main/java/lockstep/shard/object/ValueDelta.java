@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
+import lockstep.wire.Crc32c;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,10 @@ public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] ed
       edits.writeRaw(value, start, offset - start);
     }
     return new ValueDelta(
-        base.length, computeChecksum(base, 0, base.length), value.length, edits.toByteArray());
+        base.length,
+        Crc32c.computeChecksum(base, 0, base.length),
+        value.length,
+        edits.toByteArray());
   }
 
   /** Counts in whole words. */
@@ -79,15 +82,10 @@ public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] ed
     return (long) WORD.get(bytes, offset);
   }
 
-  private static int computeChecksum(byte[] bytes, int start, int end) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, start, end - start);
-    return (int) checksum.getValue();
-  }
-
   /** Returns whether the range of {@code source} is the base. */
   boolean hasBase(byte[] source, int start, int end) {
-    return end - start == baseLength && computeChecksum(source, start, end) == baseChecksum;
+    return end - start == baseLength
+        && Crc32c.computeChecksum(source, start, baseLength) == baseChecksum;
   }
 
   /** Returns the value. The base must be in {@code source} at {@code start}. */
