@@ -65,7 +65,6 @@ final class DevCommand implements Callable<Integer> {
             .setLayout(layoutOptions.createLayout())
             .setDefaultBasePort(ServerConfiguration.DEFAULT_PORT)
             .enableHttp()
-            .preTouchHeaps()
             .addJvmOptions(jvmOptions);
     if (nodeCount != null) {
       options.setNodeCount(nodeCount);
