@@ -15,6 +15,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import lockstep.protocol.Limits;
 import lockstep.shard.state.ShardState;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.MalformedDataException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,6 @@ public record BackupFile(Path path, int shardCount) {
   static final String MANIFEST_ENTRY = "backup.properties";
   static final String VERSION_KEY = "format-version";
   static final String SHARD_COUNT_KEY = "shard-count";
-  static final int FORMAT_VERSION = 1;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
 
@@ -61,11 +61,9 @@ public record BackupFile(Path path, int shardCount) {
   }
 
   private static int parseShardCount(Properties manifest) throws IOException {
-    String version = manifest.getProperty(VERSION_KEY);
-    if (!Integer.toString(FORMAT_VERSION).equals(version)) {
-      throw new IOException(
-          "it has format version %s, and this release reads version %d: use the release that wrote it, or a later one"
-              .formatted(version, FORMAT_VERSION));
+    int version = Integer.parseInt(manifest.getProperty(VERSION_KEY, ""));
+    if (!FormatVersion.isReadable(version)) {
+      throw new IOException(FormatVersion.describeUnreadable("it", version));
     }
     int shardCount = Integer.parseInt(manifest.getProperty(SHARD_COUNT_KEY, ""));
     if (shardCount < 1 || shardCount > Limits.MAX_SHARD_COUNT) {

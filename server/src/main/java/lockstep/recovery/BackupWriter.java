@@ -15,6 +15,7 @@ import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.wire.FormatVersion;
 
 /**
  * Writes a {@link BackupFile} under a temporary name, which only its owner can read. Every failure
@@ -55,7 +56,7 @@ final class BackupWriter implements AutoCloseable {
     String manifest =
         String.join(
             "\n",
-            BackupFile.VERSION_KEY + "=" + BackupFile.FORMAT_VERSION,
+            BackupFile.VERSION_KEY + "=" + FormatVersion.CURRENT,
             BackupFile.SHARD_COUNT_KEY + "=" + descriptor.shardCount(),
             "cluster-id=" + Long.toHexString(descriptor.clusterId()),
             "time=" + time,

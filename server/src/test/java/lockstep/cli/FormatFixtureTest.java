@@ -19,6 +19,7 @@ import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.recovery.BackupFile;
 import lockstep.testing.TestCluster;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireWriter;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,9 +28,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens the data directories and the backup that format version 1 wrote. Once that version is
- * released, a failure here means that a change needs a new version and a migration. Until then,
- * {@code -DregenerateFixture=true} writes the fixture again.
+ * Opens the data directories and the backup that format version 1 wrote. A failure here means that
+ * a change needs a migration. {@code -DregenerateFixture=true} writes the fixture of the current
+ * version, and never that of an earlier one.
  */
 @Timeout(180)
 class FormatFixtureTest {
@@ -40,7 +41,8 @@ class FormatFixtureTest {
   @BeforeAll
   static void regenerateOnRequest() throws Exception {
     if (Boolean.getBoolean("regenerateFixture")) {
-      FormatFixture.writeFixture(FIXTURE);
+      FormatFixture.writeFixture(
+          FIXTURE.resolveSibling("format-" + FormatVersion.CURRENT + ".zip"));
     }
   }
 
@@ -145,7 +147,7 @@ class FormatFixtureTest {
   void refusesNewerFormatVersion() throws IOException {
     Path node = directory.resolve("node-0");
     byte[] content = Files.readAllBytes(node.resolve("node.meta"));
-    content[0]++;
+    content[0] = FormatVersion.CURRENT + 1;
     CRC32C checksum = new CRC32C();
     checksum.update(content, 0, content.length - Long.BYTES);
     WireWriter writer = new WireWriter();
@@ -153,7 +155,7 @@ class FormatFixtureTest {
     int truncatedChecksum = (int) checksum.getValue();
     writer.writeFixedLong(truncatedChecksum);
     Files.write(node.resolve("node.meta"), writer.toByteArray());
-    String message = "node.meta has format version 2, and this release reads version 1";
+    String message = "node.meta has format version 3, and this release reads versions 1 to 2";
     runCommand("adopt", node).assertFailure(1, message);
     assertThatThrownBy(
             () -> LocalCluster.start(new LocalClusterOptions(directory).setInProcess(true)))

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 
@@ -13,9 +14,23 @@ import lockstep.wire.WireReader;
 public final class SnapshotReader {
   private final DataInputStream input;
   private WireReader chunk = new WireReader(new byte[0]);
+  private int formatVersion = FormatVersion.CURRENT;
 
   public SnapshotReader(InputStream input) {
     this.input = new DataInputStream(input);
+  }
+
+  /** Returns the format version in which the snapshot was written. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Sets the version that the snapshot's header states, and refuses an unreadable one. */
+  public void setFormatVersion(int version) throws IOException {
+    if (!FormatVersion.isReadable(version)) {
+      throw new IOException(FormatVersion.describeUnreadable("the snapshot", version));
+    }
+    formatVersion = version;
   }
 
   public <T> T read(Codec<T> codec) throws IOException {

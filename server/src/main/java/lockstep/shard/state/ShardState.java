@@ -18,12 +18,12 @@ import lockstep.shard.transaction.ClaimTable;
 import lockstep.shard.transaction.Coordinator;
 import lockstep.shard.transaction.Participant;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 
 /** All replicated state of one shard. Only a {@link Command} changes it. */
 public final class ShardState {
   private record Header(int formatVersion, int shard, int shardCount) {}
 
-  private static final int FORMAT_VERSION = 1;
   private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
 
   public final int shard;
@@ -62,7 +62,7 @@ public final class ShardState {
 
   public SnapshotWriter captureSnapshot() {
     SnapshotWriter snapshot = new SnapshotWriter();
-    snapshot.add(HEADER_CODEC, new Header(FORMAT_VERSION, shard, shardCount));
+    snapshot.add(HEADER_CODEC, new Header(FormatVersion.CURRENT, shard, shardCount));
     sessions.capture(snapshot);
     bundles.capture(snapshot);
     objects.capture(snapshot);
@@ -78,7 +78,8 @@ public final class ShardState {
   public void restoreSnapshot(InputStream input) throws IOException {
     SnapshotReader snapshot = new SnapshotReader(input);
     Header header = snapshot.read(HEADER_CODEC);
-    Header expectedHeader = new Header(FORMAT_VERSION, shard, shardCount);
+    snapshot.setFormatVersion(header.formatVersion());
+    Header expectedHeader = new Header(header.formatVersion(), shard, shardCount);
     if (!header.equals(expectedHeader)) {
       throw new IOException("expected a snapshot with " + expectedHeader + ", found " + header);
     }
