@@ -1,6 +1,8 @@
 package lockstep.benchmark;
 
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 
 /** {@code bin/lockstep bench}. Results of different commits are compared, so keep it stable. */
 @Command(
@@ -15,9 +17,19 @@ import picocli.CommandLine.Command;
       OperationCommand.TransferCommand.class,
       OperationCommand.ChannelCommand.class,
       FeaturesCommand.class,
+      UsageCommand.class,
     })
 public final class BenchCommand {
-  /** Throws the exception that {@link WorkloadCommand} reports as bad usage. */
+  /** Runs {@code validation}, and reports a failed {@link #requireOption} as bad usage. */
+  static void validateUsage(CommandSpec spec, Runnable validation) {
+    try {
+      validation.run();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
+  /** Throws the exception that a command reports as bad usage. */
   static void requireOption(boolean isValid, String message) {
     if (!isValid) {
       throw new IllegalArgumentException(message);

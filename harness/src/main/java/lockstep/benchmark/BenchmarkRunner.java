@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +14,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.report.BenchmarkResult;
+import lockstep.benchmark.usage.RunUsage;
+import lockstep.benchmark.usage.RunUsageMeter;
 import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.Machines;
@@ -95,15 +100,19 @@ final class BenchmarkRunner {
 
     RunClock clock =
         new RunClock(RunClock.readEpochMicros() + START_DELAY_MICROS + load.warmupMicros());
-    RunMonitor monitor =
-        new RunMonitor(clock, load, workload, () -> ClusterOptions.getProcesses(cluster));
-    FaultInjector injector = new FaultInjector(faults, cluster, workload, clock, log);
+    List<ProcessHandle> clients = new ArrayList<>(workload.getWorkerProcesses());
+    clients.add(ProcessHandle.current());
+    RunUsageMeter meter =
+        new RunUsageMeter(() -> ClusterOptions.getProcesses(cluster), () -> clients);
+    CompletableFuture<RunUsage> ownUsage = new CompletableFuture<>();
+    FaultInjector injector = new FaultInjector(faults, cluster, workload, clock, meter, log);
     runConcurrently(
-        monitor,
+        new ProgressPrinter(clock, load, workload),
         List.of(
             threadIndex -> workload.run(clock),
-            threadIndex -> monitor.measureCpu(),
+            threadIndex -> ownUsage.complete(meter.measure(clock, load.durationMicros())),
             threadIndex -> injector.run(load.durationMicros())));
+    RunUsage usage = sumOverMachines(context.machines(), ownUsage.get());
 
     Path recordFile = context.directory().resolve("records");
     try (OutputStream output = Files.newOutputStream(recordFile)) {
@@ -114,9 +123,6 @@ final class BenchmarkRunner {
       return Optional.empty();
     }
     Workload.Outcome outcome = workload.evaluate(context.machines().receiveFiles(recordFile));
-    Map<String, Number> figures =
-        monitor.getFigures(outcome.measurements().total().operationCount(), run.machineCount);
-    figures.putAll(outcome.counts());
     Map<String, String> effectiveSettings = new LinkedHashMap<>(settings);
     effectiveSettings.put("seed", Long.toString(context.seed()));
     return Optional.of(
@@ -125,8 +131,17 @@ final class BenchmarkRunner {
             effectiveSettings,
             outcome.measurements(),
             injector.getEvents(),
-            figures,
+            usage,
+            outcome.counts(),
             outcome.audit()));
+  }
+
+  private static RunUsage sumOverMachines(Machines machines, RunUsage ownUsage)
+      throws InterruptedException, TimeoutException {
+    return machines.exchange("usage", BenchmarkResult.GSON.toJson(ownUsage)).stream()
+        .map(json -> BenchmarkResult.GSON.fromJson(json, RunUsage.class))
+        .reduce(RunUsage::add)
+        .orElseThrow();
   }
 
   private RunContext createContext(
@@ -156,8 +171,8 @@ final class BenchmarkRunner {
     return new RunContext(access, run.prefix, seed, load, machines, directory, log);
   }
 
-  private void runConcurrently(RunMonitor monitor, List<Threads.Task> tasks) throws Exception {
-    Thread progress = new Thread(() -> monitor.printProgress(log), "benchmark-progress");
+  private void runConcurrently(ProgressPrinter printer, List<Threads.Task> tasks) throws Exception {
+    Thread progress = new Thread(() -> printer.printProgress(log), "benchmark-progress");
     progress.start();
     try {
       Threads.runAll(tasks.size(), index -> tasks.get(index).run(index));

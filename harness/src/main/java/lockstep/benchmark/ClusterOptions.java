@@ -46,6 +46,12 @@ final class ClusterOptions {
   int shardCount = 64;
 
   @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "Server I listens on PORT + I (default: free ports).")
+  @Nullable Integer basePort;
+
+  @Option(
       names = "--server-cores",
       paramLabel = "CORES",
       split = "/",
@@ -70,6 +76,9 @@ final class ClusterOptions {
     requireOption(
         servers != null || credentialFile == null,
         "--credential needs --servers: use --tls to start a cluster with TLS");
+    requireOption(
+        basePort == null || (servers == null && basePort >= 1 && basePort + nodeCount <= 65_536),
+        "--base-port must leave a port for each server, and cannot be used with --servers");
     requireOption(nodeCount >= 1, "--nodes must be at least 1");
     requireOption(
         shardCount >= 1 && shardCount <= Limits.MAX_SHARD_COUNT,
@@ -126,6 +135,9 @@ final class ClusterOptions {
             .preTouchHeaps();
     if (!serverCores.isEmpty()) {
       options.setCommandPrefix(node -> List.of("taskset", "-c", serverCores.get(node)));
+    }
+    if (basePort != null) {
+      options.setBasePort(basePort);
     }
     if (usesTls) {
       options.enableTls();

@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.report.BenchmarkResult.Event;
+import lockstep.benchmark.usage.RunUsageMeter;
 import lockstep.benchmark.workload.Workload;
 import lockstep.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class FaultInjector {
   private final FaultOptions options;
   private final Workload workload;
   private final RunClock clock;
+  private final RunUsageMeter meter;
   private final PrintWriter log;
   private final Iterator<ProcessHandle> unusedWorkers;
   private final PriorityQueue<Step> steps =
@@ -38,10 +40,12 @@ final class FaultInjector {
       @Nullable LocalCluster cluster,
       Workload workload,
       RunClock clock,
+      RunUsageMeter meter,
       PrintWriter log) {
     this.options = options;
     this.workload = workload;
     this.clock = clock;
+    this.meter = meter;
     this.log = log;
     unusedWorkers = workload.getWorkerProcesses().iterator();
     if (cluster != null) {
@@ -63,6 +67,7 @@ final class FaultInjector {
         step != null && step.timeMicros() < endMicros;
         step = steps.poll()) {
       clock.sleepUntil(step.timeMicros());
+      meter.saveCounters();
       step.action().run();
     }
     if (!frozenWorkers.isEmpty()) {

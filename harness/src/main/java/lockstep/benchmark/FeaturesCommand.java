@@ -20,7 +20,6 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code bin/lockstep bench features}. */
@@ -64,7 +63,7 @@ final class FeaturesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    validateOptions();
+    BenchCommand.validateUsage(spec, this::validateOptions);
     PrintWriter log = spec.commandLine().getErr();
     try (RunResources resources = new RunResources(log)) {
       Path directory = resources.createDirectory(workDirectory, false);
@@ -88,15 +87,11 @@ final class FeaturesCommand implements Callable<Integer> {
   }
 
   private void validateOptions() {
-    try {
-      clusterOptions.validate();
-      requireOption(durationSeconds >= 0.1, "--duration-s must be at least 0.1");
-      requireOption(warmupSeconds >= 0, "--warmup-s must not be negative");
-      requireOption(jitWarmupSeconds >= 0, "--jit-warmup-s must not be negative");
-      requireOption(scale > 0, "--scale must be positive");
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
-    }
+    clusterOptions.validate();
+    requireOption(durationSeconds >= 0.1, "--duration-s must be at least 0.1");
+    requireOption(warmupSeconds >= 0, "--warmup-s must not be negative");
+    requireOption(jitWarmupSeconds >= 0, "--jit-warmup-s must not be negative");
+    requireOption(scale > 0, "--scale must be positive");
   }
 
   @SuppressWarnings("unchecked")

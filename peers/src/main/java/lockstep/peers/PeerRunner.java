@@ -6,14 +6,16 @@ import com.google.gson.Gson;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import lockstep.benchmark.RunResources;
-import lockstep.benchmark.measurement.CpuMeter;
 import lockstep.benchmark.measurement.LatencyRecorder;
 import lockstep.benchmark.measurement.LoadGenerator;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.report.BenchmarkResult;
+import lockstep.benchmark.usage.RunUsage;
+import lockstep.benchmark.usage.RunUsageMeter;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.peers.run.Peer;
 import lockstep.peers.run.Row;
@@ -30,8 +32,7 @@ public final class PeerRunner {
   private final Servers servers;
   private final Peer peer;
   private final LatencyRecorder latencies;
-  private final CpuMeter serverCpu = new CpuMeter();
-  private final CpuMeter clientCpu = new CpuMeter();
+  private final RunUsageMeter meter;
   private long successCount;
 
   private PeerRunner(PeerKind kind, RunSettings settings, RunResources resources) throws Exception {
@@ -39,6 +40,7 @@ public final class PeerRunner {
     load = settings.createLoadSettings();
     servers = new Servers(resources, settings);
     peer = kind.createPeer(servers, settings);
+    meter = new RunUsageMeter(servers::getProcessTrees, () -> List.of(ProcessHandle.current()));
     latencies = new LatencyRecorder(load.durationMicros());
   }
 
@@ -62,10 +64,11 @@ public final class PeerRunner {
   private BenchmarkResult run() throws Exception {
     peer.start();
     RunClock clock = new RunClock(RunClock.readEpochMicros() + load.warmupMicros());
+    CompletableFuture<RunUsage> usage = new CompletableFuture<>();
     List<Threads.Task> tasks =
         List.of(
             unused -> generateLoad(clock),
-            unused -> measureCpu(clock),
+            unused -> usage.complete(meter.measure(clock, load.durationMicros())),
             unused -> injectFault(clock));
     Threads.runAll(tasks.size(), index -> tasks.get(index).run(index));
     return new BenchmarkResult(
@@ -73,9 +76,8 @@ public final class PeerRunner {
         Map.of("seed", Long.toString(settings.seed())),
         latencies.summarize(),
         List.of(),
-        Map.of(
-            "server_busy_cores", serverCpu.getUsedMicros() / load.durationMicros(),
-            "client_busy_cores", clientCpu.getUsedMicros() / load.durationMicros()),
+        usage.get(),
+        Map.of(),
         peer.audit(successCount));
   }
 
@@ -99,17 +101,10 @@ public final class PeerRunner {
     successCount += generator.getSuccessCount();
   }
 
-  private void measureCpu(RunClock clock) throws InterruptedException {
-    for (long timeMicros : List.of(0L, load.durationMicros())) {
-      clock.sleepUntil(timeMicros);
-      serverCpu.sample(servers.getProcessTrees());
-      clientCpu.sample(List.of(ProcessHandle.current()));
-    }
-  }
-
   private void injectFault(RunClock clock) throws InterruptedException {
     if (settings.row() == Row.FAILOVER) {
       clock.sleepUntil(RunClock.toMicros(Row.KILL_TIME_S));
+      meter.saveCounters();
       servers.killNode(peer.findLeader());
     }
   }

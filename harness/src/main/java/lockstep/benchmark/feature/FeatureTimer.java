@@ -6,12 +6,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import lockstep.benchmark.measurement.CpuMeter;
 import lockstep.benchmark.measurement.IntervalSummary;
 import lockstep.benchmark.measurement.LatencyRecorder;
 import lockstep.benchmark.measurement.LoadGenerator;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
+import lockstep.benchmark.usage.UsageMeter;
 
 /**
  * Sets up, warms up, times and audits one feature at a time.
@@ -25,14 +25,14 @@ public record FeatureTimer(long warmupMicros, long durationMicros, List<ProcessH
     double setUpSeconds = RunClock.toSeconds(setUpClock.readMicros());
     try {
       new Run(warmupMicros).execute(trial);
-      CpuMeter clientCpu = new CpuMeter();
-      CpuMeter serverCpu = new CpuMeter();
-      clientCpu.sample(List.of(ProcessHandle.current()));
-      serverCpu.sample(servers);
+      UsageMeter clientMeter = new UsageMeter(() -> List.of(ProcessHandle.current()));
+      UsageMeter serverMeter = new UsageMeter(() -> servers);
+      serverMeter.sample();
+      clientMeter.sample();
       Run run = new Run(durationMicros);
       run.execute(trial);
-      clientCpu.sample(List.of(ProcessHandle.current()));
-      serverCpu.sample(servers);
+      clientMeter.sample();
+      serverMeter.sample();
       trial.audit().run();
 
       IntervalSummary latency = run.latencies.summarize().total();
@@ -46,8 +46,10 @@ public record FeatureTimer(long warmupMicros, long durationMicros, List<ProcessH
           latency.p50Ms(),
           latency.p99Ms(),
           latency.maxMs(),
-          isAlone && !feature.api().equals("process") ? clientCpu.getUsedMicros() / count : null,
-          isAlone && !servers.isEmpty() ? serverCpu.getUsedMicros() / count : null,
+          isAlone && !feature.api().equals("process")
+              ? clientMeter.getUsage().getCpuMicros() / count
+              : null,
+          isAlone && !servers.isEmpty() ? serverMeter.getUsage().getCpuMicros() / count : null,
           isAlone ? null : run.neighbourCount.doubleValue() / run.elapsedSeconds,
           setUpSeconds);
     } finally {

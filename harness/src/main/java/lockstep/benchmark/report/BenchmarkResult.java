@@ -10,6 +10,7 @@ import java.util.Map;
 import lockstep.benchmark.measurement.IntervalSummary;
 import lockstep.benchmark.measurement.Measurements;
 import lockstep.benchmark.measurement.RecoveryTimes;
+import lockstep.benchmark.usage.RunUsage;
 import lockstep.benchmark.workload.Violations;
 
 /**
@@ -24,6 +25,7 @@ public record BenchmarkResult(
     Map<String, String> settings,
     Measurements measurements,
     List<Event> events,
+    RunUsage usage,
     Map<String, Number> figures,
     String audit) {
   public static final Gson GSON =
@@ -49,8 +51,9 @@ public record BenchmarkResult(
     }
     json.add("windows", GSON.toJsonTree(measurements.windows()));
     json.add("events", formatEvents());
-    figures.forEach(json::addProperty);
     IntervalSummary total = measurements.total();
+    usage.computeFigures(total.operationCount()).forEach(json::addProperty);
+    figures.forEach(json::addProperty);
     json.addProperty("operation_count", total.operationCount());
     json.addProperty("late_count", total.lateCount());
     json.addProperty("longest_gap_ms", measurements.longestGapMs());

@@ -18,6 +18,7 @@ public final class TextReport {
     }
     IntervalSummary total = result.measurements().total();
     text.append(formatRow("all", total)).append('\n');
+    text.append(result.usage().formatTable(total.operationCount())).append('\n');
     for (BenchmarkResult.Event event : result.events()) {
       text.append(
           formatLine(String.format(Locale.ROOT, "at %.1f s", event.timeS()), event.description()));
