@@ -55,10 +55,18 @@ public sealed interface ClientMessage {
    * bound session, a missing bundle) gets {@link ServerMessage.Detached}.
    *
    * @param releaseBelow releases the results of all lower sequence numbers
+   * @param precedingPut the sequence number of a put that this request must not overtake, or 0. If
+   *     the shard refused that put or no longer knows its result, the result is {@link
+   *     Result.NotApplied}.
    */
   @Tag(2)
-  record Request(int shard, long sequence, long releaseBelow, Operation operation)
-      implements ShardMessage {}
+  record Request(
+      int shard, long sequence, long releaseBelow, long precedingPut, Operation operation)
+      implements ShardMessage {
+    public Request(int shard, long sequence, long releaseBelow, Operation operation) {
+      this(shard, sequence, releaseBelow, 0, operation);
+    }
+  }
 
   /** Frees the retained results in {@code ranges}. Not answered. */
   @Tag(3)

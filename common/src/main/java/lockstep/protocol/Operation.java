@@ -14,6 +14,13 @@ public sealed interface Operation {
     return false;
   }
 
+  /** Returns whether this adds values to a channel, and waits if the channel has no room. */
+  default boolean isPut() {
+    return this instanceof Put
+        || this instanceof PutReserved
+        || (this instanceof PutAll put && !put.values().isEmpty());
+  }
+
   /** Returns the size of the call or the channel value that this operation carries. */
   default int getPayloadBytes() {
     if (this instanceof Transact transact) {
@@ -103,6 +110,29 @@ public sealed interface Operation {
     @Override
     public boolean canPark() {
       return true;
+    }
+  }
+
+  /**
+   * Adds all {@code values} once there is room for one, as core.async does with the outputs of a
+   * transducer. Without values it never parks. Results as for {@link Put}.
+   *
+   * @param reservationSequence as in {@link PutReserved}, or 0
+   * @param isContinuation whether the session's previous put has the same input, so that this one
+   *     only waits for the session's parked puts, and not for room
+   */
+  @Tag(40)
+  record PutAll(
+      ObjectName channel, List<byte[]> values, long reservationSequence, boolean isContinuation)
+      implements ChannelOperation {
+    @Override
+    public boolean canPark() {
+      return reservationSequence == 0 && !values.isEmpty();
+    }
+
+    @Override
+    public int getPayloadBytes() {
+      return values.stream().mapToInt(value -> value.length).sum();
     }
   }
 

@@ -5,6 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of an {@link Operation}. */
 public sealed interface Result {
+  /** Returns whether a write to a channel with this result can succeed if it is sent again. */
+  default boolean isRefusal() {
+    return this instanceof NotApplied
+        || (this instanceof Failed failed && failed.kind() == FailureKind.LIMIT_EXCEEDED);
+  }
+
   /** Returns the size of the value, or of the message and the exception, that this carries. */
   default int countPayloadBytes() {
     if (this instanceof Returned returned) {

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import lockstep.admin.client.Polling;
 import lockstep.admin.client.ShardAdmin;
 import lockstep.client.LockstepClient;
@@ -161,7 +162,9 @@ class ResourceExhaustionTest {
       }
       assertThat(atoms).hasSizeGreaterThan(10);
       assertThat(findRefusal(() -> client.atom("small").create(1L))).contains(expectedMessage);
-      assertThat(findRefusal(() -> tasks.put(3L))).contains(expectedMessage);
+      assertThat(findRefusal(() -> tasks.offer(3L))).contains(expectedMessage);
+      List<CompletableFuture<Boolean>> puts =
+          LongStream.range(3, 200).mapToObj(tasks::putAsync).toList();
       assertThat(findRefusal(() -> atoms.get(0).reset(LARGE_VALUE + "y")))
           .contains(expectedMessage);
 
@@ -180,7 +183,12 @@ class ResourceExhaustionTest {
 
       atoms.subList(1, atoms.size()).forEach(AtomHandle::delete);
       retryWhileRefused(() -> client.atom("after").create(LARGE_VALUE));
-      retryWhileRefused(() -> tasks.put(4L));
+      for (long expected = 3; expected < 200; expected++) {
+        Delivery<Long> next = tasks.takeAsync().join();
+        assertThat(next.getValue()).isEqualTo(expected);
+        next.ack();
+      }
+      assertThat(puts).allMatch(CompletableFuture::join);
       assertThat(atoms.get(0).getValue()).isEqualTo(LARGE_VALUE);
     }
   }

@@ -29,6 +29,15 @@ final class Request extends Command implements Cancellable {
 
   boolean isAbandoned;
 
+  /** The position among the requests of its {@link RequestWindow}. */
+  long submissionNumber;
+
+  /** Whether the shard has answered this write to a channel with anything but a refusal. */
+  boolean isAccepted;
+
+  private @Nullable Request precedingPut;
+  private long precedingPutSequence;
+
   Request(
       CommandQueue commands,
       Operation operation,
@@ -95,6 +104,16 @@ final class Request extends Command implements Cancellable {
             session.cancel(this);
           }
         });
+  }
+
+  void setPrecedingPut(@Nullable Request put) {
+    precedingPut = put;
+    precedingPutSequence = put == null ? 0 : put.sequence;
+  }
+
+  /** Returns the sequence number of the put that the shard must have admitted first, or 0. */
+  long getPrecedingPutSequence() {
+    return precedingPut == null || precedingPut.isAccepted ? 0 : precedingPutSequence;
   }
 
   boolean isHandlerPending() {

@@ -3,6 +3,7 @@ package lockstep.client.core;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,9 +37,12 @@ final class RequestWindow {
 
   private final Map<ObjectName, Integer> heldCountByChannel = new HashMap<>();
 
+  private final DeferredWrites deferredWrites = new DeferredWrites(waiting);
+
   /** In sequence order. */
   private final Map<Long, Request> unanswered = new LinkedHashMap<>();
 
+  private long submissionCount;
   private long nextSequence = 1;
   private long lowestUnanswered = 1;
   private long highestAnswered;
@@ -49,6 +53,7 @@ final class RequestWindow {
   private long retainedBytes;
 
   void add(Request request) {
+    request.submissionNumber = submissionCount++;
     waiting.add(request);
   }
 
@@ -67,6 +72,9 @@ final class RequestWindow {
       return assignSequence(request);
     }
     while ((request = waiting.poll()) != null) {
+      if (deferredWrites.tryDefer(request)) {
+        continue;
+      }
       if (request.canPark ? hasParkingCapacity : !mustFollowHeldRequests(request.operation)) {
         return assignSequence(request);
       }
@@ -93,6 +101,7 @@ final class RequestWindow {
   private Request assignSequence(Request request) {
     request.sequence = nextSequence++;
     unanswered.put(request.sequence, request);
+    deferredWrites.recordSent(request);
     unansweredBytes += request.encodedBytes;
     if (request.canPark) {
       parkedCount++;
@@ -120,6 +129,22 @@ final class RequestWindow {
     retainedCount++;
     retainedBytes += result.countPayloadBytes();
     return request;
+  }
+
+  /** Returns whether the answered {@code request} is a refused write that will be sent again. */
+  boolean tryDeferRefused(Request request, Result result, Scheduler scheduler) {
+    if (!deferredWrites.handleResult(request, result, scheduler)) {
+      return false;
+    }
+    for (int count = held.size(); count > 0; count--) {
+      Request later = held.remove();
+      if (deferredWrites.tryDefer(later)) {
+        countHeld(later, -1);
+      } else {
+        held.add(later);
+      }
+    }
+    return true;
   }
 
   /** Returns the {@code releaseBelow} of a request that is about to be sent. */
@@ -158,7 +183,7 @@ final class RequestWindow {
   }
 
   boolean hasUnsent() {
-    return !waiting.isEmpty() || !held.isEmpty();
+    return !waiting.isEmpty() || !held.isEmpty() || deferredWrites.hasSuspendedChannels();
   }
 
   /** Returns a view, in sequence order. */
@@ -170,13 +195,15 @@ final class RequestWindow {
   List<Request> listUnsent() {
     List<Request> unsent = new ArrayList<>(held);
     unsent.addAll(waiting);
+    unsent.addAll(deferredWrites.listRequests());
+    unsent.sort(Comparator.comparingLong(request -> request.submissionNumber));
     return unsent;
   }
 
   void removeUnsent(Request request) {
     if (held.remove(request)) {
       countHeld(request, -1);
-    } else {
+    } else if (!deferredWrites.remove(request)) {
       waiting.remove(request);
     }
   }
@@ -197,6 +224,7 @@ final class RequestWindow {
     scheduler.removeExpired(held, now, expired);
     expired.forEach(request -> countHeld(request, -1));
     scheduler.removeExpired(waiting, now, expired);
+    deferredWrites.scanDeadlines(scheduler, now, expired);
     return expired;
   }
 }

@@ -1,13 +1,15 @@
 package lockstep.client.core;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 
 /**
  * Room for one value in a channel. Once it is granted, call {@link #put} or {@link #cancel}.
- * Thread- safe.
+ * Thread-safe.
  */
 public final class Reservation implements Cancellable {
   private final CommandQueue commands;
@@ -89,6 +91,15 @@ public final class Reservation implements Cancellable {
 
   /** Puts {@code value} in the reserved room; as an ordinary put if the reservation has ended. */
   public void put(byte[] value, ResultHandler handler) {
+    submit(sequence -> new Operation.PutReserved(channel, sequence, value), handler);
+  }
+
+  /** Like {@link #put}, for any number of {@code values}. */
+  public void putAll(List<byte[]> values, ResultHandler handler) {
+    submit(sequence -> new Operation.PutAll(channel, values, sequence, false), handler);
+  }
+
+  private void submit(LongFunction<Operation> putFactory, ResultHandler handler) {
     commands.add(
         new Command(Scheduler.NEVER) {
           @Override
@@ -96,8 +107,7 @@ public final class Reservation implements Cancellable {
             Session session = router.getShard(channel).getSession();
             long sequence = session.getId() == sessionId ? request.sequence : 0;
             isEnded = true;
-            session.submitInternal(
-                new Operation.PutReserved(channel, sequence, value), Scheduler.NEVER, handler);
+            session.submitInternal(putFactory.apply(sequence), Scheduler.NEVER, handler);
           }
 
           @Override

@@ -132,7 +132,11 @@ final class Session {
         request.isAbandoned
             ? new ClientMessage.Abandon(shard.index, request.sequence)
             : new ClientMessage.Request(
-                shard.index, request.sequence, window.releasePrefix(), request.operation));
+                shard.index,
+                request.sequence,
+                window.releasePrefix(),
+                request.getPrecedingPutSequence(),
+                request.operation));
   }
 
   private void installBundle(BundleId bundleId, byte[] bundle, long sequence) {
@@ -240,7 +244,7 @@ final class Session {
     }
     if (reply.result() instanceof Result.Redirected) {
       request.followRedirect(this, isClosing);
-    } else {
+    } else if (!window.tryDeferRefused(request, reply.result(), scheduler)) {
       request.complete(reply.result());
     }
     sendAdmissible();
@@ -314,6 +318,9 @@ final class Session {
     }
     if (request.operation instanceof Operation.PutReserved put) {
       request.operation = new Operation.PutReserved(put.channel(), 0, put.value());
+    } else if (request.operation instanceof Operation.PutAll put) {
+      request.operation =
+          new Operation.PutAll(put.channel(), put.values(), 0, put.isContinuation());
     }
     window.add(request);
   }

@@ -61,7 +61,9 @@ final class ChannelMatcher {
   private void admitParkedWrites(Channel channel) {
     while (!channel.parkedWrites.isEmpty()) {
       ParkedRequest request = channel.parkedWrites.iterator().next();
-      if (!channel.hasRoom(request.operation instanceof Operation.Reserve)) {
+      boolean needsRoom =
+          !(request.operation instanceof Operation.PutAll put && put.isContinuation());
+      if (needsRoom && !channel.hasRoom(request.operation instanceof Operation.Reserve)) {
         return;
       }
       admitParkedWrite(channel, request);
@@ -71,9 +73,7 @@ final class ChannelMatcher {
   /** Admits the parked puts up to the last one of {@code sessionId}, whether or not they fit. */
   void flushParkedPuts(Channel channel, long sessionId) {
     List<ParkedRequest> puts =
-        channel.parkedWrites.stream()
-            .filter(request -> request.operation instanceof Operation.Put)
-            .toList();
+        channel.parkedWrites.stream().filter(request -> request.operation.isPut()).toList();
     int count = puts.size();
     while (count > 0 && puts.get(count - 1).session.getId() != sessionId) {
       count--;
@@ -84,6 +84,8 @@ final class ChannelMatcher {
   private void admitParkedWrite(Channel channel, ParkedRequest request) {
     if (request.operation instanceof Operation.Put put) {
       table.appendValue(channel, put.value());
+    } else if (request.operation instanceof Operation.PutAll put) {
+      put.values().forEach(value -> table.appendValue(channel, value));
     } else {
       table.getTaker(request.session.getId()).subscribe(channel).addReservation(request.sequence);
     }
@@ -108,7 +110,7 @@ final class ChannelMatcher {
       admitParkedWrite(
           channel,
           channel.parkedWrites.stream()
-              .filter(request -> request.operation instanceof Operation.Put)
+              .filter(request -> request.operation.isPut())
               .findFirst()
               .orElseThrow());
     }

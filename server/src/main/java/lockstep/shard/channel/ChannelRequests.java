@@ -54,6 +54,8 @@ public final class ChannelRequests {
       Channel channel, Session session, long sequence, Operation.ChannelOperation operation) {
     if (operation instanceof Operation.Put put) {
       return putValue(channel, session, sequence, put);
+    } else if (operation instanceof Operation.PutAll put) {
+      return putValues(channel, session, sequence, put);
     } else if (operation instanceof Operation.Ack ack) {
       return endDelivery(channel, session, ack.delivery(), null);
     } else if (operation instanceof Operation.AddDemand demand) {
@@ -100,6 +102,24 @@ public final class ChannelRequests {
     return result instanceof Result.WouldBlock
         ? parkRequest(channel, session, sequence, put)
         : result;
+  }
+
+  private @Nullable Result putValues(
+      Channel channel, Session session, long sequence, Operation.PutAll put) {
+    if (!endReservation(channel, session, put.reservationSequence())) {
+      boolean mustWait =
+          put.isContinuation()
+              ? channel.parkedWrites.stream()
+                  .anyMatch(parked -> parked.session.equals(session) && parked.operation.isPut())
+              : !channel.parkedWrites.isEmpty() || !channel.hasRoom(false);
+      if (channel.isClosed) {
+        return CLOSED;
+      } else if (mustWait && put.isPut()) {
+        return parkRequest(channel, session, sequence, put);
+      }
+    }
+    put.values().forEach(value -> table.appendValue(channel, value));
+    return DONE;
   }
 
   private Result offerValue(Channel channel, byte[] value, boolean countsAwaits) {

@@ -60,8 +60,8 @@ final class ParkedRequest implements PendingRequest {
 
   @Override
   public int getParkedBytes() {
-    if (operation instanceof Operation.Put put) {
-      return OVERHEAD_BYTES + put.value().length;
+    if (operation.isPut()) {
+      return OVERHEAD_BYTES + operation.getPayloadBytes();
     }
     return operation.canPark() ? OVERHEAD_BYTES : 0;
   }
@@ -72,7 +72,7 @@ final class ParkedRequest implements PendingRequest {
   }
 
   private void updateCounts(int delta) {
-    if (operation instanceof Operation.Put) {
+    if (operation.isPut()) {
       channel.parkedPutCount += delta;
     } else if (operation instanceof Operation.AwaitValue) {
       table.getTaker(session.getId()).subscribe(channel).addAwaitCount(delta);

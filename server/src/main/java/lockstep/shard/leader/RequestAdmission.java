@@ -140,9 +140,7 @@ final class RequestAdmission {
       boolean isAbandoned =
           request.sequence() == session.session.getNextSequence()
               && session.abandonedSequences.contains(request.sequence());
-      return isAbandoned
-          ? tryAbandon(session, request.sequence())
-          : tryRequest(session, request.sequence(), request.operation());
+      return isAbandoned ? tryAbandon(session, request.sequence()) : tryRequest(session, request);
     }
     long sequence = ((ClientMessage.Abandon) message).sequence();
     session.abandonedSequences.remove(sequence);
@@ -174,7 +172,14 @@ final class RequestAdmission {
     return result;
   }
 
-  private boolean tryRequest(LeaderSession session, long sequence, Operation operation) {
+  private static boolean wasAdmitted(Session session, long sequence) {
+    Result result = session.findResult(sequence);
+    return result == null ? session.findPendingRequest(sequence) != null : !result.isRefusal();
+  }
+
+  private boolean tryRequest(LeaderSession session, ClientMessage.Request request) {
+    long sequence = request.sequence();
+    Operation operation = request.operation();
     Session state = session.session;
     if (sequence > state.getNextSequence()) {
       gateway.detachSession(session, null);
@@ -183,6 +188,9 @@ final class RequestAdmission {
       if (state.getUnreleasedCount() >= Limits.MAX_UNRELEASED_REQUESTS
           || state.getRetainedBytes() > Limits.MAX_RETAINED_RESULT_BYTES) {
         return false;
+      } else if (request.precedingPut() != 0 && !wasAdmitted(state, request.precedingPut())) {
+        log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
+        return true;
       }
     } else if (!session.needsCopy(sequence)) {
       if (resendResult(state, sequence) instanceof Result.Watching watching

@@ -28,7 +28,7 @@ final class ShortageChecks {
       return null;
     }
     boolean addsData =
-        operation instanceof Operation.Put
+        (operation.isPut() && !(operation instanceof Operation.PutReserved))
             || operation instanceof Operation.Offer
             || operation instanceof Operation.Reserve
             || (operation instanceof Operation.Watch
