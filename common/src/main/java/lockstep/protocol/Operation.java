@@ -125,6 +125,9 @@ public sealed interface Operation {
   record PutAll(
       ObjectName channel, List<byte[]> values, long reservationSequence, boolean isContinuation)
       implements ChannelOperation {
+    /** The heap overhead of a value, which the payload includes for each one after the first. */
+    public static final int FURTHER_VALUE_BYTES = 32;
+
     @Override
     public boolean canPark() {
       return reservationSequence == 0 && !values.isEmpty();
@@ -132,7 +135,8 @@ public sealed interface Operation {
 
     @Override
     public int getPayloadBytes() {
-      return values.stream().mapToInt(value -> value.length).sum();
+      return values.stream().mapToInt(value -> value.length).sum()
+          + FURTHER_VALUE_BYTES * Math.max(0, values.size() - 1);
     }
   }
 

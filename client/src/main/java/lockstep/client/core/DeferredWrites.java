@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ObjectName;
@@ -53,6 +54,7 @@ final class DeferredWrites {
   /** Returns whether {@code operation} must not overtake an earlier put on its channel. */
   static boolean isWrite(Operation operation) {
     return operation.isPut()
+        || operation instanceof Operation.PutAll
         || operation instanceof Operation.Offer
         || operation instanceof Operation.Reserve
         || operation instanceof Operation.CloseChannel;
@@ -169,7 +171,7 @@ final class DeferredWrites {
     writesByChannel.values().removeIf(DeferredWrites::isIdle);
   }
 
-  private void retry(ChannelWrites writes, TreeMap<Long, Request> deferred) {
+  private void retry(ChannelWrites writes, NavigableMap<Long, Request> deferred) {
     if (writes.probe != null) {
       // A probe that was sent and has no answer has probably parked on a full channel.
       if (writes.probe.sequence != 0 || !writes.probe.isHandlerPending()) {

@@ -86,9 +86,8 @@ final class RequestWindow {
 
   private boolean mustFollowHeldRequests(Operation operation) {
     return !held.isEmpty()
-        && (operation instanceof Operation.Offer
-            || operation instanceof Operation.Reserve
-            || operation instanceof Operation.CloseChannel)
+        && DeferredWrites.isWrite(operation)
+        && !operation.isPut()
         && heldCountByChannel.containsKey(((Operation.ChannelOperation) operation).channel());
   }
 
