@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * state. When its term ends, the rest are dropped and a {@link RouteChanged} follows.
  */
 public sealed interface ServerMessage {
-  /** Returns the size of the value that a reply or a watch event carries. */
+  /** Returns the size of the value that a reply, a delivery or a watch event carries. */
   default int countValueBytes() {
     if (this instanceof Reply reply) {
       return reply.result().countPayloadBytes();
     } else if (this instanceof ReadReply reply) {
       return reply.object() == null ? 0 : reply.object().countBytes();
+    } else if (this instanceof Delivered delivered) {
+      return delivered.delivery().value().length;
     }
     return this instanceof WatchEvent event && event.value() != null ? event.value().length : 0;
   }
@@ -106,11 +108,17 @@ public sealed interface ServerMessage {
       int shard, long sessionId, ObjectName name, long version, byte @Nullable [] value)
       implements ServerMessage {}
 
-  /** Answers a {@link ClientMessage.Read} that would have to wait behind too many others. */
+  /**
+   * Answers a {@link ClientMessage.Read} that would wait behind too many others, or whose index is
+   * beyond the log.
+   */
   @Tag(20)
   record ReadRefused(int shard, long readId, String reason) implements ServerMessage {}
 
-  /** Answers a {@link ClientMessage.Attach} that would open one session too many. */
+  /**
+   * Answers a {@link ClientMessage.Attach} that would open one session too many, or whose index is
+   * beyond the log.
+   */
   @Tag(21)
   record AttachRefused(int shard, String reason) implements ServerMessage {}
 

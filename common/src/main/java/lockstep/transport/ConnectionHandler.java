@@ -11,6 +11,12 @@ public interface ConnectionHandler {
    */
   void handleFrame(byte[] frame, int length);
 
+  /**
+   * Called whenever more of a frame of {@code frameBytes} has arrived, but not its end. The
+   * connection buffers it, so a handler that has no memory for it pauses reading or closes.
+   */
+  default void handlePartialFrame(int frameBytes) {}
+
   /** Called once, last: the connection ended on either side, or the attempt to open it failed. */
   void handleClose(String reason);
 }

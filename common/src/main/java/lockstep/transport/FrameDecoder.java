@@ -52,7 +52,7 @@ final class FrameDecoder {
       return;
     }
     if (partialLength + count > partialFrame.length) {
-      long capacity = Math.min(frameLength, 4L * (partialLength + count));
+      long capacity = Math.min(frameLength, 2L * (partialLength + count));
       partialFrame = Arrays.copyOf(partialFrame, (int) capacity);
     }
     input.readBytes(partialFrame, partialLength, count);
@@ -60,6 +60,11 @@ final class FrameDecoder {
     if (partialLength == frameLength) {
       deliverFrame(partialFrame);
     }
+  }
+
+  /** Returns the length of the frame of which a part is buffered, or 0. */
+  int getPartialFrameBytes() {
+    return partialLength == 0 ? 0 : frameLength;
   }
 
   /** Returns whether the frame length that was refused is {@link Preamble#TLS_MISMATCH}. */

@@ -191,6 +191,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       while (input.isReadable() && !isClosed()) {
         decoder.decodeNext(input);
       }
+      if (decoder.getPartialFrameBytes() > 0 && !isClosed()) {
+        handler.handlePartialFrame(decoder.getPartialFrameBytes());
+      }
     } catch (MalformedDataException malformed) {
       close(
           decoder.isTlsMismatch()

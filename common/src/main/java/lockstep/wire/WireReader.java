@@ -12,6 +12,7 @@ public final class WireReader {
   private final byte[] buffer;
   private final int limit;
   private int offset;
+  private int listElementCount;
   private int maxListLength = Integer.MAX_VALUE;
 
   public WireReader(byte[] buffer) {
@@ -94,12 +95,18 @@ public final class WireReader {
     maxListLength = length;
   }
 
+  /** Returns the sum of the lengths of the lists that have been read. */
+  public int getListElementCount() {
+    return listElementCount;
+  }
+
   int readListLength() {
     int length = readLength();
     if (length > maxListLength) {
       throw new MalformedDataException(
           "a list has " + length + " elements, and the limit is " + maxListLength);
     }
+    listElementCount += length;
     return length;
   }
 

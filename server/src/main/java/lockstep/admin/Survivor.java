@@ -19,8 +19,6 @@ public record Survivor(
   /** From the least to the most trustworthy. */
   public enum Condition {
     QUARANTINED,
-    /** Loaded, but it refuses to lead, because a client has seen entries that it lacks. */
-    HALTED,
     RUNNING
   }
 

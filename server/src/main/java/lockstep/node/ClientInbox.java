@@ -1,7 +1,6 @@
 package lockstep.node;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
 import lockstep.protocol.ClientMessage;
 import lockstep.replica.Leadership;
 import lockstep.replica.ShardHost;
@@ -18,7 +17,6 @@ final class ClientInbox {
   private final ShardLoop loop;
   private final ShardLoops loops;
   private final ArrayDeque<Input> backlog = new ArrayDeque<>(0);
-  private final AtomicLong handledCost = new AtomicLong();
   private long usedNanos;
 
   ClientInbox(ClientSession client, ClientOutput output, ShardLoop loop, ShardLoops loops) {
@@ -26,11 +24,6 @@ final class ClientInbox {
     this.output = output;
     this.loop = loop;
     this.loops = loops;
-  }
-
-  /** Returns the sum of the costs of the messages that wait no longer. Thread-safe. */
-  long getHandledCost() {
-    return handledCost.get();
   }
 
   void addMessage(ClientMessage.ShardMessage message, int cost) {
@@ -81,6 +74,6 @@ final class ClientInbox {
   }
 
   private void markHandled(int cost) {
-    handledCost.setRelease(handledCost.getPlain() + cost);
+    client.markHandled(cost);
   }
 }

@@ -2,6 +2,8 @@ package lockstep.node;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import lockstep.memory.MemoryAccount;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ServerMessage;
@@ -29,6 +31,10 @@ final class ClientSession implements Session, ClientEndpoint {
   private static final long MAX_UNHANDLED_COST = 4L << 20;
 
   private static final int MESSAGE_OVERHEAD_COST = 128;
+  private static final int LIST_ELEMENT_COST = 64;
+
+  /** A frame of this size holds the largest call, and is accepted whatever the size of the heap. */
+  private static final int MIN_FRAME_LIMIT_BYTES = 12 << 20;
 
   private static final Codec<ClientMessage> INPUT_CODEC = Codec.of(ClientMessage.class);
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientSession.class);
@@ -39,20 +45,32 @@ final class ClientSession implements Session, ClientEndpoint {
   private final ShardLoops loops;
   private final ClientRegistry registry;
   private final ClientOutput output;
+
+  /** The messages that have been decoded and not handled. */
+  private final MemoryAccount unhandled;
+
+  /** The frames that have not been decoded, with all of a frame that is still arriving. */
+  private final MemoryAccount undecoded;
+
+  private volatile int reservedFrameBytes;
+  private volatile long lastInputNanos;
   private volatile long lastActivityNanos;
   private volatile boolean isOpen = true;
 
   // Used only on the home loop.
   private final @Nullable ClientInbox[] inboxes;
   private final ArrayDeque<WireReader> unreadFrames = new ArrayDeque<>(0);
-  private long receivedCost;
-  private long knownHandledCost;
+  private int partialFrameBytes;
   private boolean isPaused;
   private int frameCount;
   private int reportedFrameCount;
 
   ClientSession(
-      Connection connection, ShardLoop homeLoop, ShardLoops loops, ClientRegistry registry) {
+      Connection connection,
+      ShardLoop homeLoop,
+      ShardLoops loops,
+      ClientRegistry registry,
+      MemoryBudget memory) {
     this.connection = connection;
     this.homeLoop = homeLoop;
     this.loops = loops;
@@ -61,9 +79,12 @@ final class ClientSession implements Session, ClientEndpoint {
     int loopCount = loops.getLoops().size();
     inboxes = new ClientInbox[loopCount];
     lastActivityNanos = homeLoop.readClock();
+    unhandled = memory.openAccount(MemoryBudget.Use.INPUTS);
+    undecoded = memory.openAccount(MemoryBudget.Use.INPUTS);
     output =
         new ClientOutput(
             connection,
+            memory,
             loopCount,
             lastActivityNanos,
             this::isOpen,
@@ -74,17 +95,62 @@ final class ClientSession implements Session, ClientEndpoint {
   public void handleFrame(WireReader frame) {
     lastActivityNanos = homeLoop.readClock();
     frameCount++;
+    if (partialFrameBytes > 0) {
+      undecoded.addBytes(-reservedFrameBytes);
+      reservedFrameBytes = 0;
+      partialFrameBytes = 0;
+    }
     if (homeLoop.getHosts().isEmpty()) {
       // Such a loop sends only heartbeat replies itself, and would spin as if for a serial caller.
       homeLoop.getEventLoop().reportConcurrency();
     }
     if (!isPaused && !readMessages(frame)) {
-      isPaused = true;
-      connection.setReadingPaused(true);
-      homeLoop.schedule(RETRY_DELAY_NANOS, this::resumeReading);
+      pauseReading();
     }
     if (frame.hasRemaining()) {
-      unreadFrames.add(frame.copyRemainder());
+      WireReader remainder = frame.copyRemainder();
+      undecoded.addBytes(remainder.getBuffer().length);
+      unreadFrames.add(remainder);
+    }
+  }
+
+  @Override
+  public void handlePartialFrame(int frameBytes) {
+    lastInputNanos = homeLoop.readClock();
+    partialFrameBytes = frameBytes;
+    long limitBytes = Math.max(MIN_FRAME_LIMIT_BYTES, undecoded.getPool().getLimitBytes());
+    if (frameBytes > limitBytes) {
+      disconnect("its frame has " + frameBytes + " bytes, and the limit is " + limitBytes);
+    } else if (!isPaused && !tryReserveFrame()) {
+      pauseReading();
+    }
+  }
+
+  /** A frame is reserved whole, because frames that are all half read could never be released. */
+  private boolean tryReserveFrame() {
+    if (partialFrameBytes > reservedFrameBytes) {
+      if (!undecoded.canAdd(partialFrameBytes)) {
+        return false;
+      }
+      undecoded.addBytes(partialFrameBytes);
+      lastInputNanos = homeLoop.readClock();
+      reservedFrameBytes = partialFrameBytes;
+    }
+    return true;
+  }
+
+  private void pauseReading() {
+    isPaused = true;
+    connection.setReadingPaused(true);
+    homeLoop.schedule(RETRY_DELAY_NANOS, this::resumeReading);
+  }
+
+  /** Disconnects a client that has stopped reading, or has stopped within a frame. Thread-safe. */
+  void handleTick(long nowNanos) {
+    output.handleTick(nowNanos);
+    if (reservedFrameBytes > 0
+        && nowNanos - lastInputNanos > ClientOutput.getStallTimeoutNanos(undecoded)) {
+      disconnect("it has stopped sending within a frame");
     }
   }
 
@@ -96,14 +162,26 @@ final class ClientSession implements Session, ClientEndpoint {
         return false;
       }
       int startOffset = frame.getOffset();
+      int startElementCount = frame.getListElementCount();
       if (INPUT_CODEC.read(frame) instanceof ClientMessage.ShardMessage message) {
-        routeMessage(message, MESSAGE_OVERHEAD_COST + frame.getOffset() - startOffset);
+        routeMessage(
+            message,
+            MESSAGE_OVERHEAD_COST
+                + (frame.getOffset() - startOffset)
+                + LIST_ELEMENT_COST * (frame.getListElementCount() - startElementCount));
       } else {
-        reportFrameCount();
-        send(homeLoop, new ServerMessage.HeartbeatReply(registry.traffic.computeSpacingMicros()));
+        answerHeartbeat();
       }
     }
     return true;
+  }
+
+  /** The messages that a client has yet to read show as well that this node is alive. */
+  private void answerHeartbeat() {
+    reportFrameCount();
+    if (!output.isOverloaded() || connection.getQueuedBytes() == 0) {
+      send(homeLoop, new ServerMessage.HeartbeatReply(registry.traffic.computeSpacingMicros()));
+    }
   }
 
   /** A closed connection reports 0, also if its remaining frames hold heartbeats. */
@@ -117,7 +195,7 @@ final class ClientSession implements Session, ClientEndpoint {
   private void routeMessage(ClientMessage.ShardMessage message, int cost) {
     ShardLoop owner = loops.getOwner(message.shard());
     ClientInbox inbox = getInbox(owner);
-    receivedCost += cost;
+    unhandled.addBytes(cost);
     if (owner == homeLoop) {
       inbox.addMessage(message, cost);
     } else {
@@ -134,16 +212,13 @@ final class ClientSession implements Session, ClientEndpoint {
     return inbox;
   }
 
-  /** Reads the other loops' counters only when the last known values are not enough. */
+  /** Releases the cost of a message that a shard has handled. Thread-safe. */
+  void markHandled(int cost) {
+    unhandled.addBytes(-cost);
+  }
+
   private boolean isBacklogged() {
-    if (receivedCost - knownHandledCost <= MAX_UNHANDLED_COST) {
-      return false;
-    }
-    knownHandledCost = 0;
-    for (ClientInbox inbox : inboxes) {
-      knownHandledCost += inbox == null ? 0 : inbox.getHandledCost();
-    }
-    return receivedCost - knownHandledCost > MAX_UNHANDLED_COST;
+    return unhandled.getBytes() > MAX_UNHANDLED_COST || unhandled.isFull();
   }
 
   private void resumeReading() {
@@ -154,14 +229,15 @@ final class ClientSession implements Session, ClientEndpoint {
     }
     try {
       while (!unreadFrames.isEmpty() && readMessages(unreadFrames.element())) {
-        unreadFrames.remove();
+        undecoded.addBytes(-unreadFrames.remove().getBuffer().length);
       }
     } catch (MalformedDataException malformed) {
       disconnect("it sent a malformed frame: " + malformed.getMessage());
       unreadFrames.clear();
+      undecoded.close();
       return;
     }
-    isPaused = !unreadFrames.isEmpty();
+    isPaused = !unreadFrames.isEmpty() || (isOpen && !tryReserveFrame());
     if (isPaused) {
       homeLoop.schedule(RETRY_DELAY_NANOS, this::resumeReading);
     } else {
@@ -174,6 +250,9 @@ final class ClientSession implements Session, ClientEndpoint {
     lastActivityNanos = homeLoop.readClock();
     isOpen = false;
     reportFrameCount();
+    undecoded.addBytes(-reservedFrameBytes);
+    reservedFrameBytes = 0;
+    output.handleClose();
     registry.unregister(this);
   }
 

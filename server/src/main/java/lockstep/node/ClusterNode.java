@@ -56,7 +56,8 @@ final class ClusterNode implements ShardLoops {
             storage.getSnapshots(),
             environment.stateMachineFactory(),
             new RaftTimeouts(options.failureTimeout().toNanos()),
-            options.logCacheBytes());
+            options.logCacheBytes(),
+            environment.memory());
     clients = new ClientRegistry(services.directory(), services.routes(), options.limits());
     owners = new ShardLoop[descriptor.shardCount()];
     control = new ControlPlane(options, environment, this, storage, services);
@@ -126,7 +127,8 @@ final class ClusterNode implements ShardLoops {
   }
 
   Session openClientSession(Connection connection, int loopIndex) {
-    ClientSession session = new ClientSession(connection, loops.get(loopIndex), this, clients);
+    ClientSession session =
+        new ClientSession(connection, loops.get(loopIndex), this, clients, services.memory());
     clients.register(session);
     return session;
   }

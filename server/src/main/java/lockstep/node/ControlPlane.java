@@ -82,6 +82,8 @@ final class ControlPlane implements PeerEvents {
     if (tick % TICKS_PER_UPKEEP == 0) {
       refreshReachability(tick);
       resources.handleTick();
+      long nowNanos = loop.nanoTime();
+      node.getClients().getClients().forEach(client -> client.handleTick(nowNanos));
       compactor.handleTick(resources.getDiskSpace());
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class InboundConnection implements ConnectionHandler {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final int MAX_HANDSHAKE_BYTES = 1024;
+
   private final Node node;
   private final int lane;
   private final EventLoop loop;
@@ -26,6 +28,7 @@ final class InboundConnection implements ConnectionHandler {
 
   private @Nullable Connection connection;
   private Session session = this::handleHandshake;
+  private boolean hasHandshake;
   private boolean isAccepted;
 
   InboundConnection(Node node, int lane, EventLoop loop, Runnable onClosed) {
@@ -55,6 +58,15 @@ final class InboundConnection implements ConnectionHandler {
   }
 
   @Override
+  public void handlePartialFrame(int frameBytes) {
+    if (!hasHandshake && frameBytes > MAX_HANDSHAKE_BYTES) {
+      refuse("the handshake has " + frameBytes + " bytes, and the limit is " + MAX_HANDSHAKE_BYTES);
+    } else if (!node.isStopped()) {
+      session.handlePartialFrame(frameBytes);
+    }
+  }
+
+  @Override
   public void handleClose(String reason) {
     onClosed.run();
     session.handleClose();
@@ -62,6 +74,7 @@ final class InboundConnection implements ConnectionHandler {
   }
 
   private void handleHandshake(WireReader frame) {
+    hasHandshake = true;
     int version = new WireReader(frame.getBuffer()).readVarInt();
     if (version != Limits.PROTOCOL_VERSION) {
       refuse(

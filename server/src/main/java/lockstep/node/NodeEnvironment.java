@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import lockstep.memory.MemoryBudget;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.Disk;
 import lockstep.transport.EventLoop;
@@ -35,6 +36,7 @@ public record NodeEnvironment(
     Network network,
     Disk disk,
     LongSupplier freeDiskBytes,
+    MemoryBudget memory,
     RandomGenerator random,
     StateMachineFactory stateMachineFactory,
     Supervisor supervisor) {

@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.function.LongSupplier;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
+import lockstep.memory.MemoryAccount;
+import lockstep.memory.MemoryBudget;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
 import org.slf4j.Logger;
@@ -34,10 +36,10 @@ final class ResourceGuard {
   private final LongSupplier freeDiskBytes;
   private final ShardLoops loops;
   private final NodeServices services;
+  private final MemoryAccount state;
   private boolean isDiskShort;
   private boolean isHeapShort;
   private volatile DiskSpace diskSpace = new DiskSpace(0, 0, false);
-  private volatile long stateHeapBytes;
   private volatile long positionLimit = Long.MAX_VALUE;
   private volatile Map<Integer, Shortage> shortagesByShard = Map.of();
 
@@ -47,6 +49,7 @@ final class ResourceGuard {
     this.freeDiskBytes = freeDiskBytes;
     this.loops = loops;
     this.services = services;
+    state = services.memory().openAccount(MemoryBudget.Use.STATE);
   }
 
   /** Thread-safe. */
@@ -56,7 +59,7 @@ final class ResourceGuard {
 
   /** Thread-safe. */
   long getStateHeapBytes() {
-    return stateHeapBytes;
+    return state.getBytes();
   }
 
   /**
@@ -69,7 +72,7 @@ final class ResourceGuard {
 
   /** Returns whether caches should shrink, before they cause a shortage. Thread-safe. */
   boolean isHeapScarce() {
-    return stateHeapBytes > options.limits().maxStateBytes() / 4 * 3;
+    return state.getBytes() > options.limits().maxStateBytes() / 4 * 3;
   }
 
   /** Thread-safe. */
@@ -96,7 +99,7 @@ final class ResourceGuard {
     isHeapShort =
         heapBytes > limits.maxStateBytes() - (isHeapShort ? limits.maxStateBytes() / 16 : 0);
     diskSpace = new DiskSpace(freeBytes, spareBytes, isDiskShort);
-    stateHeapBytes = heapBytes;
+    state.setBytes(heapBytes);
     positionLimit =
         services.wal().getEndPosition()
             + Math.max(MIN_GROWTH_BYTES, (limits.maxStateBytes() - heapBytes) / GROWTH_DIVISOR);
@@ -123,7 +126,7 @@ final class ResourceGuard {
           shortage.describeResource(),
           diskSpace.freeBytes() >> 20,
           options.limits().diskReserveBytes() >> 20,
-          stateHeapBytes >> 20,
+          state.getBytes() >> 20,
           options.limits().maxStateBytes() >> 20);
     }
   }

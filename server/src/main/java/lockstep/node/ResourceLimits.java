@@ -1,13 +1,17 @@
 package lockstep.node;
 
+import lockstep.memory.MemoryBudget;
+
 /**
  * What a node lets its data and its clients use.
  *
  * @param diskReserveBytes free space that growth may not use, besides the room for snapshots
+ * @param heapBytes the maximum size of the heap
  * @param maxStateBytes estimated heap of all replicas above which they may not grow
  */
 public record ResourceLimits(
     long diskReserveBytes,
+    long heapBytes,
     long maxStateBytes,
     int maxClientConnections,
     int maxConnectionsPerHost) {
@@ -20,6 +24,11 @@ public record ResourceLimits(
   /** Returns the defaults for a maximum heap of {@code heapBytes}. */
   public static ResourceLimits createDefaults(long heapBytes) {
     long usableBytes = Math.max(heapBytes - BASE_HEAP_BYTES, heapBytes / 4);
-    return new ResourceLimits(512L << 20, usableBytes / 100 * STATE_HEAP_PERCENT, 16_384, 4096);
+    return new ResourceLimits(
+        512L << 20, heapBytes, usableBytes / 100 * STATE_HEAP_PERCENT, 16_384, 4096);
+  }
+
+  public MemoryBudget createMemoryBudget() {
+    return new MemoryBudget(heapBytes, maxStateBytes);
   }
 }

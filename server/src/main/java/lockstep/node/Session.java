@@ -6,5 +6,8 @@ import lockstep.wire.WireReader;
 interface Session {
   void handleFrame(WireReader frame);
 
+  /** Reports that more of a frame of {@code frameBytes} has arrived, but not its end. */
+  default void handlePartialFrame(int frameBytes) {}
+
   default void handleClose() {}
 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
-import lockstep.protocol.ClientMessage;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage.ShardMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
@@ -59,9 +59,6 @@ public final class Leadership implements LeaderContext {
   private boolean isStopped;
   private long lastInputNanos;
 
-  /** The round whose confirmation proves that this leader lacks committed entries, or 0. */
-  private long staleLogRound;
-
   Leadership(
       int shard, RaftReplica raft, Leader leader, ReplicaState state, ReplicaContext context) {
     this.shard = shard;
@@ -81,18 +78,8 @@ public final class Leadership implements LeaderContext {
     return leader;
   }
 
-  /** Returns whether a client has seen an entry that this confirmed leader does not have. */
-  boolean hasLostCommittedEntries() {
-    return staleLogRound != 0 && leader.getConfirmedReadRound() >= staleLogRound;
-  }
-
   void handleClientMessage(ClientEndpoint client, ShardMessage message) {
-    if (getHighestIndex(message) > getLastIndex()) {
-      staleLogRound = staleLogRound != 0 ? staleLogRound : leader.startReadRound();
-      Route known = context.getServices().routes().getRoute(shard);
-      context.sendToClient(
-          client, new ServerMessage.NotLeader(known.withoutLeader().toShardRoute()));
-    } else if (mustWait()) {
+    if (mustWait()) {
       waitingInputs.add(() -> shardLeader.handleClientMessage(client, message));
     } else {
       shardLeader.handleClientMessage(client, message);
@@ -290,6 +277,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public MemoryBudget getMemory() {
+    return context.getServices().memory();
+  }
+
+  @Override
   public Map<Integer, Shortage> getShortages() {
     return context.getShortages();
   }
@@ -352,12 +344,5 @@ public final class Leadership implements LeaderContext {
       route = new Route(shard, term, route == null ? 0 : route.version() + 1, nodeId, committed);
       context.publishRoute(route);
     }
-  }
-
-  private static long getHighestIndex(ShardMessage message) {
-    if (message instanceof ClientMessage.Read read) {
-      return read.highestIndex();
-    }
-    return message instanceof ClientMessage.Attach attach ? attach.highestIndex() : 0;
   }
 }

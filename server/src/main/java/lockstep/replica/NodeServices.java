@@ -1,6 +1,7 @@
 package lockstep.replica;
 
 import lockstep.cluster.RoutingTable;
+import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.RaftTimeouts;
 import lockstep.shard.StateMachineFactory;
@@ -19,4 +20,5 @@ public record NodeServices(
     SnapshotStore snapshots,
     StateMachineFactory stateMachineFactory,
     RaftTimeouts timeouts,
-    int logCacheBytes) {}
+    int logCacheBytes,
+    MemoryBudget memory) {}

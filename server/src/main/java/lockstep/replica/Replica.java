@@ -49,7 +49,7 @@ final class Replica {
   private @Nullable Leadership leadership;
   private @Nullable GroupMaintenance maintenance;
   private boolean isRecovering = true;
-  private boolean isHalted;
+  private boolean isStopped;
   private boolean isApplyScheduled;
   private boolean hasAppliedSinceTick;
 
@@ -110,7 +110,7 @@ final class Replica {
   }
 
   boolean isReadyToLead() {
-    return !isHalted
+    return !isStopped
         && !context.getServices().directory().isStopping()
         && state.isLoaded()
         && raft.getCommitIndex() - state.getAppliedIndex() <= MAX_APPLY_BACKLOG;
@@ -225,7 +225,7 @@ final class Replica {
     raft.stepDown();
     stopLeadership();
     state.discard();
-    isHalted = true;
+    isStopped = true;
   }
 
   Survivor describeSurvivor() {
@@ -234,7 +234,7 @@ final class Replica {
         shard,
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
-        isHalted ? Survivor.Condition.HALTED : Survivor.Condition.RUNNING,
+        Survivor.Condition.RUNNING,
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()));
@@ -311,19 +311,7 @@ final class Replica {
       return;
     }
     Leadership current = leadership != null ? leadership : startLeadership(leader);
-    if (current.hasLostCommittedEntries()) {
-      LOGGER.error(
-          "shard {}: a client has seen entries beyond index {}, so a majority of disks was rolled"
-              + " back; this replica will not lead again until it is restarted",
-          shard,
-          log.getLastIndex());
-      isHalted = true;
-      closeEntry();
-      raft.stepDown();
-      stopLeadership();
-    } else {
-      current.advance();
-    }
+    current.advance();
   }
 
   private Leadership startLeadership(Leader leader) {

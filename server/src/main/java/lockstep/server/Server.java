@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import lockstep.admin.client.Polling;
+import lockstep.memory.MemoryBudget;
 import lockstep.monitoring.MonitoringServer;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
@@ -195,6 +196,7 @@ public final class Server implements Closeable {
     void start() throws IOException {
       diskSpace =
           new DiskSpaceSampler(configuration.dataDirectory(), configuration.diskQuotaBytes());
+      MemoryBudget memory = configuration.nodeOptions().limits().createMemoryBudget();
       SandboxEvaluator evaluator =
           new SandboxEvaluator(configuration.sandboxLimits(), threads.getBackgroundExecutor());
       NodeEnvironment environment =
@@ -210,6 +212,7 @@ public final class Server implements Closeable {
               network,
               disk,
               diskSpace,
+              memory,
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
               this);

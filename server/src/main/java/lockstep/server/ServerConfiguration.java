@@ -109,6 +109,7 @@ public record ServerConfiguration(
             Setting.DISK_RESERVE,
             createSizeParser("1MiB", "1048576GiB"),
             defaults.diskReserveBytes()),
+        defaults.heapBytes(),
         file.getValue(
             Setting.MAX_STATE_SIZE,
             createSizeParser("1MiB", "1048576GiB"),

@@ -2,6 +2,7 @@ package lockstep.shard;
 
 import java.util.Map;
 import lockstep.cluster.Shortage;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ServerMessage;
 
 /**
@@ -43,6 +44,8 @@ public interface LeaderContext {
 
   /** Returns the shards that must not grow, each with the reason. Normally empty. */
   Map<Integer, Shortage> getShortages();
+
+  MemoryBudget getMemory();
 
   /** Returns whether the current input has kept the thread for so long that it should end. */
   boolean isInputOverdue();

@@ -12,10 +12,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import lockstep.cluster.Shortage;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ServerMessage;
 
 /** A leader and one follower. Outputs are held until {@link #commit}, as on a node. */
 final class TestShard implements LeaderContext {
+  /** A new budget takes effect in the next term. */
+  MemoryBudget memory = new MemoryBudget(8L << 30, 3L << 30);
+
   private final ShardFixture fixture;
   private final int index;
   private final List<Runnable> heldOutputs = new ArrayList<>();
@@ -173,6 +177,11 @@ final class TestShard implements LeaderContext {
   @Override
   public void execute(Runnable task) {
     tasks.addLast(task);
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return memory;
   }
 
   @Override

@@ -205,6 +205,7 @@ public final class SimulatedServer {
             network.attachProcess(host, started),
             disk.mount(started),
             () -> 1L << 40,
+            options.limits().createMemoryBudget(),
             scheduler.getRandom().split(),
             uncheckedFactory != null
                 ? uncheckedFactory

@@ -2,6 +2,7 @@ package lockstep.simulation.cluster;
 
 import java.util.Map;
 import lockstep.cluster.Shortage;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
@@ -62,6 +63,11 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   @Override
   public void execute(Runnable task) {
     delegate.execute(task);
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return delegate.getMemory();
   }
 
   @Override

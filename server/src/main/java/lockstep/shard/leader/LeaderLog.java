@@ -5,6 +5,7 @@ import lockstep.shard.LeaderContext;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The open log entry of a term, and the work that its commands make possible. */
 final class LeaderLog {
@@ -35,6 +36,23 @@ final class LeaderLog {
   /** Returns a log index that covers every command applied so far. */
   long getStateIndex() {
     return entry.size() > 0 ? context.getOpenEntryIndex() : context.getLastIndex();
+  }
+
+  /**
+   * Returns why a client that has seen {@code highestIndex} cannot be served, or null. The refusal
+   * is an output, so it leaves only if this leader is confirmed. It affects no other client,
+   * because the index is only that client's claim.
+   */
+  @Nullable String findStaleLogRefusal(long highestIndex) {
+    return highestIndex <= context.getLastIndex()
+        ? null
+        : "this client has seen log index "
+            + highestIndex
+            + " of shard "
+            + state.shard
+            + ", whose leader has only "
+            + context.getLastIndex()
+            + "; a majority of its disks may have been rolled back";
   }
 
   int getEntryBytes() {

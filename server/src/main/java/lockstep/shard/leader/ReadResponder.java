@@ -30,6 +30,11 @@ public final class ReadResponder {
   }
 
   void handleRead(ClientEndpoint client, ClientMessage.Read read) {
+    String refusal = log.findStaleLogRefusal(read.highestIndex());
+    if (refusal != null) {
+      refuseRead(client, read, refusal);
+      return;
+    }
     ArrayDeque<ClientMessage.Read> queue = delayedReads.isEmpty() ? null : delayedReads.get(client);
     if (queue != null && resumeReads(client, queue)) {
       delayedReads.remove(client);
@@ -92,13 +97,17 @@ public final class ReadResponder {
               + " already wait on shard "
               + log.state.shard
               + "; `lockstep status` lists the keys that are stuck";
-      log.context.sendToClient(
-          client, new ServerMessage.ReadRefused(log.state.shard, read.readId(), reason));
+      refuseRead(client, read, reason);
       return false;
     }
     waitingCount++;
     waitingCounts.merge(client, 1, Integer::sum);
     return true;
+  }
+
+  private void refuseRead(ClientEndpoint client, ClientMessage.Read read, String reason) {
+    log.context.sendToClient(
+        client, new ServerMessage.ReadRefused(log.state.shard, read.readId(), reason));
   }
 
   private void endWaiting(ClientEndpoint client) {

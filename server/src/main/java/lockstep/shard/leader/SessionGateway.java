@@ -80,6 +80,11 @@ final class SessionGateway {
   @Nullable LeaderSession attachSession(ClientEndpoint client, ClientMessage.Attach attach) {
     Session existing = log.state.sessions.findSession(attach.nonce());
     int shard = log.state.shard;
+    String staleLogRefusal = log.findStaleLogRefusal(attach.highestIndex());
+    if (staleLogRefusal != null) {
+      refuseAttach(client, new ServerMessage.AttachRefused(shard, staleLogRefusal));
+      return null;
+    }
     if (attach.sessionId() != 0 && (existing == null || existing.getId() != attach.sessionId())) {
       refuseAttach(client, new ServerMessage.SessionExpired(shard, attach.sessionId()));
       return null;

@@ -1,0 +1,59 @@
+package lockstep.memory;
+
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Divides the memory of one server among everything that clients can make it hold. Each use has a
+ * pool of its own, so that a full pool cannot block the work that would drain it. Thread-safe.
+ */
+public final class MemoryBudget {
+  /** What memory is used for. */
+  public enum Use {
+    /** Replicas, with their retained results, bundles and the log entries that are in memory. */
+    STATE(0),
+    /** The retained results of the shards that the server leads. They are also state. */
+    RESULTS(4),
+    /** Frames and messages of clients that have not been handled. */
+    INPUTS(5),
+    /** Requests that a leader has queued or is running. */
+    REQUESTS(5),
+    /** Messages for clients that wait for a commit or for room in a socket. */
+    OUTPUTS(5),
+    /** Direct buffers that sockets have not accepted yet. They are outside the heap. */
+    SOCKET_BUFFERS(10),
+    /** Watch events that wait for a slow client. */
+    WATCH_EVENTS(5),
+    /** Loaded bundles with their decoded constants. */
+    CODE(6),
+    /** The decoded copies of stored values that the sandbox caches. */
+    DECODED_VALUES(3);
+
+    private final int heapPercent;
+
+    Use(int heapPercent) {
+      this.heapPercent = heapPercent;
+    }
+  }
+
+  private final Map<Use, MemoryPool> pools = new EnumMap<>(Use.class);
+
+  /** {@code maxStateBytes} limits {@link Use#STATE}; the others are shares of {@code heapBytes}. */
+  public MemoryBudget(long heapBytes, long maxStateBytes) {
+    for (Use use : Use.values()) {
+      pools.put(
+          use,
+          new MemoryPool(use == Use.STATE ? maxStateBytes : heapBytes / 100 * use.heapPercent));
+    }
+  }
+
+  @SuppressWarnings("NullAway") // Every use has a pool.
+  public MemoryPool getPool(Use use) {
+    return pools.get(use);
+  }
+
+  /** Returns an empty account in the pool of {@code use}. */
+  public MemoryAccount openAccount(Use use) {
+    return new MemoryAccount(getPool(use));
+  }
+}
