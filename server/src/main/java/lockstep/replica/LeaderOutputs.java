@@ -88,7 +88,11 @@ final class LeaderOutputs {
       return;
     }
 
-    ReplicaMessage.Link link = (ReplicaMessage.Link) output.message();
+    sendLinkMessage((ReplicaMessage.Link) output.message());
+  }
+
+  /** Sends {@code link} without holding it. */
+  void sendLinkMessage(ReplicaMessage.Link link) {
     Integer targetNodeId = context.getServices().routes().getRoute(link.shard()).leader();
     if (targetNodeId != null) {
       context.sendToNode(targetNodeId, link);

@@ -237,6 +237,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
   public long getOpenEntryIndex() {
     return getLastIndex() + 1;
   }
@@ -269,6 +274,16 @@ public final class Leadership implements LeaderContext {
   @Override
   public void sendToShard(int targetShard, LinkMessage message) {
     outputs.addLinkMessage(new ReplicaMessage.Link(targetShard, shard, message));
+  }
+
+  @Override
+  public void sendToClientImmediately(ClientEndpoint client, ServerMessage message) {
+    context.sendToClient(client, message);
+  }
+
+  @Override
+  public void sendToShardImmediately(int targetShard, LinkMessage message) {
+    outputs.sendLinkMessage(new ReplicaMessage.Link(targetShard, shard, message));
   }
 
   @Override

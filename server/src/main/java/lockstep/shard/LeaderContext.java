@@ -16,6 +16,9 @@ public interface LeaderContext {
   /** Returns the time of the current input, for timeouts only. */
   long nanoTime();
 
+  /** Returns the Raft term, which no other leader of this shard has. */
+  long getTerm();
+
   /** Returns the index that the open entry will have. */
   long getOpenEntryIndex();
 
@@ -30,6 +33,9 @@ public interface LeaderContext {
 
   void sendToClient(ClientEndpoint client, ServerMessage message);
 
+  /** Sends {@code message} ahead of the held outputs. It must describe only committed facts. */
+  void sendToClientImmediately(ClientEndpoint client, ServerMessage message);
+
   /** Sends a hint that needs no commit to every client of this node, at once. */
   void broadcastToClients(ServerMessage.BusyKeys message);
 
@@ -38,6 +44,12 @@ public interface LeaderContext {
    * in order; with one they can be lost, duplicated, reordered, or come from a deposed leader.
    */
   void sendToShard(int shard, LinkMessage message);
+
+  /**
+   * Like {@link #sendToShard}, but ahead of the held outputs. The receiver must not assume that the
+   * sender's state will commit, or that the sender still leads.
+   */
+  void sendToShardImmediately(int shard, LinkMessage message);
 
   /** Returns false once {@code shard} has had no reachable leader for longer than an election. */
   boolean isShardReachable(int shard);

@@ -170,6 +170,22 @@ final class TestShard implements LeaderContext {
   }
 
   @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public void sendToClientImmediately(ClientEndpoint client, ServerMessage message) {
+    ((TestClient.Connection) client).receive(message);
+  }
+
+  @Override
+  public void sendToShardImmediately(int shard, LinkMessage message) {
+    assertThat(shard).isNotEqualTo(index);
+    fixture.sendMessage(index, shard, message);
+  }
+
+  @Override
   public boolean isShardReachable(int shard) {
     return !fixture.shards.get(shard).isDown;
   }

@@ -56,6 +56,23 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public long getTerm() {
+    return delegate.getTerm();
+  }
+
+  @Override
+  public void sendToClientImmediately(ClientEndpoint client, ServerMessage message) {
+    scheduler.trace(name, "-> immediately", client, message);
+    delegate.sendToClientImmediately(client, message);
+  }
+
+  @Override
+  public void sendToShardImmediately(int shard, LinkMessage message) {
+    scheduler.trace(name, "-> immediately shard", shard, message);
+    delegate.sendToShardImmediately(shard, message);
+  }
+
+  @Override
   public boolean isShardReachable(int shard) {
     return delegate.isShardReachable(shard);
   }
