@@ -13,10 +13,11 @@
             [lockstep.core.prediction :as prediction]
             [lockstep.core.printing])
   (:import (java.time Duration)
-           (java.util.concurrent CompletableFuture)
+           (java.util.concurrent CompletableFuture CompletionException ExecutionException)
            (lockstep.client ClientOptions ClientTransactions LockstepClient)
            (lockstep.client.runtime OutcomeUnknownException)
-           (lockstep.handle AtomHandle ChannelHandle Procedure ReferenceHandle Store Transactions)))
+           (lockstep.handle AtomHandle ChannelHandle LockstepException Procedure ReferenceHandle Store
+                            Transactions)))
 
 (set! *warn-on-reflection* true)
 
@@ -171,19 +172,21 @@
   (execute-async handle Procedure/DELETE nil))
 
 (defn resolve-outcome
-  "Finds out what became of an operation that threw `:lockstep/outcome-unknown`. `exception` is
-  that exception, or one that it caused.
+  "Finds out what became of an operation that threw `:lockstep/outcome-unknown`, or another error of
+  Lockstep. `exception` is that error, or one that it caused, such as the `ExecutionException` of a
+  future.
 
   Returns the operation's result, or `:lockstep/not-applied`, after which it never will be applied.
   Throws what the operation's function threw, or `:lockstep/outcome-unknown` again if the shard
   stays unreachable for the client's timeout or the session has expired."
   [exception]
-  (let [unknown (->> (iterate ex-cause exception)
-                     (take-while some?)
-                     (filter #(instance? OutcomeUnknownException %))
-                     first)
-        _ (check-argument unknown "an exception of :type :lockstep/outcome-unknown" exception)
-        outcome (.resolveOutcome ^OutcomeUnknownException unknown)]
-    (if (.isApplied outcome)
-      (.result outcome)
-      :lockstep/not-applied)))
+  (let [causes (take-while some? (iterate ex-cause exception))
+        find-cause (fn [type] (first (filter #(instance? type %) causes)))
+        outcome (some-> ^OutcomeUnknownException (find-cause OutcomeUnknownException)
+                        .resolveOutcome)]
+    (cond
+      outcome (if (.isApplied outcome) (.result outcome) :lockstep/not-applied)
+      (find-cause LockstepException) :lockstep/not-applied
+      (and (or (instance? ExecutionException exception) (instance? CompletionException exception))
+           (ex-cause exception)) (throw (ex-cause exception))
+      :else (check-argument false "an exception of :type :lockstep/outcome-unknown" exception))))

@@ -7,6 +7,7 @@
   (:import [clojure.core.async.impl.buffers DroppingBuffer FixedBuffer PromiseBuffer SlidingBuffer]
            [java.util.function Consumer]
            [lockstep.client.channel ChannelPort ChannelPort$Completed PortHandler RemoteChannel]
+           [lockstep.client.runtime LocalTransaction]
            [lockstep.protocol ChannelBuffer ChannelBuffer$Kind]))
 
 (set! *warn-on-reflection* true)
@@ -36,6 +37,7 @@
 (extend-type RemoteChannel
   impl/ReadPort
   (take! [channel handler]
+    (LocalTransaction/checkClusterAccess channel)
     (box-result
      (cond
        (alts-clause? handler) (ChannelPort/selectTake channel (wrap-handler handler))
@@ -44,6 +46,7 @@
 
   impl/WritePort
   (put! [channel value handler]
+    (LocalTransaction/checkClusterAccess channel)
     (box-result
      (cond
        (alts-clause? handler) (ChannelPort/selectPut channel value (wrap-handler handler))

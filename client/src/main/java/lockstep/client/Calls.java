@@ -1,6 +1,9 @@
 package lockstep.client;
 
+import clojure.lang.Tuple;
+import clojure.lang.Var;
 import java.util.List;
+import java.util.Map;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.function.CallEncoder;
@@ -11,6 +14,8 @@ import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
+import lockstep.protocol.CallResult;
+import lockstep.protocol.Result;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueLimitException;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +27,51 @@ final class Calls {
 
   private Calls() {}
 
-  /** Encodes a call, or throws {@link LockstepException}. */
+  /**
+   * Encodes a call, or throws {@link LockstepException}.
+   *
+   * @param isBlocking whether this thread awaits the result, so that the call can set its bindings
+   */
   static CapturedCall encode(
-      Procedure procedure, @Nullable ReferenceHandle<?> target, @Nullable Object[] arguments) {
+      Procedure procedure,
+      @Nullable ReferenceHandle<?> target,
+      @Nullable Object[] arguments,
+      boolean isBlocking) {
     try {
-      return ENCODER.encode(procedure.toCallValues(target, arguments));
-    } catch (UnencodableValueException | ValueLimitException | VerificationException e) {
+      return ENCODER.encodeCall(procedure.toCallValues(target, arguments), isBlocking);
+    } catch (ValueLimitException e) {
+      // The limit of a value is the lower one, and so the one to report.
+      LockstepClient client = findClient(target);
+      if (client != null) {
+        for (Object value : procedure.selectStateArguments(arguments)) {
+          client.getRuntime().encodeValue(value, () -> describe(target));
+        }
+      }
+      throw ClientRuntime.createEncodingException(e, describe(target));
+    } catch (UnencodableValueException | VerificationException e) {
       throw ClientRuntime.createEncodingException(e, describe(target));
     }
+  }
+
+  /** Returns the result of a call, and sets those of {@code settableVars} that the call set. */
+  static @Nullable Object decodeResult(
+      ClientRuntime runtime, List<Var> settableVars, Result result) {
+    CallResult parts = CallResult.decode(((Result.Returned) result).value());
+    if (parts.assignedBindings() != null
+        && runtime.decodeValue(parts.assignedBindings()) instanceof Map<?, ?> assignments) {
+      assignments.forEach(
+          (index, value) -> {
+            // An outcome can be resolved after the binding has ended, or in another thread.
+            Var variable = settableVars.get(((Number) index).intValue());
+            if (CallEncoder.isSettable(variable)) {
+              variable.set(value);
+            }
+          });
+    }
+    Object value = runtime.decodeValue(parts.value());
+    return parts.oldValue() == null
+        ? value
+        : Tuple.create(runtime.decodeValue(parts.oldValue()), value);
   }
 
   /** Names a write to {@code target}, or a transaction if it is null, in an error message. */

@@ -1,13 +1,16 @@
 package lockstep.client;
 
 import clojure.lang.IFn;
-import clojure.lang.LockingTransaction;
-import clojure.lang.Util;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
+import lockstep.handle.LockstepException;
 import lockstep.handle.Prediction;
 import lockstep.handle.Transactions;
+import lockstep.value.UnencodableValueException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * handles that its body reaches. Java applications use {@link LockstepClient#transact}.
  */
 public final class ClientTransactions {
+  private static final String HIDDEN_HANDLE_REASON =
+      "it finds that handle in something that is not shipped, such as the metadata of a Var; bind"
+          + " the handle to a local before ls/dosync";
+
   private ClientTransactions() {}
 
   /** Makes {@link Transactions#run} ship its bodies. Starts nothing. */
@@ -23,42 +30,56 @@ public final class ClientTransactions {
   }
 
   private static @Nullable Object run(Object body, @Nullable Prediction prediction) {
-    TransactionRequest request = createRequest(null, body, prediction);
-    return request == null ? runLocally((IFn) body) : request.submit().await();
+    return route(body, prediction, /* isBlocking= */ true, PendingResult::await, Supplier::get);
   }
 
   /** As {@link Transactions#run}, but does not wait for the result. */
   public static CompletableFuture<@Nullable Object> runAsync(
       IFn body, @Nullable Prediction prediction) {
-    TransactionRequest request = createRequest(null, body, prediction);
-    if (request != null) {
-      return request.submit().toFuture();
-    }
-    try {
-      return CompletableFuture.completedFuture(runLocally(body));
-    } catch (Throwable e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    return route(
+        body,
+        prediction,
+        /* isBlocking= */ false,
+        PendingResult::toFuture,
+        ClientTransactions::completeNow);
   }
 
   static PendingResult<@Nullable Object> submit(
-      LockstepClient client, Object body, Prediction prediction) {
-    return Objects.requireNonNull(createRequest(client, body, prediction)).submit();
+      LockstepClient client, Object body, boolean isBlocking) {
+    return Objects.requireNonNull(
+            TransactionRequest.create(client, body, Prediction.EMPTY, isBlocking))
+        .submit();
   }
 
-  /** Returns null if {@code body} reaches no cluster. */
-  private static @Nullable TransactionRequest createRequest(
-      @Nullable LockstepClient givenClient, Object body, @Nullable Prediction givenPrediction) {
-    Prediction prediction = givenPrediction == null ? Prediction.EMPTY : givenPrediction;
-    return TransactionRequest.create(givenClient, body, prediction);
-  }
-
-  /** Runs a body that uses no handle, and so is a pure computation. */
-  private static @Nullable Object runLocally(IFn body) {
+  /** Ships {@code body}, unless it reaches no client or holds a local ref. */
+  private static <T extends @Nullable Object> T route(
+      Object body,
+      @Nullable Prediction prediction,
+      boolean isBlocking,
+      Function<PendingResult<@Nullable Object>, T> onShipped,
+      Function<Supplier<@Nullable Object>, T> onLocal) {
+    TransactionRequest request;
     try {
-      return LockingTransaction.runInTransaction(body);
-    } catch (Exception e) {
-      throw Util.sneakyThrow(e);
+      request =
+          TransactionRequest.create(
+              null, body, prediction == null ? Prediction.EMPTY : prediction, isBlocking);
+    } catch (LockstepException e) {
+      if (e.getCause() instanceof UnencodableValueException cause && cause.isLocalRef()) {
+        return onLocal.apply(() -> LocalTransaction.run((IFn) body, cause.getMessage()));
+      }
+      throw e;
+    }
+    return request == null
+        ? onLocal.apply(() -> LocalTransaction.run((IFn) body, HIDDEN_HANDLE_REASON))
+        : onShipped.apply(request.submit());
+  }
+
+  private static CompletableFuture<@Nullable Object> completeNow(
+      Supplier<@Nullable Object> computation) {
+    try {
+      return CompletableFuture.completedFuture(computation.get());
+    } catch (Throwable e) {
+      return CompletableFuture.failedFuture(e);
     }
   }
 }

@@ -3,6 +3,7 @@ package lockstep.client;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
+import clojure.lang.Var;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -14,6 +15,7 @@ import java.util.function.Function;
 import lockstep.client.channel.Channels;
 import lockstep.client.core.ClientCore;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.SharedEventLoops;
 import lockstep.function.CapturedCall;
@@ -21,7 +23,6 @@ import lockstep.handle.AtomHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
-import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
 import lockstep.handle.RefHandle;
 import lockstep.handle.ReferenceHandle;
@@ -31,7 +32,6 @@ import lockstep.handle.Transactions;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
@@ -125,11 +125,12 @@ public final class LockstepClient implements Store, Closeable {
    * Store}.
    */
   public <R extends @Nullable Object> R transact(TransactionBody<R> body) {
-    return Handles.castValue(ClientTransactions.submit(this, body, Prediction.EMPTY).await());
+    return Handles.castValue(ClientTransactions.submit(this, body, /* isBlocking= */ true).await());
   }
 
   public <R extends @Nullable Object> CompletableFuture<R> transactAsync(TransactionBody<R> body) {
-    return Handles.castResult(ClientTransactions.submit(this, body, Prediction.EMPTY).toFuture());
+    return Handles.castResult(
+        ClientTransactions.submit(this, body, /* isBlocking= */ false).toFuture());
   }
 
   /**
@@ -152,6 +153,7 @@ public final class LockstepClient implements Store, Closeable {
 
   @Override
   public @Nullable Object readValue(ReferenceHandle<?> target) {
+    LocalTransaction.checkClusterAccess(target);
     if (target.getKind() == ObjectKind.REF && LockingTransaction.isRunning()) {
       throw Transactions.createNoTransactionException(target);
     }
@@ -180,22 +182,24 @@ public final class LockstepClient implements Store, Closeable {
   @Override
   public @Nullable Object execute(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
-    return submit(procedure, target, arguments).await();
+    return submit(procedure, target, arguments, /* isBlocking= */ true).await();
   }
 
   @Override
   public CompletableFuture<@Nullable Object> executeAsync(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
-    return submit(procedure, target, arguments).toFuture();
+    return submit(procedure, target, arguments, /* isBlocking= */ false).toFuture();
   }
 
   @Override
   public void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    LocalTransaction.checkClusterAccess(target);
     watches.addWatch(target, key, callback);
   }
 
   @Override
   public void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
+    LocalTransaction.checkClusterAccess(target);
     watches.removeWatch(target, key);
   }
 
@@ -219,15 +223,21 @@ public final class LockstepClient implements Store, Closeable {
 
   private <T extends @Nullable Object> PendingResult<T> read(
       ReferenceHandle<?> target, Function<StoredObject, T> decoder) {
+    LocalTransaction.checkClusterAccess(target);
     return runtime.read(target, object -> decoder.apply(Handles.requireObject(target, object)));
   }
 
   private PendingResult<@Nullable Object> submit(
-      Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
+      Procedure procedure,
+      ReferenceHandle<?> target,
+      @Nullable Object[] arguments,
+      boolean isBlocking) {
+    LocalTransaction.checkClusterAccess(target);
     if (procedure.requiresDosync()) {
       throw Transactions.createNoTransactionException(target);
     }
-    CapturedCall captured = Calls.encode(procedure, target, arguments);
+    CapturedCall captured = Calls.encode(procedure, target, arguments, isBlocking);
+    List<Var> settableVars = captured.settableVars();
     Calls.requireOneCluster(this, captured);
     // Further handles in the call are more likely to be stored than used.
     Operation operation =
@@ -236,11 +246,13 @@ public final class LockstepClient implements Store, Closeable {
         operation,
         captured.bundle(),
         () -> Calls.describe(target),
-        result ->
-            switch (procedure) {
-              case RESET, RESET_METADATA -> arguments[0];
-              default -> runtime.decodeValue(((Result.Returned) result).value());
-            });
+        result -> {
+          Object returned = Calls.decodeResult(runtime, settableVars, result);
+          return switch (procedure) {
+            case RESET, RESET_METADATA -> arguments[0];
+            default -> returned;
+          };
+        });
   }
 
   private final class Resolver implements HandleResolver {

@@ -3,20 +3,24 @@ package lockstep.client;
 import clojure.lang.Counted;
 import clojure.lang.Keyword;
 import clojure.lang.LockingTransaction;
+import clojure.lang.Var;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.HeldDeliveries;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.function.CapturedCall;
 import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
+import lockstep.protocol.CallSeeds;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -40,10 +44,44 @@ final class TransactionRequest implements ResultHandler {
   private static final int MAX_SEARCHED_BATCH_SIZE = 256;
   private static final int MAX_SUBMISSIONS = 8;
 
+  /**
+   * What all submissions of a transaction share, so that they run alike.
+   *
+   * @param bindingFrame the dynamic bindings of the caller
+   * @param clockSamples what the server's clock showed to the earlier submissions, or null
+   */
+  private record Body(
+      Object function,
+      boolean isBlocking,
+      UUID seed,
+      Object bindingFrame,
+      @Nullable Object clockSamples) {
+    Body withClockSamples(@Nullable Object samples) {
+      return new Body(function, isBlocking, seed, bindingFrame, samples);
+    }
+
+    CapturedCall encode(List<Delivery<?>> deliveries) {
+      @Nullable Object[] arguments = new Object[Procedure.FIRST_DELIVERY_INDEX + deliveries.size()];
+      arguments[0] = function;
+      arguments[1] = seed;
+      arguments[2] = clockSamples;
+      for (int index = 0; index < deliveries.size(); index++) {
+        arguments[Procedure.FIRST_DELIVERY_INDEX + index] = deliveries.get(index).getValue();
+      }
+      Object currentFrame = Var.getThreadBindingFrame();
+      Var.resetThreadBindingFrame(bindingFrame);
+      try {
+        return Calls.encode(Procedure.DOSYNC, null, arguments, isBlocking);
+      } finally {
+        Var.resetThreadBindingFrame(currentFrame);
+      }
+    }
+  }
+
   private final LockstepClient client;
   private final ClientRuntime runtime;
   private final HeldDeliveries heldDeliveries;
-  private final Object body;
+  private final Body body;
   private final Prediction prediction;
   private final List<Delivery<?>> deliveries;
   private final PendingResult<@Nullable Object> pending;
@@ -52,9 +90,11 @@ final class TransactionRequest implements ResultHandler {
   /** The encoding of the body with the current deliveries, if known. */
   private @Nullable CapturedCall captured;
 
+  private List<Var> settableVars = List.of();
+
   private TransactionRequest(
       LockstepClient client,
-      Object body,
+      Body body,
       Prediction prediction,
       List<Delivery<?>> deliveries,
       int submissionNumber) {
@@ -68,9 +108,14 @@ final class TransactionRequest implements ResultHandler {
     this.submissionNumber = submissionNumber;
   }
 
-  /** Returns null if there is no {@code givenClient} and {@code body} reaches no client. */
+  /** Returns null if there is no {@code givenClient} and {@code function} reaches no client. */
   static @Nullable TransactionRequest create(
-      @Nullable LockstepClient givenClient, Object body, Prediction prediction) {
+      @Nullable LockstepClient givenClient,
+      Object function,
+      Prediction prediction,
+      boolean isBlocking) {
+    Body body =
+        new Body(function, isBlocking, CallSeeds.createSeed(), Var.getThreadBindingFrame(), null);
     List<?> acknowledgements = prediction.acknowledgements();
     LockstepClient client =
         givenClient != null ? givenClient : findClient(acknowledgements, RemoteChannel.class);
@@ -80,7 +125,7 @@ final class TransactionRequest implements ResultHandler {
       request.claimAcknowledgedValues(acknowledgements, /* isPrediction= */ true);
       return request;
     }
-    CapturedCall captured = Calls.encode(Procedure.DOSYNC, null, new Object[] {body});
+    CapturedCall captured = body.encode(List.of());
     client = client != null ? client : selectClient(captured);
     if (client == null) {
       return null;
@@ -179,30 +224,21 @@ final class TransactionRequest implements ResultHandler {
 
   PendingResult<@Nullable Object> submit() {
     try {
+      LocalTransaction.checkClusterAccess(client);
       if (LockingTransaction.isRunning()) {
         throw new IllegalStateException(
             "ls/dosync cannot run inside clojure.core/dosync, whose retries would repeat it;"
                 + " use ls/dosync alone");
       }
-      CapturedCall call = captured != null ? captured : encodeWithDeliveries();
+      CapturedCall call = captured != null ? captured : body.encode(deliveries);
       Calls.requireOneCluster(client, call);
-      runtime
-          .getCore()
-          .submit(createOperation(call), call.bundle(), runtime.getTimeoutNanos(), this);
+      settableVars = call.settableVars();
+      runtime.submitInterruptibly(createOperation(call), call.bundle(), pending, this);
     } catch (Throwable e) {
       releaseDeliveries(List.of());
       throw e;
     }
     return pending;
-  }
-
-  private CapturedCall encodeWithDeliveries() {
-    @Nullable Object[] arguments = new Object[1 + deliveries.size()];
-    arguments[0] = body;
-    for (int index = 0; index < deliveries.size(); index++) {
-      arguments[1 + index] = deliveries.get(index).getValue();
-    }
-    return Calls.encode(Procedure.DOSYNC, null, arguments);
   }
 
   private Operation createOperation(CapturedCall call) {
@@ -249,11 +285,10 @@ final class TransactionRequest implements ResultHandler {
     List<?> acknowledgedIndexes = List.of();
     boolean isResubmitted = false;
     try {
-      if (claimUnmatchedValues(result)) {
+      TransactionRequest resubmission = createResubmission(result);
+      if (resubmission != null) {
         isResubmitted = true;
-        return new TransactionRequest(client, body, prediction, deliveries, submissionNumber + 1)
-            .submit()
-            .await();
+        return resubmission.submit().await();
       }
       Object returned = decodeReturnedValue(runtime.requireSuccess(result));
       if (deliveries.isEmpty()) {
@@ -269,18 +304,23 @@ final class TransactionRequest implements ResultHandler {
     }
   }
 
-  /** Returns whether {@code result} lists unmatched values, and all of them are now claimed. */
-  private boolean claimUnmatchedValues(Result result) {
-    return result instanceof Result.Failed failure
+  /** Returns null unless {@code result} lists unmatched values that can all be claimed. */
+  private @Nullable TransactionRequest createResubmission(Result result) {
+    if (result instanceof Result.Failed failure
         && failure.kind() == FailureKind.DELIVERY_REVOKED
         && failure.exception() != null
         && submissionNumber < MAX_SUBMISSIONS
-        && runtime.decodeValue(failure.exception()) instanceof List<?> pairs
-        && claimAcknowledgedValues(pairs, /* isPrediction= */ false);
+        && runtime.decodeValue(failure.exception()) instanceof List<?> pairsAndClockSamples
+        && claimAcknowledgedValues(
+            (List<?>) pairsAndClockSamples.get(0), /* isPrediction= */ false)) {
+      Body nextBody = body.withClockSamples(pairsAndClockSamples.get(1));
+      return new TransactionRequest(client, nextBody, prediction, deliveries, submissionNumber + 1);
+    }
+    return null;
   }
 
   private @Nullable Object decodeReturnedValue(Result result) {
-    return runtime.decodeValue(((Result.Returned) result).value());
+    return Calls.decodeResult(runtime, settableVars, result);
   }
 
   private @Nullable Object decodeResolvedResult(Result result) {

@@ -268,6 +268,12 @@ final class BundleBuilder implements Reachability.Listener {
 
     @Override
     void onBuiltInVar(Var var, Keyword name) {
+      // Code that names a setting may set the caller's binding of it.
+      if (BuiltIns.SETTINGS.stream().anyMatch(setting -> setting.var() == var)
+          && var != BuiltIns.EXTENSION_TABLE
+          && !dynamicVars.contains(var)) {
+        dynamicVars.add(var);
+      }
       builtInVars.computeIfAbsent(
           name.sym.toString(), text -> new Bundle.BuiltInVar(text, queue.getPath()));
     }

@@ -24,6 +24,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
+import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
 import lockstep.value.ValueLimitException;
@@ -128,10 +129,24 @@ public final class CallEncoder {
    * @throws ValueLimitException if the call or its bundle is too large
    */
   public CapturedCall encode(@Nullable Object... values) {
+    return encodeCall(values, /* canSetBindings= */ false);
+  }
+
+  /** Returns whether {@code set!} of {@code var} would succeed in this thread. */
+  public static boolean isSettable(Var var) {
+    Object binding = var.getThreadBinding();
+    return binding != null
+        && Reflection.getValue(Reflection.getField(binding.getClass(), "thread"), binding)
+            == Thread.currentThread();
+  }
+
+  /** As {@link #encode}. With {@code canSetBindings}, it marks the bindings of this thread. */
+  public CapturedCall encodeCall(@Nullable Object[] values, boolean canSetBindings) {
     List<Object> roots;
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
       // This pass does not enter large captured collections. Most calls have none.
-      PayloadWriter writer = new PayloadWriter(output, /* promotesCollections= */ true);
+      PayloadWriter writer =
+          new PayloadWriter(output, /* promotesCollections= */ true, canSetBindings);
       writer.writeCallValues(values);
       if (!writer.hasLargeCollection) {
         return writer.finishCall(true);
@@ -146,7 +161,8 @@ public final class CallEncoder {
       }
     }
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
-      PayloadWriter writer = new PayloadWriter(output, /* promotesCollections= */ false);
+      PayloadWriter writer =
+          new PayloadWriter(output, /* promotesCollections= */ false, canSetBindings);
       writer.writeCallValues(values);
       if (writer.areLargeCollectionsPlain) {
         promotionPolicy.recordCall(roots, writer.largeCollectionBytes);
@@ -158,7 +174,8 @@ public final class CallEncoder {
   /** Encodes a function that runs within another call, and so with that call's extensions. */
   CapturedCall encodeNestedFunction(Object function) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
-      PayloadWriter writer = new PayloadWriter(output, /* promotesCollections= */ false);
+      PayloadWriter writer =
+          new PayloadWriter(output, /* promotesCollections= */ false, /* canSetBindings= */ false);
       writer.writeCallValues(new Object[] {function});
       return writer.finishCall(false);
     }
@@ -201,6 +218,8 @@ public final class CallEncoder {
     final List<Object> roots = new ArrayList<>();
     private @Nullable IdentityHashMap<Object, Integer> rootIndexes;
     private final List<Var> boundVars = new ArrayList<>();
+    private final List<Var> settableVars = new ArrayList<>();
+    private final boolean canSetBindings;
     private boolean hasBuiltInFunction;
     private boolean namesPrintingFunction;
 
@@ -212,8 +231,9 @@ public final class CallEncoder {
     /** Whether they hold no code and nothing mutable, so that calls can share one copy. */
     boolean areLargeCollectionsPlain = true;
 
-    PayloadWriter(ValueOutput output, boolean promotesCollections) {
+    PayloadWriter(ValueOutput output, boolean promotesCollections, boolean canSetBindings) {
       super(output, codeResolver);
+      this.canSetBindings = canSetBindings;
       this.promotesCollections = promotesCollections;
     }
 
@@ -230,7 +250,8 @@ public final class CallEncoder {
           handles,
           unlistedHandles,
           store != null || bundle == null ? store : bundle.store(),
-          capturedValues);
+          capturedValues,
+          settableVars);
     }
 
     /** A transaction's delivered values are usually locals of its body too. */
@@ -358,8 +379,13 @@ public final class CallEncoder {
         coveredRootCount = roots.size();
         bundle = getBundle(roots);
         for (Var var : bundle.dynamicVars()) {
-          if (var.deref() != var.getRawRoot() && !boundVars.contains(var)) {
+          boolean isSettable = canSetBindings && isSettable(var);
+          if ((isSettable || var.deref() != var.getRawRoot()) && !boundVars.contains(var)) {
             boundVars.add(var);
+            if (isSettable) {
+              settableVars.add(var);
+              writeValue(true);
+            }
             writeBinding(var);
           }
         }

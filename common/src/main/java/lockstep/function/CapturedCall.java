@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import clojure.lang.Var;
 import java.util.List;
 import lockstep.protocol.Call;
 import lockstep.value.Handle;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param unlistedHandles one handle from each such collection
  * @param store the first client that the call captures or reaches through Vars
  * @param capturedValues the non-null locals that the closures in the payload capture
+ * @param settableVars as in {@link DecodedCall}
  */
 public record CapturedCall(
     Call call,
@@ -22,4 +24,5 @@ public record CapturedCall(
     List<Handle> handles,
     List<Handle> unlistedHandles,
     @Nullable StoreMarker store,
-    List<Object> capturedValues) {}
+    List<Object> capturedValues,
+    List<Var> settableVars) {}

@@ -39,11 +39,17 @@ final class FunctionReader extends ValueReader {
   DecodedCall readCall() {
     @Nullable Object[] values = readElements();
     Associative bindings = null;
+    List<Var> settableVars = new ArrayList<>(0);
     for (Object key = readValue(); key != null; key = readValue()) {
-      bindings = RT.assoc(bindings, resolveBoundVar(key), readValue());
+      boolean isSettable = key.equals(true);
+      Var var = resolveBoundVar(isSettable ? readValue(Var.class) : key);
+      bindings = RT.assoc(bindings, var, readValue());
+      if (isSettable) {
+        settableVars.add(var);
+      }
     }
     requireEnd();
-    return new DecodedCall(values, bindings, capturedData);
+    return new DecodedCall(values, bindings, settableVars, capturedData);
   }
 
   private static Var resolveBoundVar(Object key) {

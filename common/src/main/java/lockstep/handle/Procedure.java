@@ -1,6 +1,7 @@
 package lockstep.handle;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,9 @@ public enum Procedure {
   RESET_METADATA,
 
   /**
-   * Has no target. Arguments: a function of no arguments, then the value of each of the request's
-   * deliveries. Returns the function's result.
+   * Has no target. Arguments: a function of no arguments, the seed of its random numbers, the clock
+   * samples of an earlier submission or nil, then the value of each of the request's deliveries.
+   * Returns the function's result.
    */
   DOSYNC,
 
@@ -62,12 +64,29 @@ public enum Procedure {
   /** Index of the target handle in the values of a call. */
   public static final int TARGET_INDEX = 1;
 
+  /** Index of the first delivered value in the arguments of {@link #DOSYNC}. */
+  public static final int FIRST_DELIVERY_INDEX = 3;
+
   private static final int FIRST_ARGUMENT_INDEX = 2;
   private static final Procedure[] PROCEDURES = values();
 
   /** Returns whether Clojure allows this operation only while a transaction is running. */
   public boolean requiresDosync() {
     return compareTo(DOSYNC) > 0;
+  }
+
+  /** Returns whether the result is a vector of the old and the new value. */
+  public boolean returnsOldValue() {
+    return this == SWAP_VALUES || this == RESET_VALUES;
+  }
+
+  /** Returns the arguments that are stored, or compared with what is stored. */
+  public List<@Nullable Object> selectStateArguments(@Nullable Object[] arguments) {
+    return switch (this) {
+      case RESET, RESET_VALUES, COMPARE_AND_SET, RESET_METADATA -> Arrays.asList(arguments);
+      case CREATE -> Arrays.asList(arguments[0], arguments[2]);
+      default -> List.of();
+    };
   }
 
   /** Returns the values of a call of this procedure. */

@@ -16,6 +16,9 @@ public final class Limits {
   /** Largest encoded call: captured values and arguments. Holds two values, for a comparison. */
   public static final int MAX_CALL_BYTES = 2 * MAX_VALUE_BYTES + (1 << 20);
 
+  /** Largest {@link CallResult}, which holds two values for {@code swap-vals!}. */
+  public static final int MAX_RESULT_BYTES = MAX_CALL_BYTES;
+
   public static final int MAX_BUNDLE_BYTES = 8 << 20;
 
   /** Largest sum of the values that one transaction reads, and of those that it writes and puts. */

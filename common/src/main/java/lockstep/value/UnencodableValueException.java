@@ -6,6 +6,7 @@ public final class UnencodableValueException extends RuntimeException {
   private static final int MAX_PATH_LENGTH = 2000;
 
   private String path = "";
+  private boolean isLocalRef;
 
   public UnencodableValueException(String reason) {
     super(reason);
@@ -13,6 +14,16 @@ public final class UnencodableValueException extends RuntimeException {
 
   public UnencodableValueException(String reason, Throwable cause) {
     super(reason, cause);
+  }
+
+  /** Returns whether the value is a {@code clojure.core/ref}. */
+  public boolean isLocalRef() {
+    return isLocalRef;
+  }
+
+  UnencodableValueException setLocalRef(boolean isRef) {
+    isLocalRef = isRef;
+    return this;
   }
 
   /** Adds {@code step} to the start of the path, and returns this exception. */

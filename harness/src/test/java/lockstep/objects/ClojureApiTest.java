@@ -22,6 +22,16 @@ class ClojureApiTest {
   }
 
   @Test
+  void repeatedRuns() {
+    runNamespace("lockstep.objects.repeated-run-test");
+  }
+
+  @Test
+  void bodies() {
+    runNamespace("lockstep.objects.body-test");
+  }
+
+  @Test
   void values() {
     runNamespace("lockstep.objects.value-test");
   }

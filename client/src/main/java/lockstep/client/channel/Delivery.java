@@ -5,6 +5,7 @@ import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.core.TakerEpoch;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
@@ -86,6 +87,7 @@ public final class Delivery<T> {
   }
 
   private PendingResult<@Nullable Void> claimAndSettle(Operation operation) {
+    LocalTransaction.checkClusterAccess(channel);
     channel.channels.getHeldDeliveries().addClaim(this);
     return settle(operation);
   }

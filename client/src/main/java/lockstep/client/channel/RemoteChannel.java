@@ -14,6 +14,7 @@ import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
@@ -103,6 +104,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   private Result execute(Operation operation, String action) {
+    LocalTransaction.checkClusterAccess(this);
     return channels.runtime.submit(operation, null, () -> action + this, result -> result).await();
   }
 
@@ -114,11 +116,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Refuses later puts, from any client. Values already put can still be taken. */
   public void close() {
+    LocalTransaction.checkClusterAccess(this);
     writer.close().await();
   }
 
   /** Asks the shard whether the channel is closed. */
   public boolean isClosed() {
+    LocalTransaction.checkClusterAccess(this);
     return writer.probeClosed();
   }
 
@@ -133,6 +137,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   private PendingResult<Boolean> startPut(Object value) {
+    LocalTransaction.checkClusterAccess(this);
     PendingResult<Boolean> pending = channels.runtime.createPendingResult();
     writer.put(value, pending::complete);
     return pending;
@@ -140,6 +145,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Puts {@code value} if that needs no waiting, and returns whether it did. */
   public boolean offer(T value) {
+    LocalTransaction.checkClusterAccess(this);
     return Boolean.TRUE.equals(writer.offer(value));
   }
 
@@ -201,12 +207,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   Cancellable startTake(Consumer<TakeOutcome> receiver) {
+    LocalTransaction.checkClusterAccess(this);
     channels.parkedClauses.removeInactive(name);
     return channels.core.take(name, TakeOutcome.createHandler(receiver));
   }
 
   /** Takes a value if that needs no waiting, and otherwise returns null. */
   public @Nullable Delivery<T> poll() {
+    LocalTransaction.checkClusterAccess(this);
     return accept(startPoll(channels.runtime.getTimeoutNanos(), () -> true).join());
   }
 
@@ -279,6 +287,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   private PendingResult<@Nullable Void> settle(
       @Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
+    LocalTransaction.checkClusterAccess(this);
     Delivery<?> delivery = channels.getHeldDeliveries().claim(name, value);
     if (delivery != null) {
       return delivery.settle(operationFactory.apply(delivery.getId()));
@@ -314,6 +323,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Runs {@code handler} on the channel's values until the result is closed. */
   public ChannelConsumer consume(DeliveryHandler<T> handler, ConsumerOptions options) {
+    LocalTransaction.checkClusterAccess(this);
     if (isAutoAck) {
       throw new IllegalArgumentException(
           "consume acknowledges by itself; pass a handle to " + this + " without auto-ack");

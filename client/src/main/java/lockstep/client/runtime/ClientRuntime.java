@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@code subject} names an operation in error messages, as in {@code a put on channel "a"}.
  */
 public final class ClientRuntime {
+  static final String INTERRUPT_MESSAGE = "the calling thread was interrupted";
+
   private final ClientCore core;
   private final ValueCodec codec;
   private final long timeoutNanos;
@@ -78,10 +81,10 @@ public final class ClientRuntime {
       Supplier<String> subject,
       Function<Result, T> decoder) {
     PendingResult<T> pending = createPendingResult();
-    core.submit(
+    submitInterruptibly(
         operation,
         bundle,
-        timeoutNanos,
+        pending,
         new ResultHandler() {
           @Override
           public void handleResult(Result result) {
@@ -99,10 +102,31 @@ public final class ClientRuntime {
     return pending;
   }
 
+  /**
+   * Runs {@code operation} with the client's timeout. {@code handler} completes {@code pending}.
+   */
+  public void submitInterruptibly(
+      Operation operation,
+      byte @Nullable [] bundle,
+      PendingResult<?> pending,
+      ResultHandler handler) {
+    InterruptibleRequest interruptible = new InterruptibleRequest(handler);
+    Cancellable request = core.submit(operation, bundle, timeoutNanos, interruptible);
+    pending.onInterrupt = () -> interruptible.interrupt(request);
+  }
+
   /** Reads an atom or a ref. {@code decoder} runs off the event loop, with null if it is absent. */
   public <T extends @Nullable Object> PendingResult<T> read(
       Handle target, Function<@Nullable StoredObject, T> decoder) {
     PendingResult<T> pending = createPendingResult();
+    pending.onInterrupt =
+        () ->
+            pending.complete(
+                () -> {
+                  throw new LockstepException(
+                      ErrorType.UNAVAILABLE,
+                      "a read of " + target + " failed: " + INTERRUPT_MESSAGE);
+                });
     core.read(
         target.getName(),
         timeoutNanos,

@@ -1,6 +1,7 @@
 package lockstep.client.runtime;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ public final class PendingResult<T extends @Nullable Object> {
   private final CompletableFuture<Supplier<T>> completion = new CompletableFuture<>();
   private final Executor callbackExecutor;
 
+  /** Completes this result at once. Only the thread that started the operation uses it. */
+  @Nullable Runnable onInterrupt;
+
   PendingResult(Executor callbackExecutor) {
     this.callbackExecutor = callbackExecutor;
   }
@@ -23,10 +27,21 @@ public final class PendingResult<T extends @Nullable Object> {
   }
 
   /**
-   * Waits for the result, for at most the operation's timeout. As with Clojure's own atoms and
-   * refs, an interrupt does not end the operation, and stays set.
+   * Waits for the result, for at most the operation's timeout. An interrupt during the wait ends an
+   * operation that has a timeout. An earlier one does not, so that cleanup code can write, as with
+   * Clojure's own atoms and refs. Either stays set.
    */
   public T await() {
+    if (onInterrupt != null && !Thread.currentThread().isInterrupted()) {
+      try {
+        completion.get();
+      } catch (InterruptedException e) {
+        onInterrupt.run();
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("a completion is never exceptional", e);
+      }
+    }
     return completion.join().get();
   }
 

@@ -44,18 +44,31 @@ public final class GuardTable {
     }
     for (Method replacement : MeteredRegex.class.getMethods()) {
       if (Modifier.isStatic(replacement.getModifiers())) {
-        String descriptor = Type.getMethodDescriptor(replacement);
-        String parameters = descriptor.substring(0, descriptor.indexOf(')'));
-        for (String owner : MeteredRegex.OWNERS) {
-          REPLACEMENTS
-              .computeIfAbsent(owner, key -> new HashMap<>())
-              .put(replacement.getName().concat(parameters), replacement);
+        addReplacement(MeteredRegex.OWNERS, replacement.getName(), replacement);
+      }
+    }
+    for (Class<?> replacements :
+        List.of(RepeatableIdentity.class, RepeatableRandom.class, RepeatableTime.class)) {
+      for (Method method : replacements.getMethods()) {
+        Replacement replacement = method.getAnnotation(Replacement.class);
+        if (replacement != null) {
+          addReplacement(List.of(replacement.owners()), replacement.method(), method);
         }
       }
     }
   }
 
   private GuardTable() {}
+
+  private static void addReplacement(List<String> owners, String name, Method replacement) {
+    String descriptor = Type.getMethodDescriptor(replacement);
+    String parameters = descriptor.substring(0, descriptor.indexOf(')'));
+    for (String owner : owners) {
+      REPLACEMENTS
+          .computeIfAbsent(owner.replace('.', '/'), key -> new HashMap<>())
+          .put(name.concat(parameters), replacement);
+    }
+  }
 
   private static void addPrecheck(Method guard) {
     Precheck precheck = guard.getAnnotation(Precheck.class);
@@ -95,7 +108,7 @@ public final class GuardTable {
     return checks;
   }
 
-  /** Returns the static method to call instead, with the same operands, or null. */
+  /** Returns the static method to call instead, as {@link Replacement} describes, or null. */
   public static @Nullable Method findReplacement(String owner, String name, Type[] operands) {
     Map<String, Method> replacements = REPLACEMENTS.get(owner);
     if (replacements == null) {

@@ -12,6 +12,9 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -39,6 +42,11 @@ public final class Instrumenter extends ClassVisitor {
   private static final List<String> DISPATCH_CLASS_PREFIXES =
       List.of("clojure/lang/Numbers", "clojure/lang/RT", "clojure/lang/Util");
 
+  /** Lets {@code ThreadLocalRandom.current} return the stream of the run. */
+  private static final Remapper RANDOM_REMAPPER =
+      new SimpleRemapper(
+          Opcodes.ASM9, "java/util/concurrent/ThreadLocalRandom", "java/util/Random");
+
   /** Indexed by the operand of NEWARRAY, minus T_BOOLEAN. */
   private static final int[] PRIMITIVE_BYTES = {1, 2, 4, 8, 1, 2, 4, 8};
 
@@ -57,16 +65,18 @@ public final class Instrumenter extends ClassVisitor {
   /** Instruments a class of Clojure itself. */
   public static byte[] instrumentBuiltInClass(ClassReader reader) {
     // Sharing the constant pool lets ASM copy the unchanged methods without parsing them.
-    return instrumentClass(reader, new ClassWriter(reader, 0), false);
+    ClassWriter writer = new ClassWriter(reader, 0);
+    reader.accept(new Instrumenter(reader, writer, false), ClassReader.SKIP_DEBUG);
+    return writer.toByteArray();
   }
 
   /** Instruments a class that the bundle verifier has accepted. */
   public static byte[] instrumentShippedClass(byte[] classFile) {
-    return instrumentClass(new ClassReader(classFile), new ClassWriter(0), true);
-  }
-
-  private static byte[] instrumentClass(ClassReader reader, ClassWriter writer, boolean isShipped) {
-    reader.accept(new Instrumenter(reader, writer, isShipped), ClassReader.SKIP_DEBUG);
+    ClassReader reader = new ClassReader(classFile);
+    ClassWriter writer = new ClassWriter(0);
+    reader.accept(
+        new ClassRemapper(new Instrumenter(reader, writer, true), RANDOM_REMAPPER),
+        ClassReader.SKIP_DEBUG);
     return writer.toByteArray();
   }
 
@@ -186,9 +196,17 @@ public final class Instrumenter extends ClassVisitor {
   private void guardCall(MethodNode method, MethodInsnNode call, int firstFreeLocal) {
     if (isMultimethodLocking(call)) {
       method.instructions.set(call, new InsnNode(Opcodes.POP));
-    } else if (isReflectiveAccess(call)) {
+      return;
+    }
+    if (isReflectiveAccess(call)) {
       redirectCall(call, REFLECTION_GUARD, getOperands(call));
-    } else if (GuardTable.hasGuards(call.owner)) {
+      return;
+    }
+    if (isObjectMethodCall(call)) {
+      call.owner = "java/lang/Object";
+      call.itf = false;
+    }
+    if (GuardTable.hasGuards(call.owner)) {
       Type[] operands = getOperands(call);
       List<GuardTable.Check> checks = GuardTable.findChecks(call.owner, call.name, operands);
       if (!checks.isEmpty()) {
@@ -197,8 +215,35 @@ public final class Instrumenter extends ClassVisitor {
       }
       Method replacement = GuardTable.findReplacement(call.owner, call.name, operands);
       if (replacement != null) {
-        redirectCall(call, Type.getInternalName(replacement.getDeclaringClass()), operands);
+        replaceCall(method, call, replacement, operands);
       }
+    }
+  }
+
+  /** Matches a call that a class of any name may inherit from {@link Object}. */
+  private boolean isObjectMethodCall(MethodInsnNode call) {
+    return isShipped
+        && (call.getOpcode() == Opcodes.INVOKEVIRTUAL
+            || call.getOpcode() == Opcodes.INVOKEINTERFACE)
+        && (call.name + call.desc).matches("hashCode\\(\\)I|toString\\(\\)Ljava/lang/String;");
+  }
+
+  private static void replaceCall(
+      MethodNode method, MethodInsnNode call, Method replacement, Type[] operands) {
+    String owner = Type.getInternalName(replacement.getDeclaringClass());
+    if (call.name.equals("<init>")) {
+      method.instructions.insertBefore(
+          call,
+          new MethodInsnNode(
+              Opcodes.INVOKESTATIC,
+              owner,
+              replacement.getName(),
+              Type.getMethodDescriptor(replacement)));
+      call.desc = Type.getMethodDescriptor(Type.VOID_TYPE, Type.getReturnType(replacement));
+    } else if (call.getOpcode() != Opcodes.INVOKESPECIAL) {
+      // A replacement of a call on super would dispatch to its own caller.
+      call.name = replacement.getName();
+      redirectCall(call, owner, operands);
     }
   }
 

@@ -24,6 +24,8 @@ public final class Meter {
   /** Odd during a run. Its release store publishes {@link #budget} to the watchdog. */
   private final AtomicLong runNumber = new AtomicLong();
 
+  private final RunEnvironment environment = new RunEnvironment();
+
   private Budget budget = new Budget(0, 0, 0);
   private long stepCount;
   private long stepLimit;
@@ -72,6 +74,7 @@ public final class Meter {
   /** Ends the run, and returns its first violation, even if some code caught that error. */
   public @Nullable SandboxError endRun() {
     runNumber.setRelease(runNumber.getPlain() + 1);
+    environment.reset(null);
     SandboxError firstViolation = violation;
     violation = null;
     return firstViolation;
@@ -83,6 +86,10 @@ public final class Meter {
 
   static boolean isRunNumber(long number) {
     return (number & 1) == 1;
+  }
+
+  public RunEnvironment getEnvironment() {
+    return environment;
   }
 
   Thread getThread() {

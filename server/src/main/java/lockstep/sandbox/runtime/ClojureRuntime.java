@@ -1,5 +1,6 @@
 package lockstep.sandbox.runtime;
 
+import clojure.lang.AFunction;
 import clojure.lang.IFn;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
@@ -8,9 +9,12 @@ import java.io.Writer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import lockstep.function.verifier.VarAllowlist;
 import lockstep.function.verifier.VerificationException;
 import lockstep.sandbox.guard.Guard;
+import lockstep.sandbox.guard.RepeatableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The isolated copy of Clojure, which the one instance of this class sets up. */
 final class ClojureRuntime {
@@ -32,6 +36,7 @@ final class ClojureRuntime {
     extensionDispatch = new ExtensionDispatch();
     // The context class loader of an event loop would resolve names outside the sandbox.
     RT.var("clojure.core", "*use-context-classloader*").bindRoot(false);
+    RT.var("clojure.core", "gensym").bindRoot(new Gensym());
     RT.OUT.bindRoot(new RefusingWriter());
     RT.ERR.bindRoot(new RefusingWriter());
   }
@@ -49,6 +54,21 @@ final class ClojureRuntime {
   /** Empties the dispatch caches that are keyed by class, which keep unloaded bundles alive. */
   void clearDispatchCaches() {
     extensionDispatch.clearCaches();
+  }
+
+  /** Numbers symbols with 63 bits from the run's random stream, instead of a shared counter. */
+  @SuppressWarnings("serial")
+  private static final class Gensym extends AFunction {
+    @Override
+    public Object invoke() {
+      return invoke("G__");
+    }
+
+    @Override
+    public Object invoke(@Nullable Object prefix) {
+      long number = RepeatableRandom.getRandom().nextLong(Long.MAX_VALUE);
+      return Symbol.intern(Objects.toString(prefix, "") + number);
+    }
   }
 
   /** The root of {@code *out*} and {@code *err*}, so that printing works only into a string. */

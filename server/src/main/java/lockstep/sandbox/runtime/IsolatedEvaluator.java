@@ -137,6 +137,7 @@ public final class IsolatedEvaluator implements Evaluator {
     Evaluation evaluation = null;
     Throwable thrown = null;
     meter.startRun(callBudget);
+    meter.getEnvironment().reset(call.payload());
     try {
       evaluation = TransactionRunner.run(call, input, run);
     } catch (Throwable e) {

@@ -55,7 +55,13 @@ public final class ReflectionGuard {
       throw Guard.refuse(MemberAllowlist.describeRefusal(type.getName(), "<init>"));
     }
     runChecks(type, "<init>", getOperandTypes(null, constructor), orEmpty(arguments));
-    return constructor.newInstance(arguments);
+    Method argumentSource =
+        GuardTable.findReplacement(
+            Type.getInternalName(type), "<init>", getOperandTypes(null, constructor));
+    return argumentSource == null
+        ? constructor.newInstance(arguments)
+        : type.getConstructor(argumentSource.getReturnType())
+            .newInstance(argumentSource.invoke(null));
   }
 
   public static @Nullable Object get(Field field, @Nullable Object target)

@@ -19,6 +19,9 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
+import lockstep.sandbox.guard.RepeatableIdentity;
+import lockstep.sandbox.guard.RepeatableRandom;
+import lockstep.sandbox.guard.RepeatableTime;
 import lockstep.sandbox.transaction.TransactionRunner;
 
 /**
@@ -45,6 +48,9 @@ final class WarmUp {
     if (!(evaluation instanceof Evaluation.Completed)) {
       throw new IllegalStateException("the warm-up call ended in " + evaluation);
     }
+    RepeatableRandom.generateUuid();
+    RepeatableTime.readZonedDateTime();
+    RepeatableIdentity.formatObject(new Object());
     MemberAllowlist.getClassNames().forEach(WarmUp::initializeIfPresent);
   }
 

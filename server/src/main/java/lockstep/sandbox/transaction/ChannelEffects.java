@@ -1,6 +1,7 @@
 package lockstep.sandbox.transaction;
 
 import clojure.lang.PersistentVector;
+import clojure.lang.Tuple;
 import clojure.lang.Util;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
+import lockstep.sandbox.guard.RunEnvironment;
 import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements and puts of one run. */
@@ -118,7 +120,7 @@ final class ChannelEffects {
   /**
    * Returns the failure of a run that acknowledged a delivery that it does not hold, whether or not
    * it caught the exception. Unmatched acknowledgements are returned to the client, which looks for
-   * their deliveries and submits the transaction again.
+   * their deliveries and submits the transaction again with the clock samples of this run.
    */
   Result.@Nullable Failed findFailure() {
     if (revokedChannel != null) {
@@ -133,7 +135,10 @@ final class ChannelEffects {
             + " acknowledges on "
             + unmatchedAcknowledgements.get(0)
             + "; acknowledge each value once, as it was taken",
-        runtime.encodeValue(PersistentVector.create(unmatchedAcknowledgements)));
+        runtime.encodeValue(
+            Tuple.create(
+                PersistentVector.create(unmatchedAcknowledgements),
+                RunEnvironment.getCurrent().getClockSamples())));
   }
 
   private static String describeRevoked(ChannelHandle channel) {

@@ -70,6 +70,7 @@ final class ObjectState {
 
   @Nullable Object getValue() {
     if (!isValueDecoded && encodedValue != null) {
+      workingSet.countRead(name, encodedValue);
       value = runtime.decodeState(name, encodedValue);
       isValueDecoded = true;
     }
@@ -86,6 +87,7 @@ final class ObjectState {
 
   @Nullable IPersistentMap getMetadata() {
     if (metadata == null && encodedMetadata != null) {
+      workingSet.countRead(name, encodedMetadata);
       metadata = (IPersistentMap) runtime.decodeValue(encodedMetadata);
     }
     return metadata;

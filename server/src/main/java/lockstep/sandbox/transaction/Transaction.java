@@ -5,14 +5,18 @@ import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
 import clojure.lang.PersistentVector;
+import clojure.lang.RT;
 import clojure.lang.Tuple;
 import clojure.lang.Util;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Executors;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
+import lockstep.function.DecodedCall;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
@@ -21,10 +25,12 @@ import lockstep.handle.ReferenceHandle;
 import lockstep.handle.TransactionBody;
 import lockstep.handle.Transactions;
 import lockstep.handle.UpdateFunction;
+import lockstep.protocol.CallResult;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.CodedValue;
 import lockstep.value.UnencodableValueException;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +48,7 @@ final class Transaction {
   private @Nullable ChannelEffects channelEffects;
 
   private boolean isInDosync;
+  private boolean isValidatingRefs;
   private boolean isEncodingWrites;
 
   Transaction(TransactionInput input, CallRuntime runtime) {
@@ -50,8 +57,9 @@ final class Transaction {
     this.workingSet = new WorkingSet(input, runtime);
   }
 
-  /** Runs the call that has {@code values}. {@link #findOverridingOutcome} takes precedence. */
-  Evaluation run(@Nullable Object[] values) throws Exception {
+  /** Runs {@code call}. {@link #findOverridingOutcome} takes precedence. */
+  Evaluation run(DecodedCall call) throws Exception {
+    @Nullable Object[] values = call.values();
     Procedure procedure = Procedure.fromCallValues(values);
     @Nullable Object[] arguments = Procedure.getArguments(values);
     Object result;
@@ -68,7 +76,7 @@ final class Transaction {
     }
     runtime.recordKeyCount(workingSet.getStates().size());
     // Encoding realizes lazy values, which may use further keys.
-    Evaluation completed = encodeEffects(result);
+    Evaluation completed = encodeEffects(call, result, procedure.returnsOldValue());
     outcome = findOverridingOutcome();
     return outcome != null ? outcome : completed;
   }
@@ -89,8 +97,14 @@ final class Transaction {
   }
 
   private @Nullable Object runDosync(@Nullable Object[] arguments) throws Exception {
-    ChannelEffects effects =
-        new ChannelEffects(input, runtime, Arrays.copyOfRange(arguments, 1, arguments.length));
+    RunEnvironment environment = RunEnvironment.getCurrent();
+    environment.setClientSeed((UUID) arguments[1]);
+    if (arguments[2] instanceof long[] clockSamples) {
+      environment.adoptClockSamples(clockSamples);
+    }
+    @Nullable Object[] deliveryValues =
+        Arrays.copyOfRange(arguments, Procedure.FIRST_DELIVERY_INDEX, arguments.length);
+    ChannelEffects effects = new ChannelEffects(input, runtime, deliveryValues);
     channelEffects = effects;
     Object result;
     isInDosync = true;
@@ -100,20 +114,30 @@ final class Transaction {
     } finally {
       isInDosync = false;
     }
-    List<ObjectState> states = workingSet.getStates();
-    for (int index = 0; index < states.size(); index++) {
-      ObjectState state = states.get(index);
-      if (state.needsValidation) {
-        state.validate(state.getValue());
-      }
-    }
-    return arguments.length == 1
+    validateRefs();
+    return deliveryValues.length == 0
         ? result
         : Tuple.create(result, PersistentVector.create(effects.acknowledgedDeliveries));
   }
 
+  /** As in Clojure, the validators of refs run at the commit, inside the transaction. */
+  private void validateRefs() throws Exception {
+    List<ObjectState> states = workingSet.getStates();
+    isValidatingRefs = true;
+    for (int index = 0; index < states.size(); index++) {
+      ObjectState state = states.get(index);
+      if (state.needsValidation && state.hasValidator()) {
+        LockingTransaction.runInTransaction(
+            Executors.callable(() -> state.validate(state.getValue())));
+      }
+    }
+    isValidatingRefs = false;
+  }
+
   @Nullable Object runNestedDosync(Object body) {
-    requireDosync("ls/dosync");
+    if (!isValidatingRefs) {
+      requireDosync("ls/dosync");
+    }
     return invokeBody(body);
   }
 
@@ -149,7 +173,12 @@ final class Transaction {
   @Nullable Object execute(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
     if (procedure.requiresDosync() && !isInDosync) {
-      throw Transactions.createNoTransactionException(target);
+      if (!isValidatingRefs) {
+        throw Transactions.createNoTransactionException(target);
+      } else if (procedure != Procedure.ENSURE) {
+        throw new IllegalStateException(
+            "a validator writes to " + target + "; write to it in the body of ls/dosync");
+      }
     }
     if (isEncodingWrites) {
       throw new IllegalStateException(
@@ -310,8 +339,9 @@ final class Transaction {
     };
   }
 
-  private Evaluation encodeEffects(@Nullable Object result) {
-    CodedValue encodedResult = runtime.encodeAndClassify(result);
+  private Evaluation encodeEffects(DecodedCall call, @Nullable Object result, boolean hasOldValue) {
+    byte[] oldValue = hasOldValue ? runtime.encodeValue(RT.nth(result, 0)) : null;
+    CodedValue encodedResult = runtime.encodeAndClassify(hasOldValue ? RT.nth(result, 1) : result);
     isEncodingWrites = true;
     List<ObjectState> states = workingSet.getStates();
     List<Evaluation.Write> writes = new ArrayList<>(states.size());
@@ -337,10 +367,12 @@ final class Transaction {
               + Limits.MAX_TRANSACTION_BYTES
               + "; split it into smaller transactions");
     }
+    IPersistentMap assignments = CallerBindings.findAssignments(call);
+    byte[] assignedBindings = assignments == null ? null : runtime.encodeValue(assignments);
     return new Evaluation.Completed(
         writes,
         channelEffects == null ? List.of() : channelEffects.acknowledgedDeliveries,
         puts,
-        encodedResult.bytes());
+        new CallResult(encodedResult.bytes(), oldValue, assignedBindings).encode());
   }
 }

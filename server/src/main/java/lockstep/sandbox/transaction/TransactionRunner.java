@@ -32,11 +32,11 @@ public final class TransactionRunner {
     try {
       DecodedCall decoded = runtime.decodeCall(call);
       if (decoded.bindings() == null) {
-        return transaction.run(decoded.values());
+        return transaction.run(decoded);
       }
       Var.pushThreadBindings(decoded.bindings());
       try {
-        return transaction.run(decoded.values());
+        return transaction.run(decoded);
       } finally {
         Var.popThreadBindings();
       }

@@ -47,6 +47,7 @@ final class WorkingSet {
   private @Nullable ObjectState latestPresentState;
   private int minGuessCount = MIN_GUESSES_WITHOUT_READ;
   private int speculativeOperationCount;
+  private long readByteCount;
 
   WorkingSet(TransactionInput input, CallRuntime runtime) {
     this.input = input;
@@ -76,6 +77,17 @@ final class WorkingSet {
       latestPresentState = state;
     }
     return state;
+  }
+
+  /** Counts {@code bytes} of the object {@code name}, which the run is about to decode. */
+  void countRead(ObjectName name, byte[] bytes) {
+    readByteCount += bytes.length;
+    if (readByteCount > Limits.MAX_TRANSACTION_BYTES) {
+      throw new LockstepException(
+          ErrorType.LIMIT_EXCEEDED,
+          "a transaction reads more than %d bytes, at \"%s\"; split it into smaller transactions"
+              .formatted(Limits.MAX_TRANSACTION_BYTES, name));
+    }
   }
 
   /** Returns what a read of a missing object yields. */

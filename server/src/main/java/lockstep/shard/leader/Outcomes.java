@@ -27,7 +27,7 @@ final class Outcomes {
   static Result.@Nullable Failed findViolation(
       Evaluation.Completed completed, Call call, TransactionView view) {
     long totalBytes = 0;
-    int largestBytes = completed.result().length;
+    int largestBytes = 0;
     for (Evaluation.Write write : completed.writes()) {
       StoredObject object = write.object();
       if (object == null) {
@@ -51,6 +51,9 @@ final class Outcomes {
     if (largestBytes > Limits.MAX_VALUE_BYTES) {
       return OperationChecks.createLimitFailure(
           "a value", largestBytes, "bytes", Limits.MAX_VALUE_BYTES);
+    } else if (completed.result().length > Limits.MAX_RESULT_BYTES) {
+      return OperationChecks.createLimitFailure(
+          "the result", completed.result().length, "bytes", Limits.MAX_RESULT_BYTES);
     } else if (totalBytes > Limits.MAX_TRANSACTION_BYTES) {
       return OperationChecks.createLimitFailure(
           "the transaction", totalBytes, "bytes of writes", Limits.MAX_TRANSACTION_BYTES);

@@ -1,0 +1,71 @@
+package lockstep.client.runtime;
+
+import clojure.lang.IFn;
+import clojure.lang.LockingTransaction;
+import clojure.lang.RT;
+import clojure.lang.Util;
+import clojure.lang.Var;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a transaction body in the calling thread, and keeps it from the cluster, where an abort
+ * could not undo its effects and its reads would not be isolated.
+ */
+public final class LocalTransaction {
+  /** A Var, so that it is conveyed to the futures and {@code go} blocks that the body starts. */
+  private static final Var CURRENT = Var.create(null).setDynamic();
+
+  private final Thread thread = Thread.currentThread();
+  private final String reason;
+  private volatile @Nullable LockstepException refusal;
+  private volatile boolean isCommitted;
+
+  private LocalTransaction(String reason) {
+    this.reason = reason;
+  }
+
+  /** Returns the result of {@code body}. {@code reason} says why it is not shipped. */
+  public static @Nullable Object run(IFn body, String reason) {
+    LocalTransaction transaction = new LocalTransaction(reason);
+    Var.pushThreadBindings(RT.map(CURRENT, transaction));
+    try {
+      Object result = LockingTransaction.runInTransaction(() -> transaction.invokeBody(body));
+      transaction.isCommitted = true;
+      return result;
+    } catch (Exception e) {
+      throw Util.sneakyThrow(e);
+    } finally {
+      Var.popThreadBindings();
+    }
+  }
+
+  /** Fails even if {@code body} catches the refusal, as a shipped function does. */
+  private @Nullable Object invokeBody(IFn body) {
+    Object result = body.invoke();
+    LockstepException caughtRefusal = refusal;
+    if (caughtRefusal != null) {
+      throw caughtRefusal;
+    }
+    return result;
+  }
+
+  /** Throws if the caller, which is about to use {@code target}, is part of a local body. */
+  public static void checkClusterAccess(Object target) {
+    if (CURRENT.deref() instanceof LocalTransaction transaction && transaction.includesCaller()) {
+      LockstepException exception =
+          new LockstepException(
+              ErrorType.FUNCTION_REJECTED,
+              "a transaction was refused: it uses %s, but cannot run on a server: %s"
+                  .formatted(target, transaction.reason));
+      transaction.refusal = exception;
+      throw exception;
+    }
+  }
+
+  /** The watches of local refs run after the commit, but before {@link #run} returns. */
+  private boolean includesCaller() {
+    return !isCommitted && (Thread.currentThread() != thread || LockingTransaction.isRunning());
+  }
+}

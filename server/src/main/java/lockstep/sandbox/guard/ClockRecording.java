@@ -1,0 +1,44 @@
+package lockstep.sandbox.guard;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+
+/**
+ * The clock samples of one call, in nanoseconds since the epoch. A run replays the samples of
+ * earlier runs and then takes new ones, so time passes during a run and repeats in the next.
+ */
+final class ClockRecording {
+  /** Beyond this many readings, as many share a sample, which bounds the memory of a busy wait. */
+  private static final int READINGS_PER_SAMPLE = 1024;
+
+  private long[] samples = new long[0];
+  private int sampleCount;
+
+  /** Returns reading {@code readingIndex} of a run, which has made all earlier readings. */
+  synchronized long getReading(long readingIndex) {
+    int sampleIndex =
+        (int) Math.min(readingIndex, READINGS_PER_SAMPLE - 1 + readingIndex / READINGS_PER_SAMPLE);
+    if (sampleIndex == sampleCount) {
+      if (sampleCount == samples.length) {
+        samples = Arrays.copyOf(samples, 2 * sampleCount + 1);
+      }
+      long now = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+      samples[sampleCount] = sampleCount == 0 ? now : Math.max(now, samples[sampleCount - 1]);
+      sampleCount++;
+    }
+    return samples[sampleIndex];
+  }
+
+  synchronized long[] getSamples() {
+    return Arrays.copyOf(samples, sampleCount);
+  }
+
+  /** Starts from the samples of an earlier submission, unless this recording has as many. */
+  synchronized void adoptSamples(long[] earlierSamples) {
+    if (earlierSamples.length > sampleCount) {
+      samples = earlierSamples.clone();
+      sampleCount = samples.length;
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package lockstep.sandbox.guard;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces identity hashes with numbers from {@link RunEnvironment}, so that a set of functions,
+ * arrays or local atoms has the same order in every run. An object keeps its hash for its lifetime.
+ */
+public final class RepeatableIdentity {
+  private static final String OBJECT = "java.lang.Object";
+  private static final WeakIdentityMap<Integer> HASHES = new WeakIdentityMap<>();
+  private static final ClassValue<Boolean> INHERITS_HASH_CODE = new InheritanceTest("hashCode");
+  private static final ClassValue<Boolean> INHERITS_TO_STRING = new InheritanceTest("toString");
+
+  private RepeatableIdentity() {}
+
+  @Replacement(owners = "java.lang.System", method = "identityHashCode")
+  public static int getIdentityHash(@Nullable Object object) {
+    // Classes and enum constants are the same objects in every run.
+    if (object == null || object instanceof Class || object instanceof Enum) {
+      return System.identityHashCode(object);
+    }
+    return HASHES.computeIfAbsent(object, () -> RunEnvironment.getCurrent().generateIdentityHash());
+  }
+
+  @Replacement(owners = OBJECT, method = "hashCode")
+  public static int getHash(Object object) {
+    return INHERITS_HASH_CODE.get(object.getClass()) ? getIdentityHash(object) : object.hashCode();
+  }
+
+  @Replacement(owners = OBJECT, method = "toString")
+  public static String formatObject(Object object) {
+    if (object instanceof String text) {
+      return text;
+    }
+    return INHERITS_TO_STRING.get(object.getClass())
+        ? object.getClass().getName() + "@" + Integer.toHexString(getHash(object))
+        : object.toString();
+  }
+
+  /** Whether a class inherits a method from {@link Object}. */
+  private static final class InheritanceTest extends ClassValue<Boolean> {
+    private final String methodName;
+
+    InheritanceTest(String methodName) {
+      this.methodName = methodName;
+    }
+
+    @Override
+    protected Boolean computeValue(Class<?> type) {
+      try {
+        return type.getMethod(methodName).getDeclaringClass() == Object.class;
+      } catch (NoSuchMethodException e) {
+        throw new IllegalStateException(type + " lacks the method " + methodName, e);
+      } catch (NoClassDefFoundError e) {
+        // The signature of another method names a class that the bundle does not need.
+        return false;
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package lockstep.sandbox.guard;
+
+import java.util.UUID;
+import lockstep.protocol.CallSeeds;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The random numbers and clock readings of one thread's run, which are the same in every run of a
+ * call. Otherwise a branch that discovers a key would be taken only if the next run chose it again.
+ * A call that uses neither costs nothing. See journal/repeatable-runs.md.
+ */
+public final class RunEnvironment {
+  private static final int NUMBER_STREAM_INDEX = 0;
+  private static final int IDENTITY_HASH_STREAM_INDEX = 1;
+
+  /** What the runs of a call share. */
+  private record CallState(UUID seed, ClockRecording clock) {
+    CallState() {
+      this(CallSeeds.createSeed(), new ClockRecording());
+    }
+  }
+
+  /** Keyed by the payload, which a shard holds for as long as it may run the call again. */
+  private static final WeakIdentityMap<CallState> CALL_STATES = new WeakIdentityMap<>();
+
+  private byte @Nullable [] payload;
+  private @Nullable CallState callState;
+  private @Nullable UUID clientSeed;
+  private @Nullable SeededRandom numbers;
+  private @Nullable SeededRandom identityHashes;
+  private long clockReadingCount;
+
+  RunEnvironment() {}
+
+  public static RunEnvironment getCurrent() {
+    return Meter.getCurrent().getEnvironment();
+  }
+
+  /** Starts a run of the call that has {@code callPayload}, or with null ends the run. */
+  public void reset(byte @Nullable [] callPayload) {
+    payload = callPayload;
+    callState = null;
+    clockReadingCount = 0;
+    setClientSeed(null);
+  }
+
+  /** Uses a seed that travels in the call, and so holds on every server and in each submission. */
+  public void setClientSeed(@Nullable UUID seed) {
+    clientSeed = seed;
+    numbers = null;
+    identityHashes = null;
+  }
+
+  /** Returns the samples that a further submission passes to {@link #adoptClockSamples}. */
+  public long[] getClockSamples() {
+    return getCallState().clock().getSamples();
+  }
+
+  public void adoptClockSamples(long[] samples) {
+    getCallState().clock().adoptSamples(samples);
+  }
+
+  /** Returns nanoseconds since the epoch. */
+  long readClock() {
+    return getCallState().clock().getReading(clockReadingCount++);
+  }
+
+  SeededRandom getRandom() {
+    if (numbers == null) {
+      numbers = createStream(NUMBER_STREAM_INDEX);
+    }
+    return numbers;
+  }
+
+  /** Has its own stream, because an object that outlives a run draws its hash only once. */
+  int generateIdentityHash() {
+    if (identityHashes == null) {
+      identityHashes = createStream(IDENTITY_HASH_STREAM_INDEX);
+    }
+    return identityHashes.nextInt(Integer.MAX_VALUE);
+  }
+
+  private SeededRandom createStream(int streamIndex) {
+    return new SeededRandom(clientSeed != null ? clientSeed : getCallState().seed(), streamIndex);
+  }
+
+  private CallState getCallState() {
+    if (callState == null) {
+      callState =
+          payload == null ? new CallState() : CALL_STATES.computeIfAbsent(payload, CallState::new);
+    }
+    return callState;
+  }
+}
