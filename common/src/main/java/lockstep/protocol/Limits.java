@@ -34,6 +34,9 @@ public final class Limits {
   /** Retained result bytes of one session above which the shard delays admission. */
   public static final int MAX_RETAINED_RESULT_BYTES = 16 << 20;
 
+  /** Size of the results that a client has received, at which it releases them without delay. */
+  public static final int RELEASE_THRESHOLD_BYTES = 32 << 10;
+
   /** Encoded size of one session's unanswered requests above which the client holds new ones. */
   public static final int MAX_UNANSWERED_REQUEST_BYTES = 16 << 20;
 

@@ -8,6 +8,9 @@ import lockstep.protocol.Call;
  * shard's leader evaluates; the outcome is what gets replicated.
  */
 public interface Evaluator {
+  /** From this size, a bundle is mostly data, and can take many megabytes when it is loaded. */
+  int LARGE_BUNDLE_BYTES = 256 << 10;
+
   /**
    * Returns whether {@link #evaluate} can use the bundle now. That includes a bundle that the
    * verifier refused, whose calls fail. A bundle can leave the cache at any time.

@@ -12,22 +12,26 @@ public final class MemoryBudget {
   public enum Use {
     /** Replicas, with their retained results, bundles and the log entries that are in memory. */
     STATE(0),
-    /** The retained results of the shards that the server leads. They are also state. */
+    /** The sessions and retained results of the shards that the server leads; part of the state. */
     RESULTS(4),
+    /** The recent writes from which watches resume, on the same shards; part of the state. */
+    WATCH_HISTORY(2),
     /** Frames and messages of clients that have not been handled. */
     INPUTS(5),
     /** Requests that a leader has queued or is running. */
-    REQUESTS(5),
+    REQUESTS(4),
     /** Messages for clients that wait for a commit or for room in a socket. */
     OUTPUTS(5),
     /** Direct buffers that sockets have not accepted yet. They are outside the heap. */
     SOCKET_BUFFERS(10),
     /** Watch events that wait for a slow client. */
-    WATCH_EVENTS(5),
+    WATCH_EVENTS(4),
     /** Loaded bundles with their decoded constants. */
-    CODE(6),
+    CODE(8),
+    /** The same for the bundles of the comparators in stored values. */
+    COMPARATOR_CODE(2),
     /** The decoded copies of stored values that the sandbox caches. */
-    DECODED_VALUES(3);
+    DECODED_VALUES(4);
 
     private final int heapPercent;
 

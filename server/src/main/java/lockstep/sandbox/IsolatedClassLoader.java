@@ -27,6 +27,7 @@ final class IsolatedClassLoader extends ClassLoader {
   private static final List<String> SHARED_PREFIXES =
       List.of(
           "lockstep.evaluation.",
+          "lockstep.memory.",
           "lockstep.protocol.",
           "lockstep.sandbox.guard.",
           "lockstep.wire.",

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.sandbox.guard.Budget;
@@ -20,10 +21,10 @@ public final class SandboxEvaluator implements Evaluator {
   private final CompletableFuture<Evaluator> isolatedEvaluator;
 
   /** Creates an evaluator that verifies and loads bundles on {@code backgroundExecutor}. */
-  public SandboxEvaluator(SandboxLimits limits, Executor backgroundExecutor) {
+  public SandboxEvaluator(SandboxLimits limits, MemoryBudget memory, Executor backgroundExecutor) {
     isolatedEvaluator =
         IsolatedRuntime.EVALUATOR_CLASS.thenApply(
-            type -> createIsolatedEvaluator(type, limits, backgroundExecutor));
+            type -> createIsolatedEvaluator(type, limits, memory, backgroundExecutor));
   }
 
   /** Starts to load this JVM's isolated runtime on a background thread, unless it has begun. */
@@ -47,13 +48,13 @@ public final class SandboxEvaluator implements Evaluator {
   }
 
   private static Evaluator createIsolatedEvaluator(
-      Class<?> type, SandboxLimits limits, Executor backgroundExecutor) {
+      Class<?> type, SandboxLimits limits, MemoryBudget memory, Executor backgroundExecutor) {
     Budget budget =
         new Budget(limits.maxSteps(), limits.maxCpuMillis(), limits.maxAllocatedBytes());
     try {
       return (Evaluator)
-          type.getConstructor(Budget.class, int.class, Executor.class)
-              .newInstance(budget, limits.maxLoadedBundles(), backgroundExecutor);
+          type.getConstructor(Budget.class, int.class, MemoryBudget.class, Executor.class)
+              .newInstance(budget, limits.maxLoadedBundles(), memory, backgroundExecutor);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot create " + type.getName(), e);
     }

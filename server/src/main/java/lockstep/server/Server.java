@@ -198,7 +198,8 @@ public final class Server implements Closeable {
           new DiskSpaceSampler(configuration.dataDirectory(), configuration.diskQuotaBytes());
       MemoryBudget memory = configuration.nodeOptions().limits().createMemoryBudget();
       SandboxEvaluator evaluator =
-          new SandboxEvaluator(configuration.sandboxLimits(), threads.getBackgroundExecutor());
+          new SandboxEvaluator(
+              configuration.sandboxLimits(), memory, threads.getBackgroundExecutor());
       NodeEnvironment environment =
           new NodeEnvironment(
               threads.getControlLoop(),

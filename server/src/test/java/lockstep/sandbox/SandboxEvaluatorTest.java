@@ -23,6 +23,7 @@ import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.CapturedCall;
 import lockstep.handle.UpdateFunction;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
@@ -40,7 +41,9 @@ class SandboxEvaluatorTest {
   @Test
   void asksForABundleUntilItIsLoadedAndLoadsItOnce() {
     List<Runnable> tasks = new ArrayList<>();
-    SandboxEvaluator evaluator = new SandboxEvaluator(SandboxFixture.UNTIMED_LIMITS, tasks::add);
+    SandboxEvaluator evaluator =
+        new SandboxEvaluator(
+            SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(1L << 30, 0), tasks::add);
     CapturedCall captured = encodeSwap(compile("(fn [n] (+ n 2))"));
     BundleId id = captured.call().bundleId();
     assertThat(evaluator.evaluate(captured.call(), createInput(1L)))
@@ -55,6 +58,27 @@ class SandboxEvaluatorTest {
 
     assertThat(callbackCount).hasValue(2);
     assertThat(getResult(evaluator.evaluate(captured.call(), createInput(1L)))).isEqualTo(3L);
+  }
+
+  @Test
+  void cacheCountsTheDecodedSizeOfConstants() {
+    MemoryBudget memory = new MemoryBudget(512L << 20, 0);
+    SandboxFixture small = new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, memory);
+    List<BundleId> ids = new ArrayList<>();
+    for (long version = 0; version < 20; version++) {
+      CapturedCall captured =
+          encodeSwap(
+              compile(
+                  "(def prices (into {} (for [id (range 10000)] [id [%d #{1 2} #{3}]])))"
+                          .formatted(version)
+                      + "(fn [id] (first (prices id)))"));
+      assertThat(captured.bundle()).hasSizeLessThan(256 << 10);
+      assertThat(getResult(small.evaluate(captured, 7L))).isEqualTo(version);
+      ids.add(captured.call().bundleId());
+    }
+    // Each table takes over 4 MiB when it is decoded, and the pool has 41 MiB.
+    assertThat(ids).filteredOn(small.evaluator::isBundleLoaded).hasSizeBetween(2, 10);
+    assertThat(memory.getPool(MemoryBudget.Use.CODE).isExhausted()).isFalse();
   }
 
   @Test

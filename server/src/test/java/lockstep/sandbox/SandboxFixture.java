@@ -14,6 +14,7 @@ import lockstep.function.CapturedCall;
 import lockstep.function.CodeVerifier;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -50,7 +51,11 @@ final class SandboxFixture {
   final SandboxEvaluator evaluator;
 
   SandboxFixture(SandboxLimits limits) {
-    evaluator = new SandboxEvaluator(limits, Runnable::run);
+    this(limits, new MemoryBudget(8L << 30, 0));
+  }
+
+  SandboxFixture(SandboxLimits limits, MemoryBudget memory) {
+    evaluator = new SandboxEvaluator(limits, memory, Runnable::run);
   }
 
   /** Returns the value of a Var in a test namespace, which it loads. */

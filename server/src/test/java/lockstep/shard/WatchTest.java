@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -89,6 +90,73 @@ class WatchTest {
     fixture.advanceTime(Duration.ofMillis(50));
     writeValues("3");
     assertThat(getEvents()).containsExactly("1", "2", "3");
+  }
+
+  /** Writes distinct values of 100 KB, and returns them. */
+  private String[] writeLargeValues(int count) {
+    String[] values =
+        IntStream.range(0, count)
+            .mapToObj(index -> index + "x".repeat(100_000))
+            .toArray(String[]::new);
+    writeValues(values);
+    return values;
+  }
+
+  private List<String> endCongestion() {
+    watcher.connection.isCongested = false;
+    fixture.advanceTime(Duration.ofMillis(50));
+    return getEvents();
+  }
+
+  @Test
+  void congestedWatchGetsEveryEventBeyondTheResumeBuffer() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    String[] values = writeLargeValues(300);
+    assertThat(endCongestion().equals(List.of(values))).as("all events, in order").isTrue();
+    assertThat(getBacklogBytes()).isZero();
+  }
+
+  @Test
+  void backlogSurvivesAnAttach() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    writeLargeValues(100);
+    watcher.reconnect();
+    assertThat(getEvents().size()).isEqualTo(100);
+  }
+
+  @Test
+  void watchBeyondItsBacklogGetsOneEvent() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    String[] values = writeLargeValues(340);
+    assertThat(endCongestion().equals(List.of(values[339]))).as("only the last value").isTrue();
+    writeValues("next");
+    assertThat(getEvents()).hasSize(2).endsWith("next");
+  }
+
+  @Test
+  void backlogsShareEventsAndStayWithinTheBudget() {
+    fixture.shards.get(0).memory = new MemoryBudget(256L << 20, 64L << 20);
+    fixture.failOver(0);
+    watcher.reconnect();
+    writer.reconnect();
+    startWatch();
+    watcher.connection.isCongested = true;
+    TestClient otherWatcher = fixture.connect(0);
+    otherWatcher.call(new Operation.Watch(key));
+    otherWatcher.connection.isCongested = true;
+    writeLargeValues(50);
+    assertThat(getBacklogBytes()).isBetween(5_000_000L, 5_100_000L);
+    writeLargeValues(100);
+    assertThat(getBacklogBytes()).isLessThan(10L << 20);
+    writeValues("last");
+    assertThat(endCongestion()).containsExactly("last");
+  }
+
+  private long getBacklogBytes() {
+    return fixture.shards.get(0).memory.getPool(MemoryBudget.Use.WATCH_EVENTS).getUsedBytes();
   }
 
   @Test

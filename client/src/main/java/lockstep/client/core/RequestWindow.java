@@ -24,7 +24,6 @@ final class RequestWindow {
   /** Results that the shard may retain before the client sends a release on its own. */
   static final int RELEASE_THRESHOLD_COUNT = 2048;
 
-  private static final int RELEASE_THRESHOLD_BYTES = Limits.MAX_RETAINED_RESULT_BYTES / 16;
   static final int MAX_UNANSWERED_COUNT = Limits.MAX_UNRELEASED_REQUESTS - RELEASE_THRESHOLD_COUNT;
 
   /** Leaves room for the demand and the acknowledgements that unpark requests. */
@@ -178,7 +177,8 @@ final class RequestWindow {
   }
 
   boolean isReleaseDue() {
-    return retainedCount >= RELEASE_THRESHOLD_COUNT || retainedBytes >= RELEASE_THRESHOLD_BYTES;
+    return retainedCount >= RELEASE_THRESHOLD_COUNT
+        || retainedBytes >= Limits.RELEASE_THRESHOLD_BYTES;
   }
 
   boolean hasUnsent() {

@@ -5,23 +5,22 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.function.LinkedBundle;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The loaded bundles, bounded in count and size. Eviction is by the second-chance algorithm, so
+ * The loaded bundles, bounded in count and memory. Eviction is by the second-chance algorithm, so
  * that a lookup takes no lock and rarely writes.
  */
 final class BundleCache {
-  private static final long MAX_TOTAL_BYTES = 128 << 20;
-
   /** A bundle that is either linked or refused. */
   static final class Entry {
     final BundleId id;
     final @Nullable LinkedBundle bundle;
     final Result.@Nullable Failed refusal;
-    private final int encodedLength;
+    private final long heapBytes;
 
     /** Racy: a lost update only changes which bundle is evicted. */
     private boolean wasUsed = true;
@@ -31,11 +30,11 @@ final class BundleCache {
 
     Entry(
         BundleId id,
-        int encodedLength,
+        long heapBytes,
         @Nullable LinkedBundle bundle,
         Result.@Nullable Failed refusal) {
       this.id = id;
-      this.encodedLength = encodedLength;
+      this.heapBytes = heapBytes;
       this.bundle = bundle;
       this.refusal = refusal;
     }
@@ -45,9 +44,10 @@ final class BundleCache {
   private final Runnable onRemoval;
   private final Map<BundleId, Entry> entries = new ConcurrentHashMap<>();
   private final Queue<Entry> evictionQueue = new ArrayDeque<>();
-  private long totalBytes;
+  private final MemoryAccount account;
 
-  BundleCache(int maxEntryCount, Runnable onRemoval) {
+  BundleCache(int maxEntryCount, MemoryAccount account, Runnable onRemoval) {
+    this.account = account;
     this.onRemoval = onRemoval;
     this.maxEntryCount = maxEntryCount;
   }
@@ -60,13 +60,15 @@ final class BundleCache {
     return entry;
   }
 
+  /** An entry that exceeds the limit by itself replaces all others. */
   synchronized void add(Entry entry) {
     Entry previous = entries.get(entry.id);
     if (previous != null) {
       remove(previous);
     }
     int chancesLeft = evictionQueue.size();
-    while (entries.size() >= maxEntryCount || totalBytes + entry.encodedLength > MAX_TOTAL_BYTES) {
+    while (entries.size() >= maxEntryCount
+        || (!entries.isEmpty() && entry.heapBytes > account.getPool().getFreeBytes())) {
       Entry oldest = evictionQueue.element();
       if (oldest.wasUsed && chancesLeft-- > 0) {
         oldest.wasUsed = false;
@@ -77,13 +79,13 @@ final class BundleCache {
     }
     entries.put(entry.id, entry);
     evictionQueue.add(entry);
-    totalBytes += entry.encodedLength;
+    account.addBytes(entry.heapBytes);
   }
 
   synchronized void remove(Entry entry) {
     if (entries.remove(entry.id, entry)) {
       evictionQueue.remove(entry);
-      totalBytes -= entry.encodedLength;
+      account.addBytes(-entry.heapBytes);
       onRemoval.run();
     }
   }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ObjectName;
 import lockstep.value.CodedValue;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,11 @@ final class DecodedValueCache {
 
   private static final int MIN_USE_COUNT = 4;
 
-  /** Encoded bytes; the decoded objects take several times as much. */
-  private static final long MAX_TOTAL_BYTES =
-      Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 512);
+  /** The size of a decoded value of small, nested collections, relative to its encoding. */
+  private static final int DECODED_SIZE_FACTOR = 24;
+
+  /** Encoded bytes; a larger cache would lengthen the collector's pauses. */
+  private static final long MAX_TOTAL_BYTES = 8 << 20;
 
   private static final class Entry {
     int useCount;
@@ -34,7 +37,15 @@ final class DecodedValueCache {
 
   private final Map<ObjectName, Entry> entries =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final MemoryAccount account;
+  private final long maxTotalBytes;
   private long totalBytes;
+
+  DecodedValueCache(MemoryAccount account) {
+    this.account = account;
+    maxTotalBytes =
+        Math.min(MAX_TOTAL_BYTES, account.getPool().getLimitBytes() / DECODED_SIZE_FACTOR);
+  }
 
   /** Counts a use of {@code name}, and returns its cached value if that has these {@code bytes}. */
   @Nullable CodedValue find(ObjectName name, byte[] bytes) {
@@ -67,9 +78,10 @@ final class DecodedValueCache {
     totalBytes += byteCount - entry.byteCount;
     entry.value = value;
     entry.byteCount = byteCount;
-    for (Iterator<Entry> oldest = entries.values().iterator(); totalBytes > MAX_TOTAL_BYTES; ) {
+    for (Iterator<Entry> oldest = entries.values().iterator(); totalBytes > maxTotalBytes; ) {
       totalBytes -= oldest.next().byteCount;
       oldest.remove();
     }
+    account.setBytes(DECODED_SIZE_FACTOR * totalBytes);
   }
 }

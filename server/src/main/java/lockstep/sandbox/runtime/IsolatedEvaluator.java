@@ -15,6 +15,7 @@ import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
 import lockstep.function.LinkedBundle;
 import lockstep.function.MutableData;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
@@ -43,15 +44,20 @@ public final class IsolatedEvaluator implements Evaluator {
   private final Budget callBudget;
   private final Budget loadBudget;
   private final Executor backgroundExecutor;
+
+  /** Runs large loads one at a time, because their memory is known only when they end. */
+  private final Executor largeLoadExecutor;
+
   private final BundleLinker linker;
   private final BundleCache cache;
   private final LinkedBundle emptyBundle;
-  private final DecodedValueCache valueCache = new DecodedValueCache();
+  private final DecodedValueCache valueCache;
 
   /** The callbacks that wait for each load in progress. Guarded by itself. */
   private final Map<BundleId, List<Runnable>> pendingLoads = new HashMap<>();
 
-  public IsolatedEvaluator(Budget budget, int maxLoadedBundles, Executor backgroundExecutor) {
+  public IsolatedEvaluator(
+      Budget budget, int maxLoadedBundles, MemoryBudget memory, Executor backgroundExecutor) {
     this.callBudget = budget;
     this.loadBudget =
         new Budget(
@@ -59,15 +65,24 @@ public final class IsolatedEvaluator implements Evaluator {
             Math.min(budget.maxCpuMillis(), Integer.MAX_VALUE) * LOAD_TIME_FACTOR,
             budget.maxAllocatedBytes());
     this.backgroundExecutor = backgroundExecutor;
-    this.linker = new BundleLinker(CLOJURE, maxLoadedBundles);
-    this.cache = new BundleCache(maxLoadedBundles, CLOJURE::clearDispatchCaches);
+    this.largeLoadExecutor = new SerialExecutor(backgroundExecutor);
+    this.valueCache = new DecodedValueCache(memory.openAccount(MemoryBudget.Use.DECODED_VALUES));
+    this.linker = new BundleLinker(CLOJURE, maxLoadedBundles, memory);
+    this.cache =
+        new BundleCache(
+            maxLoadedBundles,
+            memory.openAccount(MemoryBudget.Use.CODE),
+            CLOJURE::clearDispatchCaches);
     this.emptyBundle = linker.createEmptyBundle();
   }
 
   /** Initializes the code that a first call would otherwise have to. */
   public static void warmUp() throws IOException {
     Budget unlimited = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
-    WarmUp.run(new IsolatedEvaluator(unlimited, 1, Runnable::run), new BundleLinker(CLOJURE, 1));
+    MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory(), 0);
+    WarmUp.run(
+        new IsolatedEvaluator(unlimited, 1, memory, Runnable::run),
+        new BundleLinker(CLOJURE, 1, memory));
   }
 
   @Override
@@ -84,7 +99,8 @@ public final class IsolatedEvaluator implements Evaluator {
         return;
       }
     }
-    backgroundExecutor.execute(() -> completeLoad(id, bundle));
+    Executor executor = bundle.length < LARGE_BUNDLE_BYTES ? backgroundExecutor : largeLoadExecutor;
+    executor.execute(() -> completeLoad(id, bundle));
   }
 
   private void completeLoad(BundleId id, byte[] bundle) {
@@ -99,19 +115,19 @@ public final class IsolatedEvaluator implements Evaluator {
   }
 
   private BundleCache.Entry linkWithinLimits(BundleId id, byte[] encodedBundle) {
-    LinkedBundle bundle = null;
+    BundleCache.Entry entry = null;
     Throwable thrown = null;
     Meter meter = Meter.getCurrent();
     meter.startRun(loadBudget);
     meter.addInputBytes(encodedBundle.length);
     try {
-      bundle = linker.link(encodedBundle);
+      entry = linker.createEntry(id, encodedBundle);
     } catch (Throwable e) {
       thrown = e;
     }
     thrown = endRun(meter, thrown);
     return thrown == null
-        ? new BundleCache.Entry(id, encodedBundle.length, bundle, null)
+        ? requireNonNull(entry)
         : new BundleCache.Entry(
             id, 0, null, Failures.describeUnexpected("Loading the function", thrown));
   }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.BundleId;
-import lockstep.protocol.Limits;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.state.Command;
@@ -24,6 +23,13 @@ public final class BundleManager {
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
 
   private static final long SWEEP_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** The idle timeout and the sweep interval while memory is scarce. */
+  private static final long SHORT_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The bound on unreferenced bundles during a shortage. */
+  private static final long SHORTAGE_UNREFERENCED_BYTES = 1 << 20;
+
   private static final long FETCH_TIMEOUT_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final class Usage {
@@ -67,6 +73,13 @@ public final class BundleManager {
 
   private Usage getUsage(BundleId id) {
     return usages.computeIfAbsent(id, unused -> new Usage(log.context.nanoTime()));
+  }
+
+  /** Returns false for a large, new bundle while the shard may not grow. */
+  boolean canInstall(BundleId id, byte[] content) {
+    return content.length < Evaluator.LARGE_BUNDLE_BYTES
+        || !hasShortage()
+        || store.findContent(id) != null;
   }
 
   void installBundle(BundleId id, byte[] content) {
@@ -128,10 +141,18 @@ public final class BundleManager {
         }
       }
     }
-    if (nowNanos - lastSweepNanos > SWEEP_INTERVAL_NANOS) {
+    if (nowNanos - lastSweepNanos > (isMemoryScarce() ? SHORT_IDLE_NANOS : SWEEP_INTERVAL_NANOS)) {
       lastSweepNanos = nowNanos;
       evictBundles(0, 0);
     }
+  }
+
+  private boolean hasShortage() {
+    return log.context.getShortages().containsKey(log.state.shard);
+  }
+
+  private boolean isMemoryScarce() {
+    return hasShortage() || log.memory.isStateScarce();
   }
 
   /** Evicts the idle bundles, and enough others to leave room for the given additions. */
@@ -139,13 +160,11 @@ public final class BundleManager {
     long nowNanos = log.context.nanoTime();
     List<BundleId> recentFirst =
         store.getIds().stream()
-            .filter(id -> !store.isReferenced(id))
+            .filter(id -> !store.isReferenced(id) && !loadWaiters.containsKey(id))
             .sorted(Comparator.comparingLong(id -> nowNanos - getUsage(id).lastUseNanos))
             .toList();
-    long maxBytes =
-        log.context.getShortages().containsKey(log.state.shard)
-            ? Limits.MAX_BUNDLE_BYTES
-            : MAX_UNREFERENCED_BYTES;
+    long maxBytes = hasShortage() ? SHORTAGE_UNREFERENCED_BYTES : MAX_UNREFERENCED_BYTES;
+    long idleNanos = isMemoryScarce() ? SHORT_IDLE_NANOS : IDLE_TIMEOUT.toNanos();
     int count = addedCount;
     long byteCount = addedBytes;
     for (BundleId id : recentFirst) {
@@ -153,7 +172,7 @@ public final class BundleManager {
       byteCount += store.getContent(id).length;
       if (count > MAX_UNREFERENCED_BUNDLES
           || byteCount > maxBytes
-          || nowNanos - getUsage(id).lastUseNanos > IDLE_TIMEOUT.toNanos()) {
+          || nowNanos - getUsage(id).lastUseNanos > idleNanos) {
         log.appendCommand(new Command.EvictBundle(id));
         usages.remove(id);
       }

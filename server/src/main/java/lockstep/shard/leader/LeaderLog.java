@@ -1,6 +1,7 @@
 package lockstep.shard.leader;
 
 import java.util.ArrayDeque;
+import lockstep.protocol.Result;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
@@ -16,6 +17,7 @@ final class LeaderLog {
 
   final ShardState state;
   final LeaderContext context;
+  final LeaderMemory memory;
   private final WireWriter entry = new WireWriter();
   private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -25,12 +27,23 @@ final class LeaderLog {
   LeaderLog(ShardState state, LeaderContext context) {
     this.state = state;
     this.context = context;
+    memory = new LeaderMemory(context.getMemory(), state);
   }
 
   /** Logs and applies {@code command}. A listener must not call this; it schedules a task. */
   void appendCommand(Command command) {
-    Command.CODEC.write(entry, command);
-    command.applyTo(state);
+    Command limited = command instanceof Command.Reject reject ? limitFailure(reject) : command;
+    Command.CODEC.write(entry, limited);
+    limited.applyTo(state);
+    memory.measureState();
+  }
+
+  /** A failure can carry a large exception, which is retained like any other result. */
+  private Command limitFailure(Command.Reject reject) {
+    Result refusal = memory.findResultRefusal(reject.result().countPayloadBytes());
+    return refusal == null
+        ? reject
+        : new Command.Reject(reject.sessionId(), reject.sequence(), refusal);
   }
 
   /** Returns a log index that covers every command applied so far. */
@@ -115,5 +128,6 @@ final class LeaderLog {
 
   void stop() {
     isStopped = true;
+    memory.close();
   }
 }

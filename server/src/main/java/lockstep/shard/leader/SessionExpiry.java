@@ -12,7 +12,8 @@ import lockstep.shard.state.Command;
 /**
  * Expires silent takers and sessions. Each leader measures silence from the start of its term. That
  * alone would expire nothing on a shard whose leader keeps changing, so the silence is also summed
- * in the log, until the client is heard again.
+ * in the log, until the client is heard again. When memory for results is scarce, a session that
+ * holds it expires with its taker.
  */
 final class SessionExpiry {
   /**
@@ -87,6 +88,8 @@ final class SessionExpiry {
     clearSilenceIfActive(session);
     long silenceNanos = measureSilence(session);
     if (silenceNanos > sessionTimeoutNanos
+        || (silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS)
+            && log.memory.isWorthReclaiming(session.session))
         || (silenceNanos > Math.max(sessionStepNanos, MIN_SILENCE_NANOS)
             && sumSilence(session, sessionStepNanos)
                 > MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SessionNonce;
@@ -90,6 +91,14 @@ final class SessionGateway {
       return null;
     }
     String refusal = existing == null ? findSessionRefusal(client.getHost()) : null;
+    if (refusal == null && !canResumeWatches(attach)) {
+      refusal =
+          "the leader of shard "
+              + shard
+              + " has no memory to resume "
+              + attach.watches().size()
+              + " watches";
+    }
     if (refusal != null) {
       refuseAttach(client, new ServerMessage.AttachRefused(shard, refusal));
       return null;
@@ -116,12 +125,20 @@ final class SessionGateway {
     return session;
   }
 
+  private boolean canResumeWatches(ClientMessage.Attach attach) {
+    return attach.watches().size() * WatchBacklog.POSITION_BYTES < MemoryAccount.GRANULE_BYTES
+        || !log.memory.watchEvents.getPool().isExhausted();
+  }
+
   private void refuseAttach(ClientEndpoint client, ServerMessage reply) {
     notifiedClients.add(client);
     log.context.sendToClient(client, reply);
   }
 
   private @Nullable String findSessionRefusal(String host) {
+    if (log.memory.isOvercommitted()) {
+      return log.memory.describeOvercommit() + "; close unused clients, or enlarge the heap";
+    }
     boolean isShardFull = sessions.size() >= MAX_SESSIONS;
     if (!isShardFull && sessionCountsByHost.getOrDefault(host, 0) < MAX_SESSIONS_PER_HOST) {
       return null;

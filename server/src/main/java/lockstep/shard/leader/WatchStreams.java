@@ -1,32 +1,50 @@
 package lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
+import lockstep.shard.leader.WatchBacklog.SharedEvent;
 import lockstep.shard.object.WatchTable;
 
-/** Sends watch events, and catches up the sessions that attached anew or read too slowly. */
+/**
+ * Sends watch events. Those of a session that reads too slowly wait in its {@link WatchBacklog}, so
+ * that it delays no writer.
+ */
 final class WatchStreams {
+  /** One shard's backlogs may take this many times the memory that the pool has left. */
+  private static final int SHARE_FACTOR = 8;
+
   private final LeaderLog log;
   private final SessionGateway gateway;
-  private final Set<LeaderSession> laggingSessions = new LinkedHashSet<>();
+  private final MemoryAccount account;
+  private final Map<LeaderSession, WatchBacklog> backlogs = new LinkedHashMap<>();
 
   WatchStreams(LeaderLog log, SessionGateway gateway) {
     this.log = log;
     this.gateway = gateway;
+    account = log.memory.watchEvents;
   }
 
   void resumeWatches(LeaderSession session, List<WatchPosition> positions) {
     for (WatchPosition position : positions) {
       session.watchVersions.put(position.name(), position.version());
     }
-    sendMissedEvents(session, session.watchVersions);
+    WatchBacklog previous = backlogs.remove(session);
+    List<WatchTable.Event> queuedEvents = List.of();
+    if (previous != null) {
+      queuedEvents = previous.getEvents();
+      previous.clear();
+    }
+    sendMissedEvents(session, session.watchVersions, queuedEvents);
   }
 
   /** Starts the events of {@code name} after {@code version}; 0 means that the watch failed. */
@@ -34,45 +52,107 @@ final class WatchStreams {
     if (version != 0
         && session.isAttached
         && session.watchVersions.putIfAbsent(name, version) == null) {
-      sendMissedEvents(session, Map.of(name, version));
+      sendMissedEvents(session, Map.of(name, version), List.of());
     }
   }
 
   void sendWrite(WatchTable.Event event, LongSet sessionIds) {
+    SharedEvent shared = new SharedEvent(event);
     for (LongIterator iterator = sessionIds.iterator(); iterator.hasNext(); ) {
       LeaderSession session = gateway.findSession(iterator.nextLong());
-      if (session == null || !session.watchVersions.containsKey(event.name())) {
+      if (session == null
+          || !isConnected(session)
+          || (session.isAttached && !session.watchVersions.containsKey(event.name()))) {
         continue;
       }
-      if (isCongested(session) || laggingSessions.contains(session)) {
-        laggingSessions.add(session);
-      } else {
+      if (canSend(session) && !backlogs.containsKey(session)) {
         sendEvent(session, event);
+      } else {
+        WatchBacklog backlog = getBacklog(session);
+        backlog.addEvent(shared);
+        if (sendBacklog(session, backlog)) {
+          backlogs.remove(session);
+        }
       }
     }
+    limitBacklogs();
   }
 
   void handleTick() {
-    for (LeaderSession session : List.copyOf(laggingSessions)) {
-      if (!isCongested(session)) {
-        laggingSessions.remove(session);
-        sendMissedEvents(session, session.watchVersions);
-      }
+    backlogs.entrySet().removeIf(entry -> sendBacklog(entry.getKey(), entry.getValue()));
+    limitBacklogs();
+  }
+
+  private WatchBacklog getBacklog(LeaderSession session) {
+    return backlogs.computeIfAbsent(session, unused -> new WatchBacklog(account));
+  }
+
+  private static boolean isConnected(LeaderSession session) {
+    return session.client != null && session.client.isOpen();
+  }
+
+  private static boolean canSend(LeaderSession session) {
+    return session.isAttached && session.client != null && !session.client.isCongested();
+  }
+
+  /** Collapses the longest backlogs until the shard is within its share of the memory. */
+  private void limitBacklogs() {
+    if (!isOverShare()) {
+      return;
+    }
+    List<WatchBacklog> longestFirst =
+        backlogs.values().stream()
+            .sorted(Comparator.comparingLong(WatchBacklog::getEventBytes).reversed())
+            .toList();
+    for (int index = 0; index < longestFirst.size() && isOverShare(); index++) {
+      longestFirst.get(index).collapseEvents();
     }
   }
 
-  private static boolean isCongested(LeaderSession session) {
-    return session.client != null && session.client.isCongested();
+  private boolean isOverShare() {
+    return account.isOverShare(account.getBytes() / SHARE_FACTOR);
   }
 
-  private void sendMissedEvents(LeaderSession session, Map<ObjectName, Long> versions) {
-    for (WatchTable.Event event :
-        log.state.watches.findEventsAfter(session.getId(), versions, log.state.objects)) {
-      if (isCongested(session)) {
-        laggingSessions.add(session);
-        return;
+  private void sendMissedEvents(
+      LeaderSession session, Map<ObjectName, Long> versions, List<WatchTable.Event> queuedEvents) {
+    WatchTable.MissedEvents missed =
+        log.state.watches.findEventsAfter(session.getId(), versions, queuedEvents);
+    WatchBacklog backlog = getBacklog(session);
+    missed.events().forEach(event -> backlog.addEvent(new SharedEvent(event)));
+    missed.staleNames().forEach(backlog::markStale);
+    if (sendBacklog(session, backlog)) {
+      backlogs.remove(session);
+    }
+    limitBacklogs();
+  }
+
+  /** Sends what the client has room for, and returns whether {@code backlog} is then empty. */
+  private boolean sendBacklog(LeaderSession session, WatchBacklog backlog) {
+    if (!isConnected(session)) {
+      backlog.clear();
+    }
+    while (!backlog.isEmpty() && canSend(session)) {
+      ObjectName staleName = backlog.pollStaleName();
+      if (staleName != null) {
+        sendCurrentValue(session, staleName);
+        continue;
       }
-      sendEvent(session, event);
+      WatchTable.Event event = requireNonNull(backlog.pollEvent());
+      Long version = session.watchVersions.get(event.name());
+      // Any other event belongs to a watch that has ended or has skipped it.
+      if (version != null && version == event.previousVersion()) {
+        sendEvent(session, event);
+      }
+    }
+    return backlog.isEmpty();
+  }
+
+  private void sendCurrentValue(LeaderSession session, ObjectName name) {
+    Long version = session.watchVersions.get(name);
+    if (version != null && log.state.watches.isBehind(session.getId(), name, version)) {
+      sendEvent(
+          session,
+          log.state.watches.createCatchUpEvent(session.getId(), name, version, log.state.objects));
     }
   }
 

@@ -49,8 +49,11 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
   @Override
   public void preloadBundles() {
     for (BundleId id : state.bundles.getIds()) {
-      if (!evaluator.isBundleLoaded(id)) {
-        evaluator.loadBundle(id, state.bundles.getContent(id), () -> {});
+      byte[] content = state.bundles.getContent(id);
+      // Large bundles that are no longer used would displace those that are.
+      if (!evaluator.isBundleLoaded(id)
+          && (content.length < Evaluator.LARGE_BUNDLE_BYTES || state.bundles.isReferenced(id))) {
+        evaluator.loadBundle(id, content, () -> {});
       }
     }
   }

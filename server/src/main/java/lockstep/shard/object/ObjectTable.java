@@ -36,6 +36,12 @@ public final class ObjectTable {
     return record == null ? null : ObjectRecords.decodeObject(record);
   }
 
+  /** Returns the stored size of {@code name} without copying it, or 0 if it is absent. */
+  public int getRecordBytes(ObjectName name) {
+    byte[] record = records.getRecord(records.findSlot(name));
+    return record == null ? 0 : record.length;
+  }
+
   public void setValue(ObjectName name, byte[] value) {
     int slot = records.findSlot(name);
     if (records.getRecord(slot) == null) {

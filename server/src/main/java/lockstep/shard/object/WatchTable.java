@@ -26,6 +26,14 @@ public final class WatchTable {
   public static final int MAX_BUFFERED_EVENTS = 16_384;
   public static final int MAX_BUFFERED_BYTES = 4 << 20;
 
+  /** The objects that record one session's watch, here and on the leader. */
+  private static final int WATCH_OVERHEAD_BYTES = 160;
+
+  /** The objects that record a watched object, besides its name. */
+  private static final int OBJECT_OVERHEAD_BYTES = 224;
+
+  private static final int EVENT_OVERHEAD_BYTES = 96;
+
   /**
    * A write to a watched object.
    *
@@ -34,10 +42,21 @@ public final class WatchTable {
    */
   public record Event(
       ObjectName name, long previousVersion, long version, byte @Nullable [] value) {
-    private int estimateBytes() {
+    public int estimateHeapBytes() {
+      return EVENT_OVERHEAD_BYTES + countBytes();
+    }
+
+    public int countBytes() {
       return name.getBytes().length + (value == null ? 0 : value.length);
     }
   }
+
+  /**
+   * What brings a session up to date.
+   *
+   * @param staleNames the watches that are still behind after {@code events}
+   */
+  public record MissedEvents(List<Event> events, Set<ObjectName> staleNames) {}
 
   /** Observes writes to watched objects. It must not change the state. */
   public interface Listener {
@@ -66,6 +85,7 @@ public final class WatchTable {
       new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Event> events = new ArrayDeque<>();
   private long bufferedBytes;
+  private long watchBytes;
   private long lastVersion;
   private Listener listener = Listener.NONE;
 
@@ -74,7 +94,25 @@ public final class WatchTable {
   }
 
   public long getByteCount() {
-    return bufferedBytes;
+    return watchBytes + estimateHistoryBytes();
+  }
+
+  /** Returns the memory of the buffered events. */
+  public long estimateHistoryBytes() {
+    return bufferedBytes + (long) EVENT_OVERHEAD_BYTES * events.size();
+  }
+
+  /** Drops the oldest buffered events until the others take at most {@code maxBytes}. */
+  public void trimHistory(long maxBytes) {
+    while (!events.isEmpty() && estimateHistoryBytes() > maxBytes) {
+      bufferedBytes -= events.removeFirst().countBytes();
+    }
+  }
+
+  private static int estimateWatchBytes(ObjectName name, WatchedObject watched) {
+    return WATCH_OVERHEAD_BYTES
+        + name.getBytes().length
+        + (watched.sessionIds.isEmpty() ? OBJECT_OVERHEAD_BYTES : 0);
   }
 
   /** Skips the versions up to {@code version}. */
@@ -93,10 +131,12 @@ public final class WatchTable {
   }
 
   public void addWatch(long sessionId, ObjectName name) {
-    watchedObjects
-        .computeIfAbsent(name, unused -> new WatchedObject(++lastVersion))
-        .sessionIds
-        .add(sessionId);
+    WatchedObject watched =
+        watchedObjects.computeIfAbsent(name, unused -> new WatchedObject(++lastVersion));
+    if (!watched.sessionIds.contains(sessionId)) {
+      watchBytes += estimateWatchBytes(name, watched);
+      watched.sessionIds.add(sessionId);
+    }
     namesBySession.computeIfAbsent(sessionId, unused -> new HashSet<>()).add(name);
   }
 
@@ -105,6 +145,7 @@ public final class WatchTable {
     if (watched == null || !watched.sessionIds.remove(sessionId)) {
       return;
     }
+    watchBytes -= estimateWatchBytes(name, watched);
     Set<ObjectName> names = namesBySession.get(sessionId);
     names.remove(name);
     if (names.isEmpty()) {
@@ -139,49 +180,54 @@ public final class WatchTable {
 
   private void bufferEvent(Event event) {
     events.addLast(event);
-    bufferedBytes += event.estimateBytes();
+    bufferedBytes += event.countBytes();
     while (events.size() > MAX_BUFFERED_EVENTS || bufferedBytes > MAX_BUFFERED_BYTES) {
-      bufferedBytes -= events.removeFirst().estimateBytes();
+      bufferedBytes -= events.removeFirst().countBytes();
     }
   }
 
+  /** Returns whether a session that has seen {@code version} of {@code name} lacks an event. */
+  public boolean isBehind(long sessionId, ObjectName name, long version) {
+    return version == 0 || version != getVersion(sessionId, name);
+  }
+
   /**
-   * Returns the events that bring a session from {@code versions} up to date. A watch whose next
-   * event has left the buffer gets one event with the current value, or a deletion if it has ended.
+   * Returns the events that continue {@code versions} without a gap, from {@code olderEvents} and
+   * then from the buffer.
    */
-  public List<Event> findEventsAfter(
-      long sessionId, Map<ObjectName, Long> versions, ObjectTable objects) {
+  public MissedEvents findEventsAfter(
+      long sessionId, Map<ObjectName, Long> versions, List<Event> olderEvents) {
     Map<ObjectName, Long> staleVersions = new LinkedHashMap<>();
     versions.forEach(
         (name, version) -> {
-          if (version == 0 || version != getVersion(sessionId, name)) {
+          if (isBehind(sessionId, name, version)) {
             staleVersions.put(name, version);
           }
         });
     List<Event> found = new ArrayList<>();
-    for (Iterator<Event> iterator = events.iterator();
-        !staleVersions.isEmpty() && iterator.hasNext(); ) {
-      Event event = iterator.next();
-      if (staleVersions.replace(event.name(), event.previousVersion(), event.version())) {
-        found.add(event);
-        if (event.value() == null || event.version() == getVersion(sessionId, event.name())) {
-          staleVersions.remove(event.name());
+    for (Iterable<Event> source : List.of(olderEvents, events)) {
+      for (Iterator<Event> iterator = source.iterator();
+          !staleVersions.isEmpty() && iterator.hasNext(); ) {
+        Event event = iterator.next();
+        if (staleVersions.replace(event.name(), event.previousVersion(), event.version())) {
+          found.add(event);
+          if (event.value() == null || event.version() == getVersion(sessionId, event.name())) {
+            staleVersions.remove(event.name());
+          }
         }
       }
     }
-    staleVersions.forEach(
-        (name, version) -> {
-          long currentVersion = getVersion(sessionId, name);
-          found.add(
-              currentVersion == 0
-                  ? new Event(name, version, Math.max(lastVersion, version + 1), null)
-                  : new Event(
-                      name,
-                      version,
-                      currentVersion,
-                      requireNonNull(objects.findObject(name)).value()));
-        });
-    return found;
+    return new MissedEvents(found, staleVersions.keySet());
+  }
+
+  /** Returns one event from {@code version} to the current value, or to the end of the watch. */
+  public Event createCatchUpEvent(
+      long sessionId, ObjectName name, long version, ObjectTable objects) {
+    long currentVersion = getVersion(sessionId, name);
+    return currentVersion == 0
+        ? new Event(name, version, Math.max(lastVersion, version + 1), null)
+        : new Event(
+            name, version, currentVersion, requireNonNull(objects.findObject(name)).value());
   }
 
   public void capture(SnapshotWriter snapshot) {

@@ -1,6 +1,7 @@
 package lockstep.shard.session;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.LongConsumer;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.Result;
@@ -12,6 +13,7 @@ public final class Session {
 
   private final long id;
   private final SessionNonce nonce;
+  private final LongConsumer onRetainedBytesChanged;
   final Long2ObjectOpenHashMap<Result> results = new Long2ObjectOpenHashMap<>();
   final Long2ObjectOpenHashMap<PendingRequest> pendingRequests = new Long2ObjectOpenHashMap<>(0);
   long nextSequence = 1;
@@ -22,7 +24,8 @@ public final class Session {
   private int parkedCount;
   private int deferredCount;
 
-  Session(long id, SessionNonce nonce) {
+  Session(long id, SessionNonce nonce, LongConsumer onRetainedBytesChanged) {
+    this.onRetainedBytesChanged = onRetainedBytesChanged;
     this.id = id;
     this.nonce = nonce;
   }
@@ -118,7 +121,7 @@ public final class Session {
   void retainResult(long sequence, Result result) {
     if (sequence >= releasedBelow) {
       results.put(sequence, result);
-      retainedBytes += estimateBytes(result);
+      addRetainedBytes(estimateBytes(result));
     }
   }
 
@@ -149,8 +152,13 @@ public final class Session {
   private void releaseResult(long sequence) {
     Result result = results.remove(sequence);
     if (result != null) {
-      retainedBytes -= estimateBytes(result);
+      addRetainedBytes(-estimateBytes(result));
     }
+  }
+
+  private void addRetainedBytes(int bytes) {
+    retainedBytes += bytes;
+    onRetainedBytesChanged.accept(bytes);
   }
 
   private static int estimateBytes(Result result) {

@@ -36,6 +36,7 @@ public final class SessionTable {
 
   private record ResultImage(long sequence, Result result) {}
 
+  private static final int SESSION_OVERHEAD_BYTES = 1024;
   private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
   private static final Codec<SessionImage> SESSION_CODEC = Codec.of(SessionImage.class);
   private static final Codec<ResultImage> RESULT_CODEC = Codec.of(ResultImage.class);
@@ -44,6 +45,7 @@ public final class SessionTable {
       new Long2ObjectLinkedOpenHashMap<>();
   private final Map<SessionNonce, Session> sessionsByNonce = new HashMap<>();
   private long lastSessionId;
+  private long retainedBytes;
   private Listener listener = Listener.NONE;
 
   public void setListener(Listener listener) {
@@ -67,7 +69,7 @@ public final class SessionTable {
   }
 
   public void openSession(SessionNonce nonce) {
-    addSession(new Session(++lastSessionId, nonce));
+    addSession(new Session(++lastSessionId, nonce, this::addRetainedBytes));
   }
 
   /** Skips the session ids up to {@code id}. */
@@ -89,6 +91,7 @@ public final class SessionTable {
         request.cancel();
       }
     }
+    retainedBytes -= session.getRetainedBytes();
     sessions.remove(session.getId());
     sessionsByNonce.remove(session.getNonce());
   }
@@ -107,6 +110,15 @@ public final class SessionTable {
       request.cancel();
     }
     completeRequest(session, sequence, result);
+  }
+
+  private void addRetainedBytes(long bytes) {
+    retainedBytes += bytes;
+  }
+
+  /** Returns the memory of the sessions and their retained results, in constant time. */
+  public long estimateSessionBytes() {
+    return retainedBytes + (long) SESSION_OVERHEAD_BYTES * sessions.size();
   }
 
   public long countRetainedResults() {
@@ -150,7 +162,7 @@ public final class SessionTable {
   public void restore(SnapshotReader snapshot) throws IOException {
     lastSessionId = snapshot.read(ID_CODEC);
     for (SessionImage image : snapshot.readAll(SESSION_CODEC)) {
-      Session session = new Session(image.id(), image.nonce());
+      Session session = new Session(image.id(), image.nonce(), this::addRetainedBytes);
       session.nextSequence = image.nextSequence();
       session.releasedBelow = image.releasedBelow();
       session.setSilenceMillis(image.silenceMillis());

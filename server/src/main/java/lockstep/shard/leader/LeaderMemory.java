@@ -1,0 +1,118 @@
+package lockstep.shard.leader;
+
+import java.util.List;
+import lockstep.memory.MemoryAccount;
+import lockstep.memory.MemoryBudget;
+import lockstep.memory.MemoryBudget.Use;
+import lockstep.memory.MemoryPool;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Limits;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.shard.session.Session;
+import lockstep.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one term uses of the server's memory budget, and what it may add.
+ *
+ * <p>Retained results and the watch history are replicated state, but a few bytes of log can add
+ * megabytes to them. So the leader counts them with every command, which also bounds them on its
+ * followers.
+ */
+final class LeaderMemory {
+  /** A client that holds more than this has a release on its way, or has failed. */
+  private static final int MIN_THROTTLED_BYTES = 3 * Limits.RELEASE_THRESHOLD_BYTES;
+
+  final MemoryAccount requests;
+  final MemoryAccount watchEvents;
+  private final MemoryAccount results;
+  private final MemoryAccount watchHistory;
+  private final MemoryPool statePool;
+  private final ShardState state;
+
+  LeaderMemory(MemoryBudget budget, ShardState state) {
+    this.state = state;
+    requests = budget.openAccount(Use.REQUESTS);
+    watchEvents = budget.openAccount(Use.WATCH_EVENTS);
+    results = budget.openAccount(Use.RESULTS);
+    watchHistory = budget.openAccount(Use.WATCH_HISTORY);
+    statePool = budget.getPool(Use.STATE);
+    measureState();
+  }
+
+  void measureState() {
+    results.setBytes(state.sessions.estimateSessionBytes());
+    watchHistory.setBytes(state.watches.estimateHistoryBytes());
+  }
+
+  void close() {
+    List.of(requests, watchEvents, results, watchHistory).forEach(MemoryAccount::close);
+  }
+
+  /** Returns whether the state is so near its limit that caches in it should shrink. */
+  boolean isStateScarce() {
+    return statePool.getFreeBytes() < statePool.getLimitBytes() / 4;
+  }
+
+  boolean isWatchHistoryFull() {
+    return watchHistory.isFull();
+  }
+
+  /** Returns whether {@code operation} must wait until results have been released. */
+  boolean mustAwaitRelease(Session session, Operation operation) {
+    long retainedBytes = session.getRetainedBytes();
+    if (retainedBytes > MIN_THROTTLED_BYTES || isOvercommitted()) {
+      if (results.isOverShare(retainedBytes)) {
+        return true;
+      }
+    }
+    return results.getPool().isExhausted() && usesLargeObject(operation);
+  }
+
+  /** The result of a swap or a watch is about as large as its object. */
+  private boolean usesLargeObject(Operation operation) {
+    if (operation instanceof Operation.Watch watch) {
+      return state.objects.getRecordBytes(watch.name()) > MIN_THROTTLED_BYTES;
+    }
+    return operation instanceof Operation.Transact transact
+        && transact.keys().stream()
+            .anyMatch(name -> state.objects.getRecordBytes(name) > MIN_THROTTLED_BYTES);
+  }
+
+  /** Returns whether {@code session} should not get its whole timeout if its client is silent. */
+  boolean isWorthReclaiming(Session session) {
+    MemoryPool pool = results.getPool();
+    return pool.isExhausted()
+        || (session.getRetainedBytes() > MIN_THROTTLED_BYTES
+            && pool.getFreeBytes() < pool.getLimitBytes() / 2);
+  }
+
+  /**
+   * Returns whether results take twice their limit. Waiting cannot prevent that, because the size
+   * of a result is unknown when its request is admitted.
+   */
+  boolean isOvercommitted() {
+    return results.getPool().getUsedBytes() >= 2 * results.getPool().getLimitBytes();
+  }
+
+  /** Returns why a result of {@code resultBytes} cannot be retained now, or null. */
+  Result.@Nullable Failed findResultRefusal(int resultBytes) {
+    return resultBytes < MemoryAccount.GRANULE_BYTES || !isOvercommitted()
+        ? null
+        : new Result.Failed(
+            FailureKind.LIMIT_EXCEEDED,
+            describeOvercommit()
+                + ", and has no room for a result of "
+                + resultBytes
+                + " bytes; return smaller values, have fewer calls in flight, or enlarge the heap");
+  }
+
+  String describeOvercommit() {
+    return "the leader of shard "
+        + state.shard
+        + " holds "
+        + (results.getPool().getUsedBytes() >> 20)
+        + " MiB of sessions and of results that clients have not confirmed";
+  }
+}
