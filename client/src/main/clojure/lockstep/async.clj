@@ -20,6 +20,11 @@
 (defn- check-channel [channel]
   (check-argument (instance? ChannelHandle channel) "a channel from lsa/chan" channel))
 
+(defn- convert-delay ^Duration [delay-ms]
+  (check-argument (and (number? delay-ms) (<= 0 delay-ms Long/MAX_VALUE))
+                  "a delay of 0 or more milliseconds" delay-ms)
+  (Duration/ofMillis (long (Math/ceil (double delay-ms)))))
+
 (defn- open-channel [^LockstepClient client name buffer xform ex-handler]
   (check-client-and-name client name)
   (cond-> (.openChannel (.getChannels client) name buffer)
@@ -121,7 +126,7 @@
     :prefetch (.withPrefetch options (int value))
     :max-attempts (.withMaxAttempts options (int value))
     :dead-letter (set-dead-letter options value)
-    :retry-delay-ms (.withRetryDelay options (Duration/ofMillis value))
+    :retry-delay-ms (.withRetryDelay options (convert-delay value))
     :on-error (.withErrorListener options (reify Consumer (accept [_ error] (value error))))
     :thread-factory (.withThreadFactory options value)
     (throw (IllegalArgumentException.
@@ -130,8 +135,9 @@
 
 (defn consume
   "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
-  handler returns, unless handler did so. If handler throws, the value is given back after a delay
-  that doubles with each attempt. A handler that returns a CompletionStage ends when that does.
+  handler returns, unless handler did so. If handler throws, the value is given back with a delay
+  that doubles with each attempt, as by nack!. A handler that returns a CompletionStage ends when
+  that does.
 
   Returns a Closeable. Closing stops taking and waits for the running handlers. The consumer also
   ends when the channel is closed and drained.
@@ -141,9 +147,11 @@
     :prefetch        further values held, ready for a free handler (default 0)
     :max-attempts    attempts after which a failing value goes to :dead-letter, or is discarded
                      if there is none (default unlimited, or 5 with :dead-letter)
-    :dead-letter     a channel; the move to a Lockstep channel is atomic
+    :dead-letter     a channel; the move to a Lockstep channel is atomic. While it is full, such
+                     values stay in channel, and the others are handled
     :retry-delay-ms  the first delay (default 100); it grows to 30 s
-    :on-error        called with each exception (default: the uncaught exception handler)
+    :on-error        called with each exception of handler or of the consumer itself (default: the
+                     uncaught exception handler)
     :thread-factory  a ThreadFactory for the handlers, such as (.factory (Thread/ofVirtual))"
   ^ChannelConsumer [^RemoteChannel channel handler & {:as options}]
   (check-channel channel)

@@ -1,5 +1,6 @@
 package lockstep.protocol;
 
+import java.time.Duration;
 import java.util.List;
 import lockstep.wire.Tag;
 
@@ -207,25 +208,50 @@ public sealed interface Operation {
   @Tag(24)
   record Peek(ObjectName channel) implements ChannelOperation {}
 
-  /** Finishes a delivery. Result: {@link Result.Done}, or failure {@code DELIVERY_REVOKED}. */
-  @Tag(22)
-  record Ack(DeliveryId delivery) implements ChannelOperation {
+  /** Ends a delivery. Result: {@link Result.Done}, or failure {@code DELIVERY_REVOKED}. */
+  sealed interface Settlement extends ChannelOperation {
+    DeliveryId delivery();
+
     @Override
-    public ObjectName channel() {
-      return delivery.channel();
+    default ObjectName channel() {
+      return delivery().channel();
     }
   }
 
+  /** Removes the value from its channel. */
+  @Tag(22)
+  record Ack(DeliveryId delivery) implements Settlement {}
+
   /**
-   * Returns a value to its original position. Results as for {@link Ack}.
+   * Returns a value to its original position.
    *
    * @param isFailure whether the application saw the value, which raises its delivery count
    */
   @Tag(23)
-  record Nack(DeliveryId delivery, boolean isFailure) implements ChannelOperation {
-    @Override
-    public ObjectName channel() {
-      return delivery.channel();
+  record Nack(DeliveryId delivery, boolean isFailure) implements Settlement {}
+
+  /** Returns a value that has failed. No taker gets it for at least {@code delayMillis}. */
+  @Tag(25)
+  record DelayedNack(DeliveryId delivery, long delayMillis) implements Settlement {
+    private static final Duration MAX_DELAY = Duration.ofDays(365);
+
+    public DelayedNack {
+      var unused = convertToMillis(Duration.ofMillis(delayMillis));
+    }
+
+    public DelayedNack(DeliveryId delivery, Duration delay) {
+      this(delivery, convertToMillis(delay));
+    }
+
+    /**
+     * Rounds {@code delay} up, or throws {@link IllegalArgumentException} if it is out of range.
+     */
+    public static long convertToMillis(Duration delay) {
+      if (delay.isNegative() || delay.compareTo(MAX_DELAY) > 0) {
+        throw new IllegalArgumentException(
+            "a delay must be from 0 to " + MAX_DELAY.toDays() + " days, not " + delay);
+      }
+      return delay.plusNanos(999_999).toMillis();
     }
   }
 }

@@ -50,6 +50,10 @@ public sealed interface Result {
   @Tag(3)
   record NotApplied() implements Result {}
 
+  /** Like {@link NotApplied}, for a transaction that had to wait for room in {@code channel}. */
+  @Tag(20)
+  record ChannelFull(ObjectName channel) implements Result {}
+
   /** The channel is closed. */
   @Tag(4)
   record Closed() implements Result {}

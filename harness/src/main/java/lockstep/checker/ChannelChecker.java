@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import lockstep.checker.HistoryEvent.ChannelEmptied;
+import lockstep.checker.HistoryEvent.ClockFault;
 import lockstep.checker.HistoryEvent.Delivered;
 import lockstep.checker.HistoryEvent.EndOfChannel;
 import lockstep.checker.HistoryEvent.Revoked;
@@ -18,12 +19,13 @@ import lockstep.checker.ValueHistory.Settlement;
 
 /**
  * Checks that each value that was put has one holder at a time, is redelivered only after a nack or
- * a fault of its holder, is acknowledged once, and is not lost.
+ * a fault of its holder and not before its delay has ended, is acknowledged once, and is not lost.
  */
 final class ChannelChecker {
   private final History history;
   private final Collection<ValueHistory> values;
   private final ClientFaults faults;
+  private final List<ClockFault> clockFaults;
   private final Set<Integer> emptiedChannels;
 
   /** Per channel, when the first close that may have taken effect started. */
@@ -43,6 +45,7 @@ final class ChannelChecker {
     this.history = history;
     values = ValueHistory.groupByValue(history);
     faults = new ClientFaults(history);
+    clockFaults = history.getEvents(ClockFault.class);
     emptiedChannels =
         history.getEvents(ChannelEmptied.class).stream()
             .map(ChannelEmptied::channel)
@@ -141,6 +144,24 @@ final class ChannelChecker {
     if (!isReturned && !faults.hasFault(previous.clientId(), heldFrom, delivery.time())) {
       throw new ViolationException(
           "redelivery", delivery + " follows " + previous + " with no nack and no fault");
+    }
+    for (Settlement nack : value.nacks) {
+      if (nack.attempt() == previous.attempt()
+          && nack.delayNanos() > 0
+          && nack.operation().isApplied()) {
+        checkDelay(nack, delivery);
+      }
+    }
+  }
+
+  private void checkDelay(Settlement nack, Delivered delivery) {
+    long startTime = nack.operation().getStartTime();
+    if (delivery.time() < startTime + nack.delayNanos()
+        && clockFaults.stream()
+            .noneMatch(
+                fault -> fault.startTime() <= delivery.time() && fault.endTime() >= startTime)) {
+      throw new ViolationException(
+          "delay", delivery + " precedes the end of the delay of " + nack.operation());
     }
   }
 

@@ -21,9 +21,13 @@ public sealed interface Effect {
   @Tag(2)
   record Ack(long value, int attempt) implements Effect {}
 
-  /** Gives a delivery back. */
+  /** Gives a delivery back. No taker may get the value for {@code delayNanos}. */
   @Tag(3)
-  record Nack(long value, int attempt) implements Effect {}
+  record Nack(long value, int attempt, long delayNanos) implements Effect {
+    public Nack(long value, int attempt) {
+      this(value, attempt, 0);
+    }
+  }
 
   /** Closes a channel. */
   @Tag(4)

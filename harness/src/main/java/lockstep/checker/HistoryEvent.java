@@ -93,6 +93,10 @@ public sealed interface HistoryEvent {
   @Tag(11)
   record EndOfChannel(int channel, long time) implements HistoryEvent {}
 
+  /** An injected fault may make a clock run ahead during this interval, which shortens delays. */
+  @Tag(20)
+  record ClockFault(long startTime, long endTime) implements HistoryEvent {}
+
   /** A value of {@code key}. Number 0, with writer 0, is the initial value. */
   record Version(long key, long number, long writerId) {}
 

@@ -12,7 +12,7 @@ import lockstep.checker.RecordedOperation.Outcome;
 /** Everything that a history shows of one channel value. */
 final class ValueHistory {
   /** An ack or a nack of delivery {@code attempt} that took effect or may have. */
-  record Settlement(RecordedOperation operation, int attempt) {}
+  record Settlement(RecordedOperation operation, int attempt, long delayNanos) {}
 
   final Effect.Put put;
   final RecordedOperation putter;
@@ -55,9 +55,11 @@ final class ValueHistory {
       }
       for (Effect effect : operation.invocation.effects()) {
         if (effect instanceof Effect.Ack ack) {
-          getValue(values, ack.value(), ack).acks.add(new Settlement(operation, ack.attempt()));
+          getValue(values, ack.value(), ack).acks.add(new Settlement(operation, ack.attempt(), 0));
         } else if (effect instanceof Effect.Nack nack) {
-          getValue(values, nack.value(), nack).nacks.add(new Settlement(operation, nack.attempt()));
+          getValue(values, nack.value(), nack)
+              .nacks
+              .add(new Settlement(operation, nack.attempt(), nack.delayNanos()));
         }
       }
     }

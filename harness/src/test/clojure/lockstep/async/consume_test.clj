@@ -3,8 +3,10 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* await-value create-name run-with-cluster take-value wait-until]]
-            [lockstep.core :as ls])
+             :refer [*client* *cluster* await-value create-name run-with-cluster take-value
+                     wait-until]]
+            [lockstep.core :as ls]
+            [lockstep.testing :as testing])
   (:import [java.util.concurrent CompletableFuture CountDownLatch]))
 
 (set! *warn-on-reflection* true)
@@ -80,6 +82,65 @@
       (is (= (repeat 3 "failed") @errors))
       (is (= [poison nil] [(a/poll! dead-letters) (a/poll! dead-letters)])))))
 
+(deftest failing-values-do-not-block-later-ones
+  (let [channel (lsa/chan *client* (create-name) 64)
+        handled (promise)]
+    (with-open [_ (lsa/consume channel
+                               #(if (= :valid %) (deliver handled %) (throw (ex-info "failed" {})))
+                               {:concurrency 32 :retry-delay-ms 3600000 :on-error identity})]
+      (dotimes [index 1200] (a/put! channel index))
+      (a/put! channel :valid)
+      (is (= :valid (await-value handled))))
+    (is (nil? (a/poll! channel)) "the delays outlast the consumer")
+    (lsa/delete! channel)))
+
+(deftest a-full-dead-letter-channel-blocks-no-other-value-and-loses-none
+  (doseq [remote? [true false]]
+    (let [dead-letter-name (create-name)
+          dead-letters (if remote? (lsa/chan *client* dead-letter-name 1) (a/chan 1))
+          channel (open-filled (concat (range 10) [:valid]))
+          handled (promise)
+          messages (atom [])]
+      (with-open [_ (lsa/consume
+                     channel
+                     #(if (= :valid %) (deliver handled %) (throw (ex-info "failed" {})))
+                     {:max-attempts 1 :dead-letter dead-letters :retry-delay-ms 1
+                      :on-error #(swap! messages conj (ex-message %))})]
+        (is (= :valid (await-value handled)))
+        (let [pattern (re-pattern (str (when remote? dead-letter-name) "\\S* is full"))]
+          (wait-until (fn [] (some #(re-find pattern %) @messages))))
+        (let [port (cond-> dead-letters remote? lsa/auto-ack)]
+          (is (= (range 10) (sort (repeatedly 10 #(take-value port))))))))))
+
+(deftest a-closed-dead-letter-channel-is-named-and-loses-no-value
+  (let [dead-letter-name (create-name)
+        channel (open-filled [:task])
+        message (promise)]
+    (with-open [_ (lsa/consume channel
+                               (fn [_] (throw (ex-info "failed" {})))
+                               {:max-attempts 1 :retry-delay-ms 1
+                                :dead-letter (doto (lsa/chan *client* dead-letter-name 1) a/close!)
+                                :on-error #(when (not= "failed" (ex-message %))
+                                             (deliver message (ex-message %)))})]
+      (is (re-find (re-pattern (str dead-letter-name "\\S* is closed")) (await-value message))))
+    (is (= :task (take-value channel)))))
+
+(deftest a-timeout-names-the-full-channel
+  (let [channel-name (create-name)]
+    (a/>!! (lsa/chan *client* channel-name 1) :buffered)
+    (with-open [^java.io.Closeable client (ls/connect (testing/servers *cluster*) :timeout-ms 3000)]
+      (let [channel (lsa/chan client channel-name)]
+        (is (thrown-with-msg? clojure.lang.ExceptionInfo (re-pattern (str channel-name "\\S* was full"))
+                              (ls/dosync (lsa/put! channel :waiting))))))))
+
+(deftest a-failing-thread-factory-stops-no-value
+  (let [handled (atom [])]
+    (consume-all (open-filled (range 3))
+                 #(swap! handled conj %)
+                 {:thread-factory (reify java.util.concurrent.ThreadFactory
+                                    (newThread [_ _] (throw (IllegalStateException. "no thread"))))})
+    (is (= (range 3) @handled))))
+
 (deftest closing-finishes-running-handlers-and-returns-the-rest
   (let [channel (open-filled (range 10))
         started (promise)
@@ -113,4 +174,6 @@
     (is (thrown-with-msg? IllegalArgumentException #"unknown option :concurency"
                           (lsa/consume channel identity {:concurency 2})))
     (is (thrown-with-msg? IllegalArgumentException #"concurrency must be at least 1"
-                          (lsa/consume channel identity {:concurrency 0})))))
+                          (lsa/consume channel identity {:concurrency 0})))
+    (is (thrown-with-msg? IllegalArgumentException #"its own dead-letter channel"
+                          (lsa/consume channel identity {:dead-letter channel})))))

@@ -284,6 +284,21 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRedeliveryBeforeEndOfDelay() {
+    addCommitted(1, 0, 10, put(1));
+    addDelivery(1, 20, 1, 1, 1);
+    addCommitted(2, 30, 35, new Nack(1, 1, 20));
+    addDelivery(1, 50, 1, 1, 2);
+    assertValid();
+    addCommitted(3, 60, 65, new Nack(1, 2, 20));
+    addDelivery(1, 79, 1, 1, 3);
+    events.add(new HistoryEvent.ClockFault(40, 59));
+    assertViolates("delay");
+    events.add(new HistoryEvent.ClockFault(70, 70));
+    assertValid();
+  }
+
+  @Test
   void detectsRevocationWithoutFault() {
     events.add(new Revoked(1, 10));
     assertViolates("redelivery");

@@ -141,11 +141,12 @@ final class InspectCommand {
         return;
       }
       output.printf(
-          "%s, %s buffer of %d: %d buffered, %d unacknowledged, %d puts waiting, %d bytes%n%n",
+          "%s, %s buffer of %d: %d buffered, %d delayed, %d unacknowledged, %d puts waiting, %d bytes%n%n",
           channel.isClosed() ? "closed" : "open",
           channel.buffer().kind().name().toLowerCase(Locale.ROOT),
           channel.buffer().size(),
           channel.bufferedCount(),
+          channel.delayedCount(),
           channel.heldCount(),
           channel.parkedWriteCount(),
           channel.byteCount());

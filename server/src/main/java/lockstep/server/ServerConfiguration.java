@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import lockstep.node.NodeOptions;
 import lockstep.node.ResourceLimits;
 import lockstep.sandbox.SandboxLimits;
@@ -78,10 +79,7 @@ public record ServerConfiguration(
         nodeId,
         file.getValue(Setting.ZONE, ValueParsers::parseName, "node-" + nodeId),
         parseListenAddress(file),
-        file.getValue(
-            Setting.FAILURE_TIMEOUT_MS,
-            createMillisParser(50),
-            NodeOptions.DEFAULT_FAILURE_TIMEOUT),
+        parseFailureTimeout(file),
         file.getValue(
             Setting.REPLACEMENT_DELAY_MS,
             createMillisParser(1000),
@@ -171,24 +169,26 @@ public record ServerConfiguration(
   private static ShardOptions parseShardOptions(ConfigurationFile file)
       throws ConfigurationException {
     ShardOptions defaults = ShardOptions.DEFAULTS;
-    ShardOptions options =
-        new ShardOptions(
-            file.getValue(
-                Setting.SESSION_TIMEOUT_MS, createMillisParser(1000), defaults.sessionTimeout()),
-            file.getValue(
-                Setting.TAKER_TIMEOUT_MS, createMillisParser(500), defaults.takerTimeout()),
-            file.getValue(
-                Setting.RECONNECT_TIMEOUT_MS, createMillisParser(0), defaults.reconnectTimeout()));
-    if (options.takerTimeout().compareTo(options.sessionTimeout()) > 0
-        || options.reconnectTimeout().compareTo(options.takerTimeout()) > 0) {
-      throw file.createError(
-          "expected reconnect-timeout-ms (%d) <= taker-timeout-ms (%d) <= session-timeout-ms (%d)"
-              .formatted(
-                  options.reconnectTimeout().toMillis(),
-                  options.takerTimeout().toMillis(),
-                  options.sessionTimeout().toMillis()));
+    Duration sessionTimeout =
+        file.getValue(
+            Setting.SESSION_TIMEOUT_MS, createMillisParser(1000), defaults.sessionTimeout());
+    Duration takerTimeout =
+        file.getValue(Setting.TAKER_TIMEOUT_MS, createMillisParser(500), defaults.takerTimeout());
+    Duration reconnectTimeout =
+        file.getValue(
+            Setting.RECONNECT_TIMEOUT_MS, createMillisParser(0), defaults.reconnectTimeout());
+    try {
+      return new ShardOptions(
+          sessionTimeout, takerTimeout, reconnectTimeout, parseFailureTimeout(file));
+    } catch (IllegalArgumentException conflict) {
+      throw file.createError(String.valueOf(conflict.getMessage()));
     }
-    return options;
+  }
+
+  private static Duration parseFailureTimeout(ConfigurationFile file)
+      throws ConfigurationException {
+    return file.getValue(
+        Setting.FAILURE_TIMEOUT_MS, createMillisParser(50), NodeOptions.DEFAULT_FAILURE_TIMEOUT);
   }
 
   private static SandboxLimits parseSandboxLimits(ConfigurationFile file)

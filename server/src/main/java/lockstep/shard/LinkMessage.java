@@ -96,7 +96,10 @@ public sealed interface LinkMessage {
 
   /** What an attempt may read on a participant. Only its coordinator can change the objects. */
   record ReleasedValues(
-      List<KeyState> objects, List<DeliveryId> revokedDeliveries, List<Reservation> reservations) {
+      List<KeyState> objects,
+      List<DeliveryId> revokedDeliveries,
+      List<Reservation> reservations,
+      List<DeliverySize> deliverySizes) {
     public long countBytes() {
       long byteCount = 0;
       for (KeyState key : objects) {
@@ -105,6 +108,9 @@ public sealed interface LinkMessage {
       return byteCount;
     }
   }
+
+  /** The size of the value that acknowledging {@code delivery} would free. */
+  record DeliverySize(DeliveryId delivery, int valueBytes) {}
 
   /** The object called {@code name}, or null if none exists. */
   record KeyState(ObjectName name, @Nullable StoredObject object) {

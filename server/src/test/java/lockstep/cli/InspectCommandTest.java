@@ -68,7 +68,7 @@ class InspectCommandTest {
       List.of(1L, 2L, 3L).forEach(channel::put);
       channel.poll();
       assertThat(runCommand(cluster, "inspect", "channel", "tasks").output())
-          .contains("open, fixed buffer of 10: 2 buffered, 1 unacknowledged")
+          .contains("open, fixed buffer of 10: 2 buffered, 0 delayed, 1 unacknowledged")
           .containsPattern("127.0.0.1 +1 +0");
       runCommand(cluster, "inspect", "channel", "absent")
           .assertFailure(1, "there is no channel absent");

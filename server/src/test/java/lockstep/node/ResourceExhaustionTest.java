@@ -143,6 +143,11 @@ class ResourceExhaustionTest {
           client
               .getChannels()
               .openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+      // It has no taker during the shortage, so it accepts no put.
+      RemoteChannel<Long> laterTasks =
+          client
+              .getChannels()
+              .openChannel("later-tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
       tasks.put(1L);
       tasks.put(2L);
       RefHandle<String> result = client.ref("result");
@@ -164,7 +169,7 @@ class ResourceExhaustionTest {
       assertThat(findRefusal(() -> client.atom("small").create(1L))).contains(expectedMessage);
       assertThat(findRefusal(() -> tasks.offer(3L))).contains(expectedMessage);
       List<CompletableFuture<Boolean>> puts =
-          LongStream.range(3, 200).mapToObj(tasks::putAsync).toList();
+          LongStream.range(3, 200).mapToObj(laterTasks::putAsync).toList();
       assertThat(findRefusal(() -> atoms.get(0).reset(LARGE_VALUE + "y")))
           .contains(expectedMessage);
 
@@ -180,11 +185,12 @@ class ResourceExhaustionTest {
           });
       assertThat(result.getValue()).isEqualTo("done");
       assertThat(tasks.poll()).isNull();
+      assertThat(laterTasks.poll()).isNull();
 
       atoms.subList(1, atoms.size()).forEach(AtomHandle::delete);
       retryWhileRefused(() -> client.atom("after").create(LARGE_VALUE));
       for (long expected = 3; expected < 200; expected++) {
-        Delivery<Long> next = tasks.takeAsync().join();
+        Delivery<Long> next = laterTasks.takeAsync().join();
         assertThat(next.getValue()).isEqualTo(expected);
         next.ack();
       }

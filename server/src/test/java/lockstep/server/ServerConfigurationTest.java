@@ -79,6 +79,7 @@ class ServerConfigurationTest {
         "listen-address=localhost|expected HOST:PORT",
         "listen-address=0.0.0.0:7400|not a loopback address",
         "listen-address=[::]:7400|not a loopback address",
+        "failure-timeout-ms=25001|expected failure-timeout-ms (25001) <= 5 * taker-timeout-ms (5000)",
         "taker-timeout-ms=600000|<= session-timeout-ms",
       })
   void namesTheFileTheKeyAndTheFix(String line, String expectedMessage) {

@@ -163,7 +163,10 @@ class ArbitraryMessagesTest {
         case 14 -> random.nextBoolean() ? new Operation.Poll(name) : new Operation.Peek(name);
         case 15 -> new Operation.AwaitValue(name);
         case 16 -> new Operation.Ack(generateDelivery());
-        case 17, 18 -> new Operation.Nack(generateDelivery(), random.nextBoolean());
+        case 17, 18 ->
+            random.nextInt(4) == 0
+                ? new Operation.DelayedNack(generateDelivery(), random.nextInt(500))
+                : new Operation.Nack(generateDelivery(), random.nextBoolean());
         default -> generateTransaction();
       };
     }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import lockstep.cluster.Shortage;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
@@ -25,12 +28,11 @@ final class ShardFixture {
   }
 
   private static final Codec<LinkMessage> MESSAGE_CODEC = Codec.of(LinkMessage.class);
-  private static final Duration TICK = Duration.ofMillis(50);
 
   final int shardCount;
   final ScriptedEvaluator evaluator = new ScriptedEvaluator();
-  final StateMachineFactory factory =
-      new ShardStateMachineFactory(ShardOptions.DEFAULTS, evaluator);
+  final StateMachineFactory factory;
+  final Map<Integer, Shortage> shortages = new HashMap<>();
   final List<TestShard> shards = new ArrayList<>();
   final ArrayDeque<Envelope> messagesInFlight = new ArrayDeque<>();
   final List<Envelope> sentMessages = new ArrayList<>();
@@ -38,9 +40,16 @@ final class ShardFixture {
   private final List<Envelope> heldMessages = new ArrayList<>();
   private final List<TestClient> clients = new ArrayList<>();
   private Predicate<Envelope> holdCondition = envelope -> false;
+  private final Duration tickInterval;
   long nowNanos;
 
   ShardFixture(int shardCount) {
+    this(shardCount, ShardOptions.DEFAULTS);
+  }
+
+  ShardFixture(int shardCount, ShardOptions options) {
+    factory = new ShardStateMachineFactory(options, evaluator);
+    tickInterval = options.getTickInterval();
     this.shardCount = shardCount;
     for (int index = 0; index < shardCount; index++) {
       shards.add(new TestShard(this, index));
@@ -112,13 +121,13 @@ final class ShardFixture {
   }
 
   void runTick() {
-    nowNanos += TICK.toNanos();
+    nowNanos += tickInterval.toNanos();
     shards.stream().filter(shard -> !shard.isDown).forEach(shard -> shard.leader.handleTick());
   }
 
   void advanceTime(Duration duration) {
     settle();
-    for (long count = duration.dividedBy(TICK); count > 0; count--) {
+    for (long count = duration.dividedBy(tickInterval); count > 0; count--) {
       runTick();
       settle();
     }

@@ -202,7 +202,7 @@ final class TestShard implements LeaderContext {
 
   @Override
   public Map<Integer, Shortage> getShortages() {
-    return Map.of();
+    return fixture.shortages;
   }
 
   @Override

@@ -1,16 +1,20 @@
 package lockstep.client.channel;
 
 import java.io.Closeable;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * closed, or when the channel is closed and drained. Thread-safe.
  */
 public final class ChannelConsumer implements Closeable {
-  /** Failed values that wait for their retry delay, above which no more values are taken. */
-  private static final int MAX_DELAYED_COUNT = 1024;
-
   private static final ThreadLocal<ChannelConsumer> THREAD_OWNER = new ThreadLocal<>();
 
   private final RemoteChannel<?> channel;
@@ -34,9 +35,11 @@ public final class ChannelConsumer implements Closeable {
   // Guarded by this object's monitor.
   private final Set<PendingTake> takes = new LinkedHashSet<>();
   private final ArrayDeque<TakeOutcome.Taken> prefetched = new ArrayDeque<>();
-  private final Set<DeliveryId> delayed = new LinkedHashSet<>();
   private int runningCount;
+
+  /** Acks and nacks in flight, and dead-letter moves that have released their slots. */
   private int settlingCount;
+
   private boolean isDrained;
   private boolean isStopping;
   private boolean isEndScheduled;
@@ -46,22 +49,25 @@ public final class ChannelConsumer implements Closeable {
     this.channel = channel;
     this.processor = processor;
     this.options = options;
-    ClassLoader applicationLoader = Thread.currentThread().getContextClassLoader();
     this.executor =
         new HandlerPool(
-            task -> {
-              Thread thread =
-                  options
-                      .threadFactory()
-                      .newThread(
-                          () -> {
-                            THREAD_OWNER.set(this);
-                            task.run();
-                          });
-              thread.setDaemon(true);
-              thread.setContextClassLoader(applicationLoader);
-              return thread;
-            });
+            wrapFactory(ConsumerOptions.DEFAULTS.threadFactory()),
+            wrapFactory(options.threadFactory()));
+  }
+
+  private ThreadFactory wrapFactory(ThreadFactory factory) {
+    ClassLoader applicationLoader = Thread.currentThread().getContextClassLoader();
+    return task -> {
+      Thread thread =
+          factory.newThread(
+              () -> {
+                THREAD_OWNER.set(this);
+                task.run();
+              });
+      thread.setDaemon(true);
+      thread.setContextClassLoader(applicationLoader);
+      return thread;
+    };
   }
 
   synchronized void start() {
@@ -91,7 +97,6 @@ public final class ChannelConsumer implements Closeable {
     if (!isStopping) {
       isStopping = true;
       List.copyOf(takes).forEach(PendingTake::cancel);
-      List.copyOf(delayed).forEach(this::retry);
       advance();
     }
   }
@@ -101,11 +106,10 @@ public final class ChannelConsumer implements Closeable {
     while (!prefetched.isEmpty() && (isStopping || runningCount < options.concurrency())) {
       TakeOutcome.Taken taken = prefetched.remove();
       if (isStopping) {
-        settle(new Operation.Nack(taken.delivered().id(), false));
+        settle(new Operation.Nack(taken.delivered().id(), false), this::handleSettled);
       } else {
         runningCount++;
-        executor.execute(
-            () -> processor.process(taken, executor, verdict -> finish(taken, verdict)));
+        executor.execute(() -> processor.process(taken, executor, new Work(taken)));
       }
     }
     int capacity = options.concurrency() + options.prefetch();
@@ -114,16 +118,12 @@ public final class ChannelConsumer implements Closeable {
     // one waits for all of it, which limits a backlogged consumer to one refill per round trip.
     int refillCount = expectedTakeCount - takes.size();
     boolean isRefillDue = takes.isEmpty() || refillCount >= Math.max(takes.size(), capacity / 4);
-    while (isRefillDue
-        && !isStopping
-        && !isDrained
-        && delayed.size() < MAX_DELAYED_COUNT
-        && takes.size() < expectedTakeCount) {
+    while (isRefillDue && !isStopping && !isDrained && takes.size() < expectedTakeCount) {
       PendingTake take = new PendingTake();
       takes.add(take);
       take.request = channel.startTake(outcome -> handleTake(take, outcome));
     }
-    boolean isIdle = takes.isEmpty() && delayed.isEmpty() && runningCount + settlingCount == 0;
+    boolean isIdle = takes.isEmpty() && runningCount + settlingCount == 0;
     if (isIdle) {
       end();
     } else if (isStopping && runningCount == 0 && !isEndScheduled) {
@@ -148,9 +148,8 @@ public final class ChannelConsumer implements Closeable {
     } else if (outcome instanceof TakeOutcome.Drained) {
       isDrained = true;
     } else if (outcome instanceof TakeOutcome.Failed failed && !isStopping) {
+      reportError(ClientRuntime.createException(failed.failure(), "consuming " + channel));
       if (failed.isOverLimit()) {
-        Throwable error = ClientRuntime.createException(failed.failure(), "consuming " + channel);
-        executor.execute(() -> options.errorListener().accept(error));
         pauseTake();
       } else {
         stop();
@@ -168,41 +167,77 @@ public final class ChannelConsumer implements Closeable {
     channel.channels.core.schedule(TimeUnit.SECONDS.toNanos(1), resumption);
   }
 
-  private synchronized void finish(TakeOutcome.Taken taken, DeliveryProcessor.Verdict verdict) {
-    DeliveryId id = taken.delivered().id();
-    if (verdict == DeliveryProcessor.Verdict.ACKNOWLEDGE) {
-      settle(new Operation.Ack(id));
-    } else if (verdict == DeliveryProcessor.Verdict.RETRY) {
-      delayed.add(id);
-      if (isStopping) {
-        retry(id);
-      } else {
-        long delayNanos = options.computeRetryDelayNanos(taken.delivered().deliveryCount());
-        channel.channels.core.schedule(delayNanos, () -> retry(id));
-      }
-    }
-    runningCount--;
-    // The handler may have given its value back.
-    isDrained = false;
-    advance();
+  private void reportError(Throwable error) {
+    executor.execute(() -> processor.reportError(error));
   }
 
-  private synchronized void retry(DeliveryId id) {
-    if (delayed.remove(id)) {
-      settle(new Operation.Nack(id, true));
-    }
-  }
-
-  private void settle(Operation operation) {
+  private void settle(Operation operation, Runnable onSettled) {
     settlingCount++;
     channel.channels.core.submit(
-        operation, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(this::handleSettled));
+        operation, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(onSettled));
   }
 
   private synchronized void handleSettled() {
     settlingCount--;
     isDrained = false;
     advance();
+  }
+
+  /** The work on one delivery. It counts as running until it releases its slot. */
+  private final class Work implements DeliveryProcessor.Progress {
+    private final TakeOutcome.Taken taken;
+    private boolean hasSlot = true;
+
+    Work(TakeOutcome.Taken taken) {
+      this.taken = taken;
+    }
+
+    @Override
+    public void releaseSlot() {
+      synchronized (ChannelConsumer.this) {
+        if (hasSlot) {
+          hasSlot = false;
+          runningCount--;
+          settlingCount++;
+          advance();
+        }
+      }
+    }
+
+    @Override
+    public void finish(DeliveryProcessor.Verdict verdict) {
+      DeliveryId id = taken.delivered().id();
+      synchronized (ChannelConsumer.this) {
+        if (verdict == DeliveryProcessor.Verdict.ACKNOWLEDGE) {
+          settle(new Operation.Ack(id), this::handleAcknowledged);
+        } else if (verdict == DeliveryProcessor.Verdict.RETRY) {
+          Duration delay = options.computeRetryDelay(taken.delivered().deliveryCount());
+          settle(new Operation.DelayedNack(id, delay), ChannelConsumer.this::handleSettled);
+        }
+        if (hasSlot) {
+          hasSlot = false;
+          runningCount--;
+        } else {
+          settlingCount--;
+        }
+        // The handler may have given its value back.
+        isDrained = false;
+        advance();
+      }
+    }
+
+    private void handleAcknowledged() {
+      if (taken.epoch().hasEnded()) {
+        reportError(
+            new LockstepException(
+                ErrorType.DELIVERY_REVOKED,
+                "a handler succeeded on a value of "
+                    + channel
+                    + ", but this client was closed or considered failed before the acknowledgement;"
+                    + " the value may be delivered again"));
+      }
+      handleSettled();
+    }
   }
 
   private static final class PendingTake {

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -36,8 +37,8 @@ public final class ChannelPort {
         value = channel.decode(taken).getValue();
       } catch (RuntimeException e) {
         UncaughtErrors.reportError(e);
-        Operation nack = new Operation.Nack(taken.delivered().id(), true);
-        channel.channels.core.schedule(RETRY_DELAY_NANOS, () -> channel.submitUnanswered(nack));
+        channel.submitUnanswered(
+            new Operation.DelayedNack(taken.delivered().id(), Duration.ofNanos(RETRY_DELAY_NANOS)));
         take(channel, callback);
         return;
       }

@@ -1,10 +1,12 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.protocol.Limits;
+import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param prefetch further values to hold, so that a free handler needs no round trip
  * @param maxAttempts deliveries of one value after which a failure goes to {@code deadLetter}
  * @param deadLetter handles a value that has used up its attempts; if null, it is discarded
- * @param retryDelay the delay before a value is given back; it doubles with each delivery
- * @param errorListener gets each exception of a handler
+ * @param retryDelay the time for which the shard withholds a failed value; it doubles with each
+ *     delivery
+ * @param errorListener gets each exception of a handler, and each failure of the consumer itself
  * @param threadFactory creates the threads of the handlers, which are made daemon threads
  */
 public record ConsumerOptions(
@@ -39,11 +42,25 @@ public record ConsumerOptions(
           UncaughtErrors::reportError,
           task -> new Thread(task, "lockstep-consumer"));
 
+  private record DeadLetterChannel(RemoteChannel<?> channel) implements DeliveryHandler<Object> {
+    @Override
+    public @Nullable CompletionStage<?> handle(Delivery<Object> delivery) {
+      if (!DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel)) {
+        throw new IllegalStateException(
+            "dead-letter "
+                + channel
+                + " is closed, so the value stays in "
+                + delivery.getChannel());
+      }
+      return null;
+    }
+  }
+
   public ConsumerOptions {
     requireAtLeast("concurrency", concurrency, 1);
     requireAtLeast("prefetch", prefetch, 0);
     requireAtLeast("max-attempts", maxAttempts, 1);
-    requireAtLeast("the retry delay in milliseconds", retryDelay.toMillis(), 0);
+    var unused = Operation.DelayedNack.convertToMillis(retryDelay);
     if ((long) concurrency + prefetch > Limits.MAX_HELD_DELIVERIES / 2) {
       throw new IllegalArgumentException(
           "concurrency plus prefetch must be at most " + Limits.MAX_HELD_DELIVERIES / 2);
@@ -79,11 +96,12 @@ public record ConsumerOptions(
 
   /** Moves a value that has used up its attempts to {@code channel}, in one transaction. */
   public ConsumerOptions withDeadLetterChannel(RemoteChannel<?> channel) {
-    return withDeadLetterHandler(
-        delivery -> {
-          DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel);
-          return null;
-        });
+    return withDeadLetterHandler(new DeadLetterChannel(channel));
+  }
+
+  /** Returns the channel of {@link #withDeadLetterChannel}, or null. */
+  @Nullable RemoteChannel<?> findDeadLetterChannel() {
+    return deadLetter instanceof DeadLetterChannel target ? target.channel() : null;
   }
 
   public ConsumerOptions withRetryDelay(Duration delay) {
@@ -102,8 +120,9 @@ public record ConsumerOptions(
   }
 
   /** Returns the delay after delivery number {@code deliveryCount} has failed. */
-  long computeRetryDelayNanos(int deliveryCount) {
+  Duration computeRetryDelay(int deliveryCount) {
     double maxNanos = (double) Math.max(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos());
-    return (long) Math.min(Math.scalb((double) retryDelay.toNanos(), deliveryCount - 1), maxNanos);
+    return Duration.ofNanos(
+        (long) Math.min(Math.scalb((double) retryDelay.toNanos(), deliveryCount - 1), maxNanos));
   }
 }

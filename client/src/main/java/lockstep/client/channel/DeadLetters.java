@@ -10,16 +10,17 @@ final class DeadLetters {
 
   /**
    * Acknowledges {@code value} on {@code source} and puts it on {@code target}, or does neither.
+   * Returns false if {@code target} is closed.
    */
-  static void move(ChannelHandle source, Object value, ChannelHandle target) {
+  static boolean move(ChannelHandle source, Object value, ChannelHandle target) {
     TransactionBody<Object> body =
         () -> {
           if (!target.putInTransaction(value)) {
-            throw new IllegalStateException("the dead-letter channel is closed");
+            return false;
           }
           source.acknowledge(value);
           return true;
         };
-    Transactions.run(body, null);
+    return Boolean.TRUE.equals(Transactions.run(body, null));
   }
 }

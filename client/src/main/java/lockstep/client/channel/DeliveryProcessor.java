@@ -5,6 +5,8 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a consumer's handler on one delivery, and decides what happens to the delivery. */
@@ -17,34 +19,48 @@ final class DeliveryProcessor<T> {
     RETRY
   }
 
+  /** The consumer's side of the work on one delivery. */
+  interface Progress {
+    /** Lets the consumer start another handler before this work has finished. Idempotent. */
+    void releaseSlot();
+
+    void finish(Verdict verdict);
+  }
+
   private final RemoteChannel<T> channel;
   private final DeliveryHandler<T> handler;
   private final ConsumerOptions options;
+  private final DeadLetterGate deadLetterGate;
 
   DeliveryProcessor(RemoteChannel<T> channel, DeliveryHandler<T> handler, ConsumerOptions options) {
     this.channel = channel;
     this.handler = handler;
     this.options = options;
+    deadLetterGate = new DeadLetterGate(channel.channels.core);
+    if (channel.equals(options.findDeadLetterChannel())) {
+      throw new IllegalArgumentException(
+          channel + " cannot be its own dead-letter channel; use another, or unlimited attempts");
+    }
   }
 
   /** Runs on a thread of {@code executor}, and continues there if the handler is asynchronous. */
-  void process(TakeOutcome.Taken taken, Executor executor, Consumer<Verdict> receiver) {
+  void process(TakeOutcome.Taken taken, Executor executor, Progress progress) {
     if (taken.epoch().hasEnded()) {
-      receiver.accept(Verdict.SETTLED);
+      progress.finish(Verdict.SETTLED);
       return;
     }
     Delivery<T> delivery;
     try {
       delivery = channel.decode(taken);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       reportError(e);
-      receiver.accept(Verdict.RETRY);
+      progress.finish(Verdict.RETRY);
       return;
     }
-    Consumer<Boolean> finisher = hasSucceeded -> receiver.accept(decide(delivery, hasSucceeded));
+    Consumer<Boolean> finisher = hasSucceeded -> progress.finish(decide(delivery, hasSucceeded));
     if (delivery.getDeliveryCount() > options.maxAttempts() && options.deadLetter() != null) {
       // Earlier attempts ended with their takers, which this value may have brought down.
-      giveUp(delivery, executor, finisher);
+      giveUp(delivery, executor, progress, finisher);
       return;
     }
     run(
@@ -54,7 +70,7 @@ final class DeliveryProcessor<T> {
         hasSucceeded -> {
           boolean isLastAttempt = delivery.getDeliveryCount() >= options.maxAttempts();
           if (!hasSucceeded && isLastAttempt && !delivery.isSettled && !delivery.isRevoked()) {
-            giveUp(delivery, executor, finisher);
+            giveUp(delivery, executor, progress, finisher);
           } else {
             finisher.accept(hasSucceeded);
           }
@@ -62,13 +78,38 @@ final class DeliveryProcessor<T> {
   }
 
   @SuppressWarnings("unchecked")
-  private void giveUp(Delivery<T> delivery, Executor executor, Consumer<Boolean> receiver) {
+  private void giveUp(
+      Delivery<T> delivery, Executor executor, Progress progress, Consumer<Boolean> receiver) {
     DeliveryHandler<Object> deadLetter = options.deadLetter();
     if (deadLetter == null) {
       receiver.accept(true);
-    } else {
-      run(deadLetter, (Delivery<Object>) delivery, executor, receiver);
+      return;
     }
+    DeadLetterGate.Move move =
+        deadLetterGate.startMove(
+            () -> {
+              progress.releaseSlot();
+              executor.execute(() -> reportError(createStallException()));
+            });
+    if (move == null) {
+      receiver.accept(false);
+      return;
+    } else if (move.isProbe) {
+      progress.releaseSlot();
+    }
+    Consumer<Boolean> moveFinisher = move::finish;
+    run(deadLetter, (Delivery<Object>) delivery, executor, moveFinisher.andThen(receiver));
+  }
+
+  private LockstepException createStallException() {
+    RemoteChannel<?> target = options.findDeadLetterChannel();
+    return new LockstepException(
+        ErrorType.UNAVAILABLE,
+        "dead-letter "
+            + (target == null ? "target" : target)
+            + " is full or unavailable; values that have used up their attempts stay in "
+            + channel
+            + " until it accepts them");
   }
 
   /** Tells {@code receiver} whether {@code deliveryHandler} succeeded. */
@@ -88,7 +129,7 @@ final class DeliveryProcessor<T> {
       HeldDeliveries.CURRENT.set(null);
     }
     if (stage == null) {
-      receiver.accept(checkSuccess(delivery, thrown));
+      receiver.accept(checkSuccess(thrown));
       return;
     }
     var unused =
@@ -97,13 +138,13 @@ final class DeliveryProcessor<T> {
               if (error == null) {
                 receiver.accept(true);
               } else {
-                executor.execute(() -> receiver.accept(checkSuccess(delivery, error)));
+                executor.execute(() -> receiver.accept(checkSuccess(error)));
               }
             });
   }
 
-  private boolean checkSuccess(Delivery<?> delivery, @Nullable Throwable error) {
-    if (error != null && !delivery.isRevoked()) {
+  private boolean checkSuccess(@Nullable Throwable error) {
+    if (error != null) {
       reportError(
           error instanceof CompletionException && error.getCause() != null
               ? error.getCause()
@@ -112,7 +153,7 @@ final class DeliveryProcessor<T> {
     return error == null;
   }
 
-  private void reportError(Throwable error) {
+  void reportError(Throwable error) {
     try {
       options.errorListener().accept(error);
     } catch (Throwable e) {

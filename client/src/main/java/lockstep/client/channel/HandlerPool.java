@@ -6,6 +6,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import lockstep.client.runtime.UncaughtErrors;
 
 /**
  * A cached thread pool that starts its threads on a thread of its own. Starting them on the event
@@ -21,7 +22,7 @@ final class HandlerPool implements Executor {
   /** Passes on, in order, the tasks that found no idle thread. */
   private final ThreadPoolExecutor starter;
 
-  HandlerPool(ThreadFactory threadFactory) {
+  HandlerPool(ThreadFactory starterFactory, ThreadFactory handlerFactory) {
     handlers =
         new ThreadPoolExecutor(
             0,
@@ -29,7 +30,7 @@ final class HandlerPool implements Executor {
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            threadFactory);
+            handlerFactory);
     starter =
         new ThreadPoolExecutor(
             0,
@@ -37,19 +38,31 @@ final class HandlerPool implements Executor {
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            threadFactory);
+            starterFactory);
   }
 
   @Override
   public void execute(Runnable task) {
     if (!starter.getQueue().isEmpty() || !handlers.getQueue().offer(task)) {
-      starter.execute(() -> handlers.execute(task));
+      starter.execute(() -> startThread(task));
     }
   }
 
-  /** Lets the threads end once the tasks have run. Call it only once. */
+  /** If no thread can be started, the task runs on the starter's, so that its value is settled. */
+  private void startThread(Runnable task) {
+    try {
+      handlers.execute(task);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      UncaughtErrors.reportError(e);
+      task.run();
+    }
+  }
+
+  /**
+   * Ends each thread once it is idle. Later tasks still run: a handler may outlive its consumer.
+   */
   void shutDown() {
-    starter.execute(handlers::shutdown);
-    starter.shutdown();
+    handlers.setKeepAliveTime(1, TimeUnit.NANOSECONDS);
+    starter.setKeepAliveTime(1, TimeUnit.NANOSECONDS);
   }
 }

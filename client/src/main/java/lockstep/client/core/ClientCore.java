@@ -95,7 +95,7 @@ public final class ClientCore {
     String excess = describeExcess(operation, bundle);
     if (excess != null) {
       commands.refuse(request, excess);
-    } else if (operation instanceof Operation.Ack || operation instanceof Operation.Nack) {
+    } else if (operation instanceof Operation.Settlement) {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
     } else {

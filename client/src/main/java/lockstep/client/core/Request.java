@@ -124,7 +124,14 @@ final class Request extends Command implements Cancellable {
   void complete(Result result) {
     ResultHandler pendingHandler = handler;
     if (resolution != null) {
-      resolution.complete(result);
+      resolution.complete(result instanceof Result.ChannelFull ? new Result.NotApplied() : result);
+    } else if (result instanceof Result.ChannelFull full) {
+      fail(
+          RequestFailure.createUnavailable(
+              describeAbandonment()
+                  + ", because channel "
+                  + full.channel()
+                  + " was full; take from it, or use a channel with a larger buffer"));
     } else if (result instanceof Result.NotApplied) {
       fail(RequestFailure.createUnavailable(describeAbandonment()));
     } else if (pendingHandler != null) {

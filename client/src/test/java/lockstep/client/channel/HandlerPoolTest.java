@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.ThreadFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -16,14 +17,14 @@ class HandlerPoolTest {
   void runsAllTasksAtOnceOnThreadsThatCallerDidNotStart() throws InterruptedException {
     List<Thread> creators = new CopyOnWriteArrayList<>();
     List<Thread> threads = new CopyOnWriteArrayList<>();
-    HandlerPool pool =
-        new HandlerPool(
-            task -> {
-              Thread thread = new Thread(task);
-              creators.add(Thread.currentThread());
-              threads.add(thread);
-              return thread;
-            });
+    ThreadFactory factory =
+        task -> {
+          Thread thread = new Thread(task);
+          creators.add(Thread.currentThread());
+          threads.add(thread);
+          return thread;
+        };
+    HandlerPool pool = new HandlerPool(factory, factory);
     Phaser barrier = new Phaser(TASK_COUNT + 1);
     for (int count = 0; count < TASK_COUNT; count++) {
       pool.execute(barrier::arriveAndAwaitAdvance);

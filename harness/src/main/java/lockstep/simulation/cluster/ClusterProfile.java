@@ -53,7 +53,8 @@ public record ClusterProfile(
         new ShardOptions(
             takerTimeout.plusMillis(scheduler.drawLogUniform(100, 6000)),
             takerTimeout,
-            defaults.reconnectTimeout()),
+            defaults.reconnectTimeout(),
+            defaults.failureTimeout()),
         scheduler.drawLogUniform(50 * MICROSECOND, 4 * MILLISECOND),
         scheduler.drawLogUniform(4 << 10, 256 << 10),
         scheduler.drawLogUniform(50 * MICROSECOND, 8 * MILLISECOND),

@@ -124,6 +124,7 @@ final class ProcessFaults {
     SimulatedProcess process = selectProcess();
     context.traceFault(0, "clock jump in ms", jump / MILLISECOND, process);
     context.recordFaultOfAllClients(0);
+    context.workload.recordClockFault(0);
     process.changeClock(jump, 1);
   }
 
@@ -132,6 +133,9 @@ final class ProcessFaults {
     double rate = scheduler.getRandom().nextDouble(0.5, 2);
     SimulatedProcess process = selectProcess();
     context.recordServerFault(duration, "clock rate", rate, process);
+    if (rate > 1) {
+      context.workload.recordClockFault(duration);
+    }
     process.changeClock(0, rate);
     context.scheduleUndo(duration, () -> process.changeClock(0, 1));
   }

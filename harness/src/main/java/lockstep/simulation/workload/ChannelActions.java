@@ -253,13 +253,18 @@ final class ChannelActions {
     }
     long id = context.history.takeId();
     boolean isAck = choice < 4;
+    long delayMillis = isAck || scheduler.drawBoolean(0.4) ? 0 : scheduler.drawLogUniform(1, 4000);
+    Operation nack =
+        delayMillis == 0
+            ? new Operation.Nack(delivery, true)
+            : new Operation.DelayedNack(delivery, delayMillis);
     context.submitOperation(
         id,
         List.of(
             isAck
                 ? new Effect.Ack(value, delivery.attempt())
-                : new Effect.Nack(value, delivery.attempt())),
-        isAck ? new Operation.Ack(delivery) : new Operation.Nack(delivery, true),
+                : new Effect.Nack(value, delivery.attempt(), delayMillis * MILLISECOND)),
+        isAck ? new Operation.Ack(delivery) : nack,
         null,
         context.drawTimeout(),
         result -> {

@@ -96,6 +96,12 @@ public final class Workload {
     return client;
   }
 
+  /** Records that a clock may run ahead for {@code durationNanos} from now. */
+  public void recordClockFault(long durationNanos) {
+    long startTime = scheduler.takeTimestamp();
+    history.addEvent(new HistoryEvent.ClockFault(startTime, startTime + durationNanos));
+  }
+
   /** Records a fault of every client, also those that start within {@code durationNanos}. */
   public void recordFaultOfAllClients(long durationNanos) {
     commonFaultEndTime = Math.max(commonFaultEndTime, scheduler.getTime() + durationNanos);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one channel, and the requests and takers that wait on it. */
 public final class Channel {
+  /** Delayed values beyond this count take up room in the buffer, so that producers wait. */
+  static final int MAX_UNCOUNTED_DELAYED_VALUES = 1 << 20;
+
   final ObjectName name;
 
   /** Distinguishes this channel from earlier and later ones with the same name. */
@@ -28,6 +31,12 @@ public final class Channel {
   /** Values that a taker gave back. They precede {@link #values}, and are never dropped. */
   final PriorityQueue<BufferedValue> returnedValues =
       new PriorityQueue<>(1, Comparator.comparingLong(BufferedValue::id));
+
+  /** Changed only by {@link DelaySchedule}, like the next two fields. They are never dropped. */
+  final PriorityQueue<DelayedValue> delayedValues = new PriorityQueue<>(1, DelayedValue.ORDER);
+
+  boolean hasDueValue;
+  long scheduledMillis = DelaySchedule.UNSCHEDULED;
 
   final IdTable<HeldDelivery> deliveries = new IdTable<>();
   final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions =
@@ -51,7 +60,7 @@ public final class Channel {
   long totalDemand;
   long matchCount;
 
-  /** The size of the buffered and held values. */
+  /** The size of the buffered, delayed and held values. */
   long byteCount;
 
   int parkedPutCount;
@@ -94,6 +103,7 @@ public final class Channel {
         buffer,
         isClosed,
         countValues(),
+        delayedValues.size(),
         parkedWrites.size(),
         deliveries.getSize(),
         byteCount,
@@ -102,6 +112,16 @@ public final class Channel {
 
   public long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns whether a session holds a value or waits on a take. */
+  public boolean hasTaker() {
+    return totalDemand > 0 || !parkedAwaits.isEmpty() || deliveries.getSize() > 0;
+  }
+
+  /** Returns the count of buffered, delayed and held values. */
+  public long countAllValues() {
+    return (long) countValues() + delayedValues.size() + deliveries.getSize();
   }
 
   public int getParkedWriteCount() {
@@ -120,7 +140,7 @@ public final class Channel {
       return Long.MAX_VALUE;
     }
     long capacity = Math.max(buffer.size(), 1) * (canOverflow ? 2L : 1L) + totalDemand;
-    return capacity - countValues() - sessionReservationCount - transactionReservationCount;
+    return capacity - countUsedRoom() - transactionReservationCount;
   }
 
   /**
@@ -129,12 +149,23 @@ public final class Channel {
    * @param countsAwaits whether a parked wait for a value counts as demand on an unbuffered channel
    */
   boolean hasRoom(boolean countsAwaits) {
-    long usedCount = (long) countValues() + sessionReservationCount;
+    long usedCount = countUsedRoom();
     return switch (buffer.kind()) {
       case UNBUFFERED -> usedCount < totalDemand + (countsAwaits ? parkedAwaits.size() : 0);
       case FIXED -> usedCount + transactionReservationCount < buffer.size() + totalDemand;
       case DROPPING, SLIDING, PROMISE -> true;
     };
+  }
+
+  private long countUsedRoom() {
+    return (long) countValues()
+        + sessionReservationCount
+        + Math.max(delayedValues.size() - MAX_UNCOUNTED_DELAYED_VALUES, 0);
+  }
+
+  /** Due values alternate with the others, so that neither kind starves. */
+  boolean isDueValueNext() {
+    return hasDueValue && (matchCount % 2 == 1 || (countValues() == 0 && parkedPutCount == 0));
   }
 
   boolean isPromise() {
@@ -146,19 +177,21 @@ public final class Channel {
         || buffer.kind() == ChannelBuffer.Kind.UNBUFFERED;
   }
 
+  /** Returns the count of buffered values, without the delayed ones. */
   int countValues() {
     return values.size() + returnedValues.size();
   }
 
   /** Returns whether a poll would get a value. */
   boolean hasValue() {
-    return countValues() > 0 || parkedPutCount > 0;
+    return countValues() > 0 || parkedPutCount > 0 || hasDueValue;
   }
 
   /** Returns whether only a taker that gives a value back can add one. */
   boolean isExhausted() {
     return isClosed
         && countValues() == 0
+        && delayedValues.isEmpty()
         && parkedWrites.isEmpty()
         && sessionReservationCount == 0
         && transactionReservationCount == 0
@@ -200,6 +233,18 @@ public final class Channel {
     int failureCount = delivery.deliveryCount() - (isFailure ? 0 : 1);
     returnedValues.add(
         new BufferedValue(held.getId(), delivery.id().attempt(), failureCount, delivery.value()));
+  }
+
+  /** Ends {@code held} as a failure, and withholds its value for {@code delayMillis}. */
+  void delayDelivery(HeldDelivery held, DelaySchedule schedule, long delayMillis) {
+    removeDelivery(held);
+    // The clock's reading was rounded down.
+    long dueMillis = schedule.clockMillis + delayMillis + 1;
+    DeliveredValue delivery = held.delivery;
+    schedule.addValue(
+        this,
+        new DelayedValue(
+            dueMillis, held.getId(), held.attempt, delivery.deliveryCount(), delivery.value()));
   }
 
   private void removeDelivery(HeldDelivery held) {

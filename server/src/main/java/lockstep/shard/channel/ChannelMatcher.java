@@ -24,7 +24,7 @@ final class ChannelMatcher {
   /** Makes every match that is possible. Each change to a channel ends with this call. */
   void settleChannel(Channel channel) {
     admitParkedWrites(channel);
-    while (channel.totalDemand > 0 && channel.countValues() > 0) {
+    while (channel.totalDemand > 0 && (channel.countValues() > 0 || channel.hasDueValue)) {
       serveDemand(channel);
       admitParkedWrites(channel);
     }
@@ -106,7 +106,7 @@ final class ChannelMatcher {
 
   /** Hands the next value to {@code taker}. Requires {@link Channel#hasValue}. */
   DeliveredValue pollValue(Channel channel, Taker taker) {
-    if (channel.countValues() == 0) {
+    if (channel.countValues() == 0 && !channel.isDueValueNext()) {
       admitParkedWrite(
           channel,
           channel.parkedWrites.stream()
@@ -117,14 +117,11 @@ final class ChannelMatcher {
     return handOverValue(channel, taker, 0);
   }
 
-  private static DeliveredValue handOverValue(Channel channel, Taker taker, long number) {
+  private DeliveredValue handOverValue(Channel channel, Taker taker, long number) {
     if (channel.isPromise()) {
       return copyPromisedValue(channel, taker);
     }
-    BufferedValue next =
-        channel.returnedValues.isEmpty()
-            ? channel.values.removeFirst()
-            : channel.returnedValues.remove();
+    BufferedValue next = removeNextValue(channel);
     DeliveryId id = new DeliveryId(channel.name, next.id(), next.attempt() + 1);
     HeldDelivery held =
         new HeldDelivery(
@@ -133,6 +130,15 @@ final class ChannelMatcher {
     channel.matchCount++;
     taker.subscribe(channel).addDelivery(held);
     return held.delivery;
+  }
+
+  private BufferedValue removeNextValue(Channel channel) {
+    if (!channel.returnedValues.isEmpty()) {
+      return channel.returnedValues.remove();
+    }
+    return channel.values.size() == 0 || channel.isDueValueNext()
+        ? table.delays.removeDueValue(channel)
+        : channel.values.removeFirst();
   }
 
   private static DeliveredValue copyPromisedValue(Channel channel, Taker taker) {

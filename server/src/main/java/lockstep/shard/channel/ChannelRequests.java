@@ -56,12 +56,10 @@ public final class ChannelRequests {
       return putValue(channel, session, sequence, put);
     } else if (operation instanceof Operation.PutAll put) {
       return putValues(channel, session, sequence, put);
-    } else if (operation instanceof Operation.Ack ack) {
-      return endDelivery(channel, session, ack.delivery(), null);
+    } else if (operation instanceof Operation.Settlement settlement) {
+      return endDelivery(channel, session, settlement);
     } else if (operation instanceof Operation.AddDemand demand) {
       return addDemand(channel, session, demand);
-    } else if (operation instanceof Operation.Nack nack) {
-      return endDelivery(channel, session, nack.delivery(), nack);
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, channel.name);
     } else if (operation instanceof Operation.Poll) {
@@ -212,9 +210,8 @@ public final class ChannelRequests {
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;
   }
 
-  /** Acknowledges delivery {@code id}, or gives it back if {@code nack} is present. */
-  private static Result endDelivery(
-      Channel channel, Session session, DeliveryId id, Operation.@Nullable Nack nack) {
+  private Result endDelivery(Channel channel, Session session, Operation.Settlement settlement) {
+    DeliveryId id = settlement.delivery();
     if (channel.isPromise()) {
       return DONE;
     }
@@ -230,10 +227,12 @@ public final class ChannelRequests {
     } else if (held.isLocked) {
       throw new IllegalStateException("delivery " + id + " is locked by a transaction");
     }
-    if (nack == null) {
-      channel.acknowledgeDelivery(held);
-    } else {
+    if (settlement instanceof Operation.Nack nack) {
       channel.returnDelivery(held, nack.isFailure());
+    } else if (settlement instanceof Operation.DelayedNack nack) {
+      channel.delayDelivery(held, table.delays, nack.delayMillis());
+    } else {
+      channel.acknowledgeDelivery(held);
     }
     return DONE;
   }
@@ -252,6 +251,7 @@ public final class ChannelRequests {
         table.listener.onDrained(taker.sessionId, channel.name);
       }
     }
+    table.delays.removeChannel(channel);
     table.channels.remove(channel.name);
     table.listener.onSettled(channel);
   }

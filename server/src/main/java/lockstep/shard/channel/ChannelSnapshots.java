@@ -29,6 +29,8 @@ public final class ChannelSnapshots {
       long matchCount,
       int transactionReservationCount) {}
 
+  private record TableImage(int logFormatVersion, long clockMillis) {}
+
   private record TakerImage(
       long sessionId,
       long epoch,
@@ -51,6 +53,8 @@ public final class ChannelSnapshots {
   private static final Codec<ChannelImage> CHANNEL_CODEC = Codec.of(ChannelImage.class);
   private static final Codec<TakerImage> TAKER_CODEC = Codec.of(TakerImage.class);
   private static final Codec<BufferedValue> VALUE_CODEC = Codec.of(BufferedValue.class);
+  private static final Codec<TableImage> TABLE_CODEC = Codec.of(TableImage.class);
+  private static final Codec<DelayedValue> DELAYED_CODEC = Codec.of(DelayedValue.class);
   private static final Codec<DemandImage> DEMAND_CODEC = Codec.of(DemandImage.class);
   private static final Codec<DeliveryImage> DELIVERY_CODEC = Codec.of(DeliveryImage.class);
   private static final Codec<RequestImage> REQUEST_CODEC = Codec.of(RequestImage.class);
@@ -59,6 +63,8 @@ public final class ChannelSnapshots {
 
   public static void capture(ChannelTable table, SnapshotWriter snapshot) {
     snapshot.add(ID_CODEC, table.lastId);
+    snapshot.add(
+        TABLE_CODEC, new TableImage(table.getLogFormatVersion(), table.delays.clockMillis));
     snapshot.addAll(
         CHANNEL_CODEC,
         table.channels.values().stream().map(ChannelSnapshots::createImage).toList());
@@ -99,6 +105,9 @@ public final class ChannelSnapshots {
     snapshot.addLazily(
         VALUE_CODEC,
         () -> returnedValues.stream().sorted(Comparator.comparingLong(BufferedValue::id)).toList());
+    List<DelayedValue> delayedValues = new ArrayList<>(channel.delayedValues);
+    snapshot.addLazily(
+        DELAYED_CODEC, () -> delayedValues.stream().sorted(DelayedValue.ORDER).toList());
     List<DemandImage> demands = new ArrayList<>();
     for (Subscription subscription : channel.demandQueue.values()) {
       demands.add(new DemandImage(subscription.taker.sessionId, subscription.getDemand()));
@@ -129,6 +138,11 @@ public final class ChannelSnapshots {
   /** Fills the empty {@code table}, whose sessions have been restored. */
   public static void restore(ChannelTable table, SnapshotReader snapshot) throws IOException {
     table.lastId = snapshot.read(ID_CODEC);
+    if (snapshot.getFormatVersion() > 1) {
+      TableImage image = snapshot.read(TABLE_CODEC);
+      table.setLogFormatVersion(image.logFormatVersion());
+      table.delays.clockMillis = image.clockMillis();
+    }
     for (ChannelImage image : snapshot.readAll(CHANNEL_CODEC)) {
       Channel channel = new Channel(image.name(), image.id(), image.buffer());
       channel.isClosed = image.isClosed();
@@ -157,6 +171,12 @@ public final class ChannelSnapshots {
         List.<Consumer<BufferedValue>>of(channel.values::addLast, channel.returnedValues::add)) {
       for (BufferedValue value : snapshot.readAll(VALUE_CODEC)) {
         addValue.accept(value);
+        channel.byteCount += value.value().length;
+      }
+    }
+    if (snapshot.getFormatVersion() > 1) {
+      for (DelayedValue value : snapshot.readAll(DELAYED_CODEC)) {
+        table.delays.addValue(channel, value);
         channel.byteCount += value.value().length;
       }
     }

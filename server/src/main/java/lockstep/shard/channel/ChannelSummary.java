@@ -8,14 +8,16 @@ import org.jspecify.annotations.Nullable;
  * The state of a channel, without its values.
  *
  * @param bufferedCount values that wait for a taker
+ * @param delayedCount values that were given back with a delay, whether or not it has ended
  * @param parkedWriteCount puts that wait for room
  * @param heldCount deliveries that are not acknowledged yet
- * @param byteCount size of the buffered and held values
+ * @param byteCount size of the buffered, delayed and held values
  */
 public record ChannelSummary(
     ChannelBuffer buffer,
     boolean isClosed,
     int bufferedCount,
+    int delayedCount,
     int parkedWriteCount,
     int heldCount,
     long byteCount,

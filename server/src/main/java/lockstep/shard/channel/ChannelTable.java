@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChannelTable {
   static final long FIRST_TAKER_EPOCH = 1;
 
+  public final DelaySchedule delays = new DelaySchedule();
   final SessionTable sessions;
   final ChannelMatcher matcher = new ChannelMatcher(this);
   final Map<ObjectName, Channel> channels = new LinkedHashMap<>();
@@ -26,6 +27,8 @@ public final class ChannelTable {
 
   /** The last id of a channel or a value. */
   long lastId;
+
+  private int logFormatVersion = 1;
 
   ChannelListener listener = ChannelListener.NONE;
 
@@ -60,6 +63,24 @@ public final class ChannelTable {
 
   void appendValue(Channel channel, byte[] value) {
     channel.appendValue(++lastId, value);
+  }
+
+  /** Returns the format version of the leader that logged the commands now being applied. */
+  public int getLogFormatVersion() {
+    return logFormatVersion;
+  }
+
+  public void setLogFormatVersion(int version) {
+    logFormatVersion = version;
+  }
+
+  /** Sets the clock of {@link #delays}, and offers the values that are due to their takers. */
+  public void advanceClock(long clockMillis) {
+    delays.clockMillis = clockMillis;
+    Channel channel;
+    while ((channel = delays.pollDueChannel()) != null) {
+      matcher.settleChannel(channel);
+    }
   }
 
   /** Skips the channel and value ids up to {@code id}. */
@@ -144,6 +165,12 @@ public final class ChannelTable {
     return id.isPromised() || (held != null && held.isLocked);
   }
 
+  /** Returns the size of the value of delivery {@code id}, or 0 if it is not held. */
+  public int getDeliveryBytes(DeliveryId id) {
+    HeldDelivery held = findDelivery(id);
+    return held == null ? 0 : held.valueBytes;
+  }
+
   /** Keeps a valid delivery from returning to its channel until {@link #unlockDelivery}. */
   public void lockDelivery(DeliveryId id) {
     HeldDelivery held = findDelivery(id);
@@ -181,18 +208,32 @@ public final class ChannelTable {
   }
 
   /** Returns what {@link #reserveRoom} would grant. */
-  public PutAccess getPutAccess(ObjectName name, boolean canOverflow) {
+  public PutAccess getPutAccess(ObjectName name, boolean canOverflow, List<DeliveryId> deliveries) {
     Channel channel = channels.get(name);
     if (channel == null) {
       return PutAccess.NOT_FOUND;
     } else if (channel.isClosed) {
       return PutAccess.CLOSED;
     }
-    return channel.countTransactionRoom(canOverflow) > 0 ? PutAccess.OPEN : PutAccess.NOT_RESERVED;
+    return channel.countTransactionRoom(canOverflow) > 0 || isRequeue(name, deliveries)
+        ? PutAccess.OPEN
+        : PutAccess.NOT_RESERVED;
   }
 
-  public Reservation reserveRoom(ObjectName name, boolean canOverflow) {
-    PutAccess access = getPutAccess(name, canOverflow);
+  /** Format version 1 made these transactions wait, and its log must be applied as it was. */
+  private boolean isRequeue(ObjectName name, List<DeliveryId> deliveries) {
+    return logFormatVersion > 1
+        && deliveries.stream().anyMatch(id -> id.channel().equals(name) && isDeliveryValid(id));
+  }
+
+  /**
+   * Reserves room for a transaction that may acknowledge {@code deliveries}. One that holds a value
+   * of the channel gets room even if it is full: it would otherwise wait for a take by its own
+   * worker.
+   */
+  public Reservation reserveRoom(
+      ObjectName name, boolean canOverflow, List<DeliveryId> deliveries) {
+    PutAccess access = getPutAccess(name, canOverflow, deliveries);
     if (access != PutAccess.OPEN) {
       return new Reservation(name, 0, access);
     }
@@ -226,8 +267,11 @@ public final class ChannelTable {
     return channels.size();
   }
 
+  /** Includes the delayed values. */
   public long countBufferedValues() {
-    return channels.values().stream().mapToLong(Channel::countValues).sum();
+    return channels.values().stream()
+        .mapToLong(channel -> channel.countValues() + channel.delayedValues.size())
+        .sum();
   }
 
   public long countHeldDeliveries() {

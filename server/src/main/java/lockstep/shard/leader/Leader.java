@@ -18,9 +18,11 @@ import lockstep.shard.inspection.KeySampler;
 import lockstep.shard.inspection.ShardInspector;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
 import lockstep.shard.transaction.ClaimTable;
+import lockstep.wire.FormatVersion;
 
 /** Routes the inputs of one term to the components that handle them. */
 public final class Leader implements ShardLeader {
@@ -29,6 +31,7 @@ public final class Leader implements ShardLeader {
   private final KeyScheduler scheduler;
   private final SessionGateway gateway;
   private final SessionExpiry expiry;
+  private final DelayTimer delayTimer;
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
   private final ReadResponder reads;
@@ -50,6 +53,7 @@ public final class Leader implements ShardLeader {
     scheduler = new KeyScheduler(log, new SchedulerEvents());
     gateway = new SessionGateway(log, loads);
     expiry = new SessionExpiry(log, gateway, options);
+    delayTimer = new DelayTimer(log);
     bundles = new BundleManager(log, evaluator);
     releaseWaiters = new ReleaseWaiters(log);
     reads = new ReadResponder(log, releaseWaiters);
@@ -62,7 +66,9 @@ public final class Leader implements ShardLeader {
     coordinator =
         new CoordinatorLeader(
             log, evaluator, bundles, transport, probeResponder, withheldResults, scheduler, loads);
-    admission = new RequestAdmission(log, gateway, bundles, releaseWaiters, watches, coordinator);
+    admission =
+        new RequestAdmission(
+            log, gateway, bundles, releaseWaiters, watches, coordinator, delayTimer);
 
     linkRestarts = new LinkRestarts(log, transport, coordinator);
     state.sessions.setListener(gateway::sendResult);
@@ -77,6 +83,9 @@ public final class Leader implements ShardLeader {
   private void startTerm() {
     if (!isStarted) {
       isStarted = true;
+      if (log.state.channels.getLogFormatVersion() < FormatVersion.CURRENT) {
+        log.appendCommand(new Command.SetFormatVersion(FormatVersion.CURRENT));
+      }
       transport.start();
       coordinator.cancelInheritedAttempts();
       withheldResults.start();
@@ -147,6 +156,7 @@ public final class Leader implements ShardLeader {
     startTerm();
     loads.handleTick();
     expiry.handleTick();
+    delayTimer.handleTick();
     gateway.handleTick();
     watches.handleTick();
     reads.handleTick();

@@ -83,6 +83,13 @@ final class LeaderSession {
         && !runningRequests.containsKey(sequence);
   }
 
+  /** Returns the channel for whose room transaction {@code sequence} last waited, or null. */
+  @Nullable ObjectName findFullChannel(long sequence) {
+    return runningRequests.get(sequence) instanceof RunningTransaction transaction
+        ? transaction.fullChannel
+        : null;
+  }
+
   void addRunningRequest(long sequence, RunningRequest request) {
     runningRequests.put(sequence, request);
     runningBytes += request.getBytes();

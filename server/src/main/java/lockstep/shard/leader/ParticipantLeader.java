@@ -167,13 +167,18 @@ final class ParticipantLeader {
         return null;
       }
     }
+    List<LinkMessage.DeliverySize> deliverySizes = new ArrayList<>(0);
     List<DeliveryId> revokedDeliveries = new ArrayList<>(0);
     for (DeliveryId delivery : footprint.deliveries()) {
       if (!state.channels.isDeliveryLocked(delivery)) {
         revokedDeliveries.add(delivery);
+      } else if (log.context.getShortages().containsKey(state.shard)) {
+        deliverySizes.add(
+            new LinkMessage.DeliverySize(delivery, state.channels.getDeliveryBytes(delivery)));
       }
     }
-    return new LinkMessage.ReleasedValues(objects, revokedDeliveries, claim.getReservations());
+    return new LinkMessage.ReleasedValues(
+        objects, revokedDeliveries, claim.getReservations(), deliverySizes);
   }
 
   /** Withdraws the unreleased claims of unreachable shards, and those that wait on stuck keys. */

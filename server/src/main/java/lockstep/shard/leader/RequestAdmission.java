@@ -27,6 +27,7 @@ final class RequestAdmission {
   private final ReleaseWaiters releaseWaiters;
   private final WatchStreams watches;
   private final CoordinatorLeader coordinator;
+  private final DelayTimer delayTimer;
 
   RequestAdmission(
       LeaderLog log,
@@ -34,13 +35,15 @@ final class RequestAdmission {
       BundleManager bundles,
       ReleaseWaiters releaseWaiters,
       WatchStreams watches,
-      CoordinatorLeader coordinator) {
+      CoordinatorLeader coordinator,
+      DelayTimer delayTimer) {
     this.log = log;
     this.gateway = gateway;
     this.bundles = bundles;
     this.releaseWaiters = releaseWaiters;
     this.watches = watches;
     this.coordinator = coordinator;
+    this.delayTimer = delayTimer;
   }
 
   /** Handles a message that refers to the session bound on {@code client}. */
@@ -157,7 +160,9 @@ final class RequestAdmission {
       return false;
     } else if (sequence == state.getNextSequence()
         || (pending != null && pending.isAbandonable())) {
-      log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
+      ObjectName fullChannel = session.findFullChannel(sequence);
+      Result result = fullChannel == null ? NOT_APPLIED : new Result.ChannelFull(fullChannel);
+      log.appendCommand(new Command.Reject(state.getId(), sequence, result));
     } else {
       resendResult(state, sequence);
     }
@@ -237,10 +242,8 @@ final class RequestAdmission {
   /** Returns the key of {@code operation} if another shard may have changed it, or else null. */
   private @Nullable Object findReleasedKey(Operation operation) {
     Object key = null;
-    if (operation instanceof Operation.Ack ack) {
-      key = ack.delivery();
-    } else if (operation instanceof Operation.Nack nack) {
-      key = nack.delivery();
+    if (operation instanceof Operation.Settlement settlement) {
+      key = settlement.delivery();
     } else if (operation instanceof Operation.Watch watch) {
       key = watch.name();
     } else if (operation instanceof Operation.Unwatch unwatch) {
@@ -255,6 +258,9 @@ final class RequestAdmission {
     if (releasedKey != null) {
       deferOperation(session, sequence, operation, releasedKey);
     } else if (operation instanceof Operation.ChannelOperation channelOperation) {
+      if (operation instanceof Operation.DelayedNack) {
+        delayTimer.advanceClock();
+      }
       log.appendCommand(new Command.UseChannel(session.getId(), sequence, channelOperation));
     } else if (operation instanceof Operation.Watch watch) {
       log.appendCommand(new Command.Watch(session.getId(), sequence, watch.name()));

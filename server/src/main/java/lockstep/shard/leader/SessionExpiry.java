@@ -22,8 +22,11 @@ final class SessionExpiry {
    */
   private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A longer gap between ticks means that this process, not its clients, was paused. */
-  private static final long MAX_TICK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  /** The heartbeat interval of an idle client, with a margin. No timeout acts as a shorter one. */
+  private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(1150).toNanos();
+
+  /** A tick that is later than this means that this process, not its clients, was paused. */
+  private static final long MAX_TICK_DELAY_NANOS = Duration.ofMillis(950).toNanos();
 
   /** Session timeouts of summed silence after which a session expires. */
   private static final int MAX_TOTAL_TIMEOUT_COUNT = 2;
@@ -39,14 +42,18 @@ final class SessionExpiry {
   private final long takerTimeoutNanos;
   private final long reconnectTimeoutNanos;
   private final long sessionStepNanos;
+  private final long maxTickGapNanos;
   private long graceStartNanos;
   private long nowNanos;
 
   SessionExpiry(LeaderLog log, SessionGateway gateway, ShardOptions options) {
     this.log = log;
     this.gateway = gateway;
-    sessionTimeoutNanos = options.sessionTimeout().toNanos();
-    takerTimeoutNanos = options.takerTimeout().toNanos();
+    long tickNanos = options.getTickInterval().toNanos();
+    maxTickGapNanos = tickNanos + MAX_TICK_DELAY_NANOS;
+    // A pause between two ticks goes unnoticed, and delays the heartbeats.
+    takerTimeoutNanos = Math.max(options.takerTimeout().toNanos(), MIN_TIMEOUT_NANOS + tickNanos);
+    sessionTimeoutNanos = Math.max(options.sessionTimeout().toNanos(), takerTimeoutNanos);
     reconnectTimeoutNanos = options.reconnectTimeout().toNanos();
     sessionStepNanos = Math.max(takerTimeoutNanos, sessionTimeoutNanos / SESSION_STEP_DIVISOR);
     nowNanos = log.context.nanoTime();
@@ -56,7 +63,7 @@ final class SessionExpiry {
   void handleTick() {
     long lastTickNanos = nowNanos;
     nowNanos = log.context.nanoTime();
-    if (nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS) {
+    if (nowNanos - lastTickNanos > maxTickGapNanos) {
       graceStartNanos = nowNanos;
     }
     LongList expiredIds = new LongArrayList();

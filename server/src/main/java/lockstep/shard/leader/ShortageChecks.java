@@ -8,12 +8,19 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses what would add data to a shard that has a replica on a node short of disk or heap. */
 final class ShortageChecks {
   /** Growth allowed per acknowledged delivery, so that workers can drain a backlog. */
   static final int BYTES_PER_ACKNOWLEDGEMENT = 256;
+
+  /** The cost of a channel value beyond its bytes, so that many small puts count as growth. */
+  private static final int BYTES_PER_VALUE = 256;
+
+  /** The size up to which a channel that has a taker accepts puts despite a shortage. */
+  private static final int DRAINING_CHANNEL_BYTES = 64 << 10;
 
   private ShortageChecks() {}
 
@@ -35,7 +42,22 @@ final class ShortageChecks {
                 && shortage.resource() == Shortage.Resource.HEAP)
             || (operation instanceof Operation.CreateChannel create
                 && log.state.channels.findChannel(create.channel()) == null);
-    return addsData ? createFailure(shortage, log.state.shard) : null;
+    boolean isExempt =
+        operation instanceof Operation.ChannelOperation use && isBeingDrained(log, use.channel());
+    return addsData && !isExempt ? createFailure(shortage, log.state.shard) : null;
+  }
+
+  /**
+   * Returns whether {@code name} is a nearly empty channel with a taker. A worker may have to put
+   * its result there before it acknowledges its task.
+   */
+  private static boolean isBeingDrained(LeaderLog log, ObjectName name) {
+    Channel channel = log.state.channels.findChannel(name);
+    return channel != null
+        && channel.hasTaker()
+        && channel.getParkedWriteCount() == 0
+        && channel.getByteCount() + BYTES_PER_VALUE * channel.countAllValues()
+            < DRAINING_CHANNEL_BYTES;
   }
 
   /** Returns why {@code completed} may not commit now, or null. */
@@ -45,17 +67,25 @@ final class ShortageChecks {
     if (shortages.isEmpty()) {
       return null;
     }
+    long growthBytes = 0;
+    for (int index : completed.acknowledgedDeliveries()) {
+      growthBytes -= BYTES_PER_ACKNOWLEDGEMENT;
+      int shard = view.getDeliveries().get(index).channel().getShard(log.state.shardCount);
+      if (shortages.containsKey(shard)) {
+        growthBytes -= BYTES_PER_VALUE + view.getDeliveryBytes(index);
+      }
+    }
+    Shortage cause = null;
+    int causeShard = 0;
     for (Evaluation.Put put : completed.puts()) {
       int shard = put.channel().getShard(log.state.shardCount);
       Shortage shortage = shortages.get(shard);
       if (shortage != null) {
-        return createFailure(shortage, shard);
+        growthBytes += BYTES_PER_VALUE + put.value().length;
+        cause = shortage;
+        causeShard = shard;
       }
     }
-    long growthBytes =
-        -(long) BYTES_PER_ACKNOWLEDGEMENT * completed.acknowledgedDeliveries().size();
-    Shortage cause = null;
-    int causeShard = 0;
     for (Evaluation.Write write : completed.writes()) {
       int shard = write.name().getShard(log.state.shardCount);
       Shortage shortage = shortages.get(shard);

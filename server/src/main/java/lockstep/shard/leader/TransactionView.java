@@ -89,7 +89,7 @@ final class TransactionView implements TransactionInput {
     if (state.isLocal(channel)) {
       Reservation reservation = claim == null ? null : claim.findOpenReservation(channel);
       return reservation == null
-          ? state.channels.getPutAccess(channel, false)
+          ? state.channels.getPutAccess(channel, false, deliveries)
           : reservation.access();
     }
     for (LinkMessage.ReleasedValues values : remoteValues) {
@@ -100,6 +100,19 @@ final class TransactionView implements TransactionInput {
       }
     }
     return PutAccess.NOT_RESERVED;
+  }
+
+  /** Returns the size of the value of the delivery at {@code index}, which is not revoked. */
+  int getDeliveryBytes(int index) {
+    DeliveryId delivery = deliveries.get(index);
+    for (LinkMessage.ReleasedValues values : remoteValues) {
+      for (LinkMessage.DeliverySize size : values.deliverySizes()) {
+        if (size.delivery().equals(delivery)) {
+          return size.valueBytes();
+        }
+      }
+    }
+    return state.channels.getDeliveryBytes(delivery);
   }
 
   boolean isLocal(ObjectName name) {

@@ -162,6 +162,24 @@ public sealed interface Command {
     }
   }
 
+  /** Sets the clock of delayed values, which only moves forward. */
+  @Tag(50)
+  record AdvanceClock(long clockMillis) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.advanceClock(clockMillis);
+    }
+  }
+
+  /** States that later commands follow the rules of format {@code version}. A log starts at 1. */
+  @Tag(51)
+  record SetFormatVersion(int version) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.setLogFormatVersion(version);
+    }
+  }
+
   /** The short form of a {@link Commit} that sets one value and returns it. */
   @Tag(20)
   record Swap(long sessionId, long sequence, ObjectName name, byte[] value) implements Command {

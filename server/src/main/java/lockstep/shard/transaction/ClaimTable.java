@@ -125,7 +125,10 @@ public final class ClaimTable {
   private void reserveRoom(Claim claim, List<ObjectName> putChannels, boolean canOverflow) {
     if (!putChannels.isEmpty()) {
       List<Reservation> reservations = new ArrayList<>(claim.reservations);
-      putChannels.forEach(channel -> reservations.add(channels.reserveRoom(channel, canOverflow)));
+      putChannels.forEach(
+          channel ->
+              reservations.add(
+                  channels.reserveRoom(channel, canOverflow, claim.getFootprint().deliveries())));
       claim.reservations = List.copyOf(reservations);
     }
   }
