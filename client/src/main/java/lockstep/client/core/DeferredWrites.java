@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -31,8 +32,8 @@ final class DeferredWrites {
   private int suspendedChannelCount;
 
   private static final class ChannelWrites {
-    /** The last write that was sent, until it is answered. */
-    @Nullable Request lastWrite;
+    /** The sequence numbers of the sent writes whose refusal may still arrive. */
+    final TreeSet<Long> undecidedWrites = new TreeSet<>();
 
     /** The last put that was sent, until it is accepted. */
     @Nullable Request lastPut;
@@ -85,7 +86,7 @@ final class DeferredWrites {
       ChannelWrites writes =
           writesByChannel.computeIfAbsent(getChannel(request), channel -> new ChannelWrites());
       request.setPrecedingPut(writes.lastPut);
-      writes.lastWrite = request;
+      writes.undecidedWrites.add(request.sequence);
       if (request.operation.isPut()) {
         writes.lastPut = request;
       }
@@ -101,8 +102,11 @@ final class DeferredWrites {
     }
     request.setPrecedingPut(null);
     request.isAccepted = !result.isRefusal();
-    if (writes.lastWrite == request) {
-      writes.lastWrite = null;
+    // Refusals arrive in order, but the answer to an abandon can overtake them.
+    if (request.isAbandoned) {
+      writes.undecidedWrites.remove(request.sequence);
+    } else {
+      writes.undecidedWrites.headSet(request.sequence, true).clear();
     }
     if (writes.lastPut == request && request.isAccepted) {
       writes.lastPut = null;
@@ -124,7 +128,7 @@ final class DeferredWrites {
 
   private static boolean isIdle(ChannelWrites writes) {
     return writes.deferred == null
-        && writes.lastWrite == null
+        && writes.undecidedWrites.isEmpty()
         && (writes.lastPut == null || !writes.lastPut.isHandlerPending());
   }
 
@@ -177,7 +181,7 @@ final class DeferredWrites {
       if (writes.probe.sequence != 0 || !writes.probe.isHandlerPending()) {
         resume(writes);
       }
-    } else if (writes.lastWrite == null) {
+    } else if (writes.undecidedWrites.isEmpty()) {
       writes.lastPut = null;
       writes.retryDelayNanos = Math.min(2 * writes.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
       if (deferred.isEmpty()) {
