@@ -63,6 +63,21 @@ final class PlantedBugs {
             "return metadata.isBehind(",
             "return false && metadata.isBehind("),
         new PlantedBug(
+            "a restarted replica trusts a majority that has no witness",
+            "replica.RecoveryGate",
+            "hasMajority && hasWitness(absentNodeIds);",
+            "hasMajority;"),
+        new PlantedBug(
+            "a restarted replica ignores the logs that its peers report",
+            "replica.RecoveryGate",
+            "requiredLog = latestLog;",
+            "requiredLog = createSummary().log();"),
+        new PlantedBug(
+            "a witness that lost contact vouches for a disk",
+            "peer.Witness",
+            "unobservedNodeIds = ping.livePeerIds();",
+            "unobservedNodeIds = List.of();"),
+        new PlantedBug(
             "a retry gets a new sequence number, and so is not deduplicated",
             "client.core.Session",
             "window.getUnanswered().forEach(this::send);",

@@ -46,6 +46,7 @@ public sealed interface AdminReply {
    * A replica on the answering node.
    *
    * @param members the shard's replicas as the leader sees them; empty on other nodes
+   * @param awaitedNodeIds the absent voters that may have writes that this replica's disk has lost
    * @param statistics null while the state is being loaded
    */
   record ReplicaStatus(
@@ -56,6 +57,7 @@ public sealed interface AdminReply {
       long commitIndex,
       long appliedIndex,
       List<MemberStatus> members,
+      List<Integer> awaitedNodeIds,
       @Nullable ShardStatistics statistics) {}
 
   /** A replica as its leader sees it. {@code isCaughtUp}: it answers and its log is current. */
@@ -81,6 +83,8 @@ public sealed interface AdminReply {
     LEARNER,
     FOLLOWER,
     CANDIDATE,
-    LEADER
+    LEADER,
+    /** Has committed entries that the leader lacks; keeps them, and takes no part. */
+    DIVERGED
   }
 }

@@ -52,4 +52,8 @@ public sealed interface RecoveryRequest {
    */
   @Tag(6)
   record Force(int shard, int epoch, @Nullable Survivor source) implements RecoveryRequest {}
+
+  /** Makes the node's restarted replicas of {@code shards} continue without their absent voters. */
+  @Tag(7)
+  record SkipAbsentVoters(List<Integer> shards) implements RecoveryRequest {}
 }

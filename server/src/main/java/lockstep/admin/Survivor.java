@@ -19,6 +19,8 @@ public record Survivor(
   /** From the least to the most trustworthy. */
   public enum Condition {
     QUARANTINED,
+    /** Loaded, but it takes no part, because the leader lacks entries that it has committed. */
+    DIVERGED,
     RUNNING
   }
 

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
     name = "force",
     sortOptions = false,
     description = {
-      "Recover the shards that have lost a majority of their replicas for good.",
+      "Recover the shards that have lost a majority of their replicas for good, or that wait",
+      "after a restart for a server that will not return.",
       "It can lose acknowledged writes. If the servers can come back, start them instead."
     })
 final class ForceCommand extends AdminCommand {
@@ -47,9 +48,10 @@ final class ForceCommand extends AdminCommand {
     try (ForcedRecovery recovery = ForcedRecovery.plan(admin)) {
       List<ForcedRecovery.Step> steps = recovery.getSteps();
       long emptyCount = steps.stream().filter(step -> step.source() == null).count();
-      printPlan(recovery.getStatus(), steps, emptyCount, output);
+      int waitingCount = recovery.getWaitingShards().size();
+      printPlan(recovery, emptyCount, output);
       output.flush();
-      if (isDryRun || steps.isEmpty()) {
+      if (isDryRun || (steps.isEmpty() && waitingCount == 0)) {
         return;
       }
       if (emptyCount > 0 && !allowsEmptyShards) {
@@ -58,24 +60,47 @@ final class ForceCommand extends AdminCommand {
                 .formatted(emptyCount));
       }
       recovery.execute();
-      output.printf(
-          "forced %d shards; each has one replica until `lockstep status` reports healthy%n",
-          steps.size());
+      if (waitingCount > 0) {
+        output.printf("resumed %d shards without their absent replicas%n", waitingCount);
+      }
+      if (!steps.isEmpty()) {
+        output.printf(
+            "forced %d shards; each has one replica until `lockstep status` reports healthy%n",
+            steps.size());
+      }
     }
   }
 
-  private static void printPlan(
-      ClusterStatus status, List<ForcedRecovery.Step> steps, long emptyCount, PrintWriter output) {
+  private static void printPlan(ForcedRecovery recovery, long emptyCount, PrintWriter output) {
+    ClusterStatus status = recovery.getStatus();
+    List<ForcedRecovery.Step> steps = recovery.getSteps();
+    List<ClusterStatus.Shard> waitingShards = recovery.getWaitingShards();
     output.println(status.formatSummary());
-    long skippedCount = status.shards().size() - status.countShardsWithLeader() - steps.size();
+    long skippedCount =
+        status.shards().size()
+            - status.countShardsWithLeader()
+            - steps.size()
+            - waitingShards.size();
     if (skippedCount > 0) {
       output.printf(
           "%d shards without a leader are left alone: they have a majority, or a server saw their"
               + " leader moments ago. If they stay so, repeat the command.%n",
           skippedCount);
     }
-    if (steps.isEmpty()) {
+    if (!waitingShards.isEmpty()) {
+      output.printf(
+          "%n%d shards have a majority, and continue without nodes %s. They lose acknowledged writes%n"
+              + "only if a remaining disk was rolled back or damaged.%n",
+          waitingShards.size(),
+          waitingShards.stream()
+              .flatMap(shard -> status.findAwaitedNodeIds(shard).stream())
+              .distinct()
+              .sorted()
+              .toList());
+    } else if (steps.isEmpty()) {
       output.println("nothing to force");
+    }
+    if (steps.isEmpty()) {
       return;
     }
     output.printf("%n%-6s %-12s %s%n", "SHARD", "LOST NODES", "CONTINUES FROM");

@@ -77,7 +77,26 @@ final class StatusCommand extends AdminCommand {
     }
   }
 
-  private static void printWarnings(ClusterStatus status, StatusReport report, PrintWriter output) {
+  private void printAwaitedNodes(StatusReport report, PrintWriter output) {
+    List<StatusReport.Shard> shards =
+        report.shards().stream().filter(shard -> !shard.awaitedNodes().isEmpty()).toList();
+    if (!shards.isEmpty()) {
+      output.printf(
+          "%n%d shards wait for nodes %s, which may have writes that the restarted replicas lack.%n"
+              + "Start those servers. If they will never return, accept that risk with:%n"
+              + "  lockstep force --servers %s%s --accept-data-loss%n",
+          shards.size(),
+          shards.stream()
+              .flatMap(shard -> shard.awaitedNodes().stream())
+              .distinct()
+              .sorted()
+              .toList(),
+          serverList,
+          credentialFile == null ? "" : " --tls " + credentialFile);
+    }
+  }
+
+  private void printWarnings(ClusterStatus status, StatusReport report, PrintWriter output) {
     for (StatusReport.Node node : report.nodes()) {
       Shortage shortage = status.findShortage(node.id());
       if (shortage != null) {
@@ -85,7 +104,14 @@ final class StatusCommand extends AdminCommand {
             "%nNode %d is %s: its shards refuse writes that add data.%n",
             node.id(), shortage.describeResource());
       }
+      if (!node.divergedShards().isEmpty()) {
+        output.printf(
+            "%nNode %d has committed writes that the leaders of shards %s lack. It keeps them until you%n"
+                + "choose a history: see \"Diverged replicas\" in docs/recovery.md.%n",
+            node.id(), node.divergedShards());
+      }
     }
+    printAwaitedNodes(report, output);
     List<String> keys = report.stuckKeys();
     if (!keys.isEmpty()) {
       output.printf("%nSTUCK KEYS, which wait for a shard without a leader%n");

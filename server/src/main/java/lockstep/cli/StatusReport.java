@@ -28,6 +28,7 @@ record StatusReport(
       boolean up,
       boolean draining,
       @Nullable String shortage,
+      List<Integer> divergedShards,
       long replicaCount,
       long leaderCount,
       @Nullable Long walBytes) {}
@@ -37,6 +38,7 @@ record StatusReport(
       @Nullable Integer leader,
       List<Integer> replicas,
       boolean healthy,
+      List<Integer> awaitedNodes,
       long term,
       @Nullable Long sessionCount,
       @Nullable Long retainedResultCount,
@@ -53,7 +55,7 @@ record StatusReport(
         status.descriptor().getCurrentNodes().stream()
             .map(node -> createNode(node, status))
             .toList(),
-        status.shards().stream().map(StatusReport::createShard).toList(),
+        status.shards().stream().map(shard -> createShard(shard, status)).toList(),
         status.findStuckKeys().stream().map(ObjectName::toString).toList());
   }
 
@@ -68,17 +70,19 @@ record StatusReport(
         answer != null,
         node.state() == ClusterDescriptor.NodeState.DRAINING,
         shortage == null ? null : shortage.resource().name().toLowerCase(Locale.ROOT),
+        status.findDivergedShards(nodeId),
         status.shards().stream().filter(shard -> shard.replicas().contains(nodeId)).count(),
         status.shards().stream().filter(shard -> Objects.equals(shard.leader(), nodeId)).count(),
         answer == null ? null : answer.walBytes());
   }
 
-  private static Shard createShard(ClusterStatus.Shard shard) {
+  private static Shard createShard(ClusterStatus.Shard shard, ClusterStatus status) {
     return new Shard(
         shard.id(),
         shard.leader(),
         shard.replicas(),
         shard.isHealthy(),
+        status.findAwaitedNodeIds(shard),
         shard.term(),
         getCount(shard, ShardStatistics::sessionCount),
         getCount(shard, ShardStatistics::retainedResultCount),

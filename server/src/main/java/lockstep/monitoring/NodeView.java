@@ -81,6 +81,7 @@ record NodeView(
             .filter(
                 replica ->
                     replica.role() == ReplicaRole.RECOVERING
+                            || replica.role() == ReplicaRole.DIVERGED
                         ? findLiveLeader(status.routes().get(replica.shard())) != null
                         : replica.statistics() == null && replica.role() != ReplicaRole.LEARNER)
             .count();

@@ -21,6 +21,7 @@ import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.MessageSender;
 import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
 
 /** The parts of a node that exist once it belongs to a cluster. */
 final class ClusterNode implements ShardLoops {
@@ -136,7 +137,25 @@ final class ClusterNode implements ShardLoops {
   Session openControlSession(Connection connection, Boot peerBoot) {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
-    return new ControlSession(sender, peerBoot, witness, services.directory(), control)
-        ::handleFrame;
+    ControlSession session =
+        new ControlSession(
+            sender,
+            peerBoot,
+            witness,
+            services.directory(),
+            control,
+            controlLoop::nanoTime,
+            services.timeouts().failureNanos());
+    return new Session() {
+      @Override
+      public void handleFrame(WireReader frame) {
+        session.handleFrame(frame);
+      }
+
+      @Override
+      public void handleClose() {
+        session.handleClose();
+      }
+    };
   }
 }

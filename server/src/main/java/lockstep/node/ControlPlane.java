@@ -15,6 +15,7 @@ import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerEvents;
 import lockstep.protocol.ServerMessage;
 import lockstep.replica.NodeServices;
+import lockstep.replica.ShardHost;
 import lockstep.storage.NodeStorage;
 import lockstep.transport.EventLoop;
 import org.slf4j.Logger;
@@ -47,6 +48,9 @@ final class ControlPlane implements PeerEvents {
   private final AtomicLongArray lastReachableTicks;
 
   private volatile long tickCount;
+
+  /** The end of the WAL when all replicas were first found verified. */
+  private long verifiedPosition = Long.MAX_VALUE;
 
   private long lastSyncedPosition;
   private int stalledTickCount;
@@ -115,7 +119,19 @@ final class ControlPlane implements PeerEvents {
   }
 
   @Override
-  public long getSyncedPosition() {
+  public ControlMessage.Ping createPing() {
+    if (verifiedPosition == Long.MAX_VALUE
+        && node.getHosts().stream().allMatch(ShardHost::isVerified)) {
+      verifiedPosition = services.wal().getEndPosition();
+    }
+    long syncedPosition = getSyncedPosition();
+    return new ControlMessage.Ping(
+        syncedPosition,
+        syncedPosition >= verifiedPosition,
+        directory.getPeers().stream().filter(Peer::isAlive).map(Peer::getNodeId).toList());
+  }
+
+  private long getSyncedPosition() {
     return services.wal().getSyncedPosition();
   }
 

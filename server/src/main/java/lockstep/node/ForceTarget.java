@@ -85,6 +85,17 @@ final class ForceTarget {
     return List.copyOf(quarantinedReplicas.keySet());
   }
 
+  CompletableFuture<AdminReply> skipAbsentVoters(List<Integer> shards) {
+    LOGGER.warn("shards {}: continuing without their absent voters", shards);
+    List<CompletableFuture<?>> steps = new ArrayList<>();
+    for (int shard : shards) {
+      ShardLoop owner = cluster.getOwner(shard);
+      steps.add(
+          CompletableFuture.runAsync(cluster.getHost(shard)::skipAbsentVoters, owner::execute));
+    }
+    return RecoverySession.awaitAll(steps);
+  }
+
   CompletableFuture<AdminReply> forceShard(RecoveryRequest.Force request) {
     int shard = request.shard();
     ShardLoop owner = cluster.getOwner(shard);

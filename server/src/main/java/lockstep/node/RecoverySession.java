@@ -106,6 +106,8 @@ final class RecoverySession {
       return backup.readChunk(read.shard());
     } else if (request instanceof RecoveryRequest.Force forced) {
       return force.forceShard(forced);
+    } else if (request instanceof RecoveryRequest.SkipAbsentVoters skip) {
+      return force.skipAbsentVoters(skip.shards());
     }
     return force.findSurvivors();
   }

@@ -17,22 +17,32 @@ public sealed interface ControlMessage {
   /** The lane of control connections. Shard loop {@code i} uses lane {@code i + 1}. */
   int LANE = 0;
 
-  /** The heartbeat of a pair of nodes; answered with a {@link Pong} on the same connection. */
+  /**
+   * The heartbeat of a pair of nodes; answered with a {@link Pong} on the same connection.
+   *
+   * @param isVerified whether the log below {@code syncedPosition} is known to lack nothing that an
+   *     earlier boot promised
+   * @param livePeerIds the peers that answer the sender
+   */
   @Tag(0)
-  record Ping(long syncedPosition) implements ControlMessage {}
+  record Ping(long syncedPosition, boolean isVerified, List<Integer> livePeerIds)
+      implements ControlMessage {}
 
   /**
    * Shows that messages flow in both directions.
    *
    * @param isDegraded whether the answering node should lead no shard
    * @param observations what the answering node has seen of the caller's earlier boots
+   * @param attestation null if a rollback of the caller's disk could be consistent with {@code
+   *     observations}
    */
   @Tag(1)
   record Pong(
       long incarnation,
       boolean isDegraded,
       @Nullable Shortage shortage,
-      List<Observation> observations)
+      List<Observation> observations,
+      @Nullable Attestation attestation)
       implements ControlMessage {}
 
   /** Routes that changed, or all of them on a new connection. */
@@ -61,4 +71,12 @@ public sealed interface ControlMessage {
 
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}
+
+  /**
+   * A witness's statement that its observations cover everything that a node has promised.
+   *
+   * @param unobservedNodeIds the exceptions: the witness lost contact with the node, which may have
+   *     continued with these peers
+   */
+  record Attestation(List<Integer> unobservedNodeIds) {}
 }

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import lockstep.peer.ControlMessage.Observation;
-import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.ControlMessage.Pong;
 import lockstep.peer.ControlMessage.Routes;
 import lockstep.transport.EventLoop;
@@ -101,7 +100,7 @@ public final class FailureDetector {
             new PeerConnection<>(loop, directory, peer, ControlMessage.CODEC, this)
                 .open(network, peer, ControlMessage.LANE);
       } else {
-        send(new Ping(events.getSyncedPosition()));
+        send(events.createPing());
       }
     }
 
@@ -113,7 +112,7 @@ public final class FailureDetector {
 
     @Override
     public void handleReady() {
-      send(new Ping(events.getSyncedPosition()));
+      send(events.createPing());
       send(new ControlMessage.DescriptorChanged(directory.getDescriptor()));
       send(new Routes(events.getRoutes()));
     }

@@ -1,5 +1,7 @@
 package lockstep.peer;
 
+import java.util.Collections;
+import java.util.List;
 import lockstep.cluster.Shortage;
 import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,7 @@ public final class Peer {
   private final Address address;
 
   private volatile boolean isAlive;
-  private volatile boolean hasAnswered;
+  private volatile ControlMessage.@Nullable Attestation attestation;
   private volatile boolean isDegraded;
   private volatile @Nullable Shortage shortage;
   private volatile long incarnation;
@@ -41,9 +43,13 @@ public final class Peer {
     return isAlive ? shortage : null;
   }
 
-  /** Returns whether the peer has compared this node's disk with what it saw earlier. */
-  public boolean hasAnswered() {
-    return hasAnswered;
+  /**
+   * Returns whether the peer has confirmed that this node's disk lacks nothing that only {@code
+   * absentNodeIds} know of.
+   */
+  public boolean vouchesWithout(List<Integer> absentNodeIds) {
+    ControlMessage.Attestation current = attestation;
+    return current != null && Collections.disjoint(current.unobservedNodeIds(), absentNodeIds);
   }
 
   /** Returns the incarnation of the peer's data directory. Valid while the peer is alive. */
@@ -94,7 +100,9 @@ public final class Peer {
       lastDegradedNanos = nowNanos;
     }
     shortage = pong.shortage();
-    hasAnswered = true;
+    if (pong.attestation() != null) {
+      attestation = pong.attestation();
+    }
     isAlive = true;
   }
 

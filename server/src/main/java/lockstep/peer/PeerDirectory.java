@@ -38,6 +38,11 @@ public final class PeerDirectory {
     return boot.incarnation();
   }
 
+  /** Returns whether this process created its data directory, which rules out a rollback. */
+  public boolean isFirstBoot() {
+    return boot.bootCounter() == 1;
+  }
+
   public ClusterDescriptor getDescriptor() {
     return descriptor;
   }

@@ -6,7 +6,7 @@ import lockstep.peer.ControlMessage.Observation;
 
 /** What the control connections need from their node, and report to it, on the control loop. */
 public interface PeerEvents {
-  long getSyncedPosition();
+  ControlMessage.Ping createPing();
 
   List<Route> getRoutes();
 

@@ -4,21 +4,32 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import lockstep.peer.ControlMessage.Attestation;
 import lockstep.peer.ControlMessage.Observation;
+import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.PeerHello.Boot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers how far each peer said that its log was durable. A peer cannot tell from its own files
- * that they were rolled back; it can from these observations. Thread-safe.
+ * that they were rolled back; it can from these observations. Thread-safe, except where noted.
  */
 public final class Witness {
   private static final int MAX_BOOTS_PER_NODE = 8;
 
-  /** The highest position that a peer has reported in one boot. */
+  /** What a peer has reported in one boot. */
   public static final class BootRecord {
     private final Boot boot;
     private final AtomicLong syncedPosition = new AtomicLong();
+
+    /** Control loop only, like {@link #unobservedNodeIds}. */
+    private boolean isVerified;
+
+    /** The nodes with which the peer may have continued after its last ping; null before one. */
+    private @Nullable List<Integer> unobservedNodeIds;
 
     private BootRecord(Boot boot) {
       this.boot = boot;
@@ -29,6 +40,17 @@ public final class Witness {
       if (position > syncedPosition.get()) {
         syncedPosition.accumulateAndGet(position, Math::max);
       }
+    }
+
+    void observePing(Ping ping) {
+      observe(ping.syncedPosition());
+      isVerified |= ping.isVerified();
+      unobservedNodeIds = ping.livePeerIds();
+    }
+
+    /** Records that the peer's process ended while it was in contact with this node. */
+    void observeExit() {
+      unobservedNodeIds = List.of();
     }
   }
 
@@ -51,11 +73,37 @@ public final class Witness {
   }
 
   /** Returns the observations of other boots on the data directory of {@code current}. */
-  synchronized List<Observation> getObservations(Boot current) {
+  List<Observation> getObservations(Boot current) {
+    return listOtherBoots(current).stream()
+        .map(other -> new Observation(other.boot, other.syncedPosition.get()))
+        .toList();
+  }
+
+  /**
+   * Returns null unless this node has seen a verified boot of the data directory of {@code
+   * current}, and every boot since. Control loop only.
+   */
+  @Nullable Attestation createAttestation(Boot current) {
+    List<BootRecord> records = listOtherBoots(current);
+    Set<Integer> unobservedNodeIds = new TreeSet<>();
+    long expectedCounter = current.bootCounter() - 1;
+    for (int index = records.size() - 1; index >= 0; index--) {
+      BootRecord record = records.get(index);
+      if (record.boot.bootCounter() != expectedCounter-- || record.unobservedNodeIds == null) {
+        return null;
+      }
+      unobservedNodeIds.addAll(record.unobservedNodeIds);
+      if (record.isVerified) {
+        return new Attestation(List.copyOf(unobservedNodeIds));
+      }
+    }
+    return null;
+  }
+
+  private synchronized List<BootRecord> listOtherBoots(Boot current) {
     return recordsByNode.getOrDefault(current.nodeId(), List.of()).stream()
         .filter(other -> other.boot.incarnation() == current.incarnation())
         .filter(other -> !other.boot.equals(current))
-        .map(other -> new Observation(other.boot, other.syncedPosition.get()))
         .toList();
   }
 }

@@ -80,7 +80,7 @@ public final class RaftLog {
   }
 
   /** Returns the index from which the latest membership holds. */
-  long getLastMembershipIndex() {
+  public long getLastMembershipIndex() {
     return lastMembershipIndex;
   }
 

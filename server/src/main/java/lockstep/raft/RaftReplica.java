@@ -86,6 +86,38 @@ public final class RaftReplica {
     electionTimer.scheduleByRank(NO_NODE);
   }
 
+  /** Makes this replica vote for no other in any term up to {@code term}. */
+  public void abstainThrough(long term) {
+    if (term > getTerm()) {
+      enterTerm(term);
+    }
+    if (term > 0 && term == getTerm() && getVotedFor() == 0) {
+      state.setVote(term, state.replicaId);
+    }
+  }
+
+  /**
+   * Returns whether {@code message} shows a current leader whose log differs from an entry that
+   * this replica knows to be committed. That takes the loss of data on a majority.
+   */
+  public boolean contradictsCommittedLog(RaftMessage message) {
+    if (!(message instanceof Append append) || append.term() < getTerm()) {
+      return false;
+    }
+    long index = Math.min(getCommitIndex(), append.previousIndex() + append.entries().size());
+    if (index < append.previousIndex()) {
+      return false;
+    }
+    long term =
+        index == append.previousIndex()
+            ? append.previousTerm()
+            : append.entries().get((int) (index - append.previousIndex() - 1)).term();
+    long baseIndex = state.log.getBaseIndex();
+    return index < baseIndex
+        ? term > state.log.getTerm(baseIndex)
+        : term != state.log.getTerm(index);
+  }
+
   public void handleMessage(ReplicaAddress source, RaftMessage message) {
     if (message instanceof VoteRequest request && request.isPreVote()) {
       handlePreVote(source, request);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
@@ -23,7 +24,10 @@ import lockstep.raft.Member;
 import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 
-/** Plans and carries out the recovery of every shard that has lost its majority. */
+/**
+ * Plans and carries out the recovery of every shard that has lost its majority, or whose restarted
+ * majority waits for an absent voter.
+ */
 public final class ForcedRecovery implements Closeable {
   /** A server may first have to read all its quarantined files. */
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
@@ -49,6 +53,7 @@ public final class ForcedRecovery implements Closeable {
   private final ClusterStatus status;
   private final Map<Integer, AdminConnection> connections = new TreeMap<>();
   private final List<Step> steps = new ArrayList<>();
+  private final List<ClusterStatus.Shard> waitingShards = new ArrayList<>();
   private int highestEpoch;
 
   private ForcedRecovery(ClusterAdmin admin) throws IOException {
@@ -72,6 +77,11 @@ public final class ForcedRecovery implements Closeable {
 
   public List<Step> getSteps() {
     return List.copyOf(steps);
+  }
+
+  /** Returns the shards that have a majority, and only need to stop waiting for the rest. */
+  public List<ClusterStatus.Shard> getWaitingShards() {
+    return List.copyOf(waitingShards);
   }
 
   /** Returns the state of the cluster when the plan was made. */
@@ -120,6 +130,9 @@ public final class ForcedRecovery implements Closeable {
                     copy -> Math.floorMod(copy.nodeId() + shard.id(), connections.size())))
             .orElse(null);
     if (canElectLeader(copies)) {
+      if (!status.findAwaitedNodeIds(shard).isEmpty()) {
+        waitingShards.add(shard);
+      }
       return;
     }
     if (best == null) {
@@ -160,6 +173,12 @@ public final class ForcedRecovery implements Closeable {
 
   /** Carries out the steps, and waits until their shards have leaders. */
   public void execute() throws IOException {
+    List<Integer> shardIds = waitingShards.stream().map(ClusterStatus.Shard::id).toList();
+    if (!shardIds.isEmpty()) {
+      for (AdminConnection connection : connections.values()) {
+        connection.startStep(new RecoveryRequest.SkipAbsentVoters(shardIds), STEP_TIMEOUT).await();
+      }
+    }
     Progress progress = new Progress("Forced", steps.size());
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
@@ -174,7 +193,8 @@ public final class ForcedRecovery implements Closeable {
         "a leader on every forced shard",
         LEADER_TIMEOUT,
         current ->
-            steps.stream().allMatch(step -> current.shards().get(step.shard()).leader() != null));
+            Stream.concat(shardIds.stream(), steps.stream().map(Step::shard))
+                .allMatch(shard -> current.shards().get(shard).leader() != null));
   }
 
   @Override

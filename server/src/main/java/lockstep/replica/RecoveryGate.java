@@ -1,27 +1,248 @@
 package lockstep.replica;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
+import lockstep.raft.LogPrefix;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
+import lockstep.raft.RaftLog;
+import lockstep.raft.RaftMessage;
+import lockstep.raft.RaftReplica;
+import lockstep.replica.ReplicaMessage.LogReport;
+import lockstep.replica.ReplicaMessage.ReplicaSummary;
+import lockstep.shard.link.Epochs;
+import org.jspecify.annotations.Nullable;
 
-/** Decides when enough peers have vouched for this node's disk for a replica to take part. */
+/**
+ * Keeps a replica safe if its files were rolled back, which they do not show. It may have forgotten
+ * votes and acknowledged entries, so it asks the other voters for their terms and logs, and
+ *
+ * <ol>
+ *   <li>handles no Raft message until their reports must include everything that it forgot;
+ *   <li>then casts no vote in any reported term;
+ *   <li>supports no candidate, itself included, whose log is behind the most recent reported one.
+ * </ol>
+ *
+ * <p>The replica is verified once its own log has reached that one. journal/rolled-back-disks.md
+ * has the alternatives.
+ */
 final class RecoveryGate {
-  private RecoveryGate() {}
+  /** Terms that an absent voter may have used. Reusing one would hide a conflict with its log. */
+  private static final long SKIPPED_TERM_COUNT = 1 << 16;
 
-  /**
-   * Returns whether all other voters have answered or, once {@code hasTimeoutPassed}, a majority
-   * that includes this node. Waiting for all would let one dead node block every restart.
-   */
-  static boolean isOpen(Membership membership, PeerDirectory directory, boolean hasTimeoutPassed) {
-    int answeredCount = 0;
-    for (Member voter : membership.getVoters()) {
-      Peer peer = directory.findPeer(voter.nodeId());
-      if (voter.nodeId() == directory.getOwnNodeId() || (peer != null && peer.hasAnswered())) {
-        answeredCount++;
+  /** Raft's order of logs (Raft paper, section 5.4.1). */
+  private static final Comparator<LogPrefix> BY_RECENCY =
+      Comparator.comparingLong(LogPrefix::term).thenComparingLong(LogPrefix::index);
+
+  private final int shard;
+  private final RaftReplica raft;
+  private final ReplicaContext context;
+  private final PeerDirectory directory;
+  private final long startNanos;
+  private final Map<Integer, LogReport> reportsByNode = new TreeMap<>();
+
+  /** The end of a log that has every committed entry; null while the gate is closed. */
+  private @Nullable LogPrefix requiredLog;
+
+  private List<Integer> awaitedNodeIds = List.of();
+  private boolean isVerified;
+  private long nextQueryNanos;
+
+  RecoveryGate(int shard, RaftReplica raft, ReplicaContext context) {
+    this.shard = shard;
+    this.raft = raft;
+    this.context = context;
+    directory = context.getServices().directory();
+    startNanos = context.nanoTime();
+    nextQueryNanos = startNanos;
+  }
+
+  boolean isOpen() {
+    return requiredLog != null;
+  }
+
+  boolean isVerified() {
+    return isVerified;
+  }
+
+  /** Returns the nodes without whose reports the replica cannot be verified. */
+  List<Integer> getAwaitedNodeIds() {
+    return awaitedNodeIds;
+  }
+
+  boolean admitsMessage(RaftMessage message) {
+    if (isVerified) {
+      return true;
+    }
+    return requiredLog != null
+        && (!(message instanceof RaftMessage.VoteRequest request)
+            || reachesRequiredLog(request.lastTerm(), request.lastIndex()));
+  }
+
+  boolean allowsLeadership() {
+    return isVerified
+        || reachesRequiredLog(raft.getLog().getLastTerm(), raft.getLog().getLastIndex());
+  }
+
+  /** Returns what this replica reports to the gates of others. */
+  ReplicaSummary createSummary() {
+    RaftLog log = raft.getLog();
+    // A log whose last membership drops this voter cannot be elected. If that entry is committed,
+    // the remaining voters have it.
+    long index =
+        raft.getMembership().findMember(raft.getReplicaId()) == null
+            ? Math.max(raft.getCommitIndex(), log.getLastMembershipIndex() - 1)
+            : log.getLastIndex();
+    return new ReplicaSummary(
+        raft.getTerm(),
+        log.getPrefix(Math.max(index, log.getBaseIndex())),
+        isVerified,
+        raft.getLeader() != null);
+  }
+
+  void handleNodeConnected(int nodeId) {
+    if (!isVerified) {
+      context.sendToNode(nodeId, new ReplicaMessage.LogQuery(shard));
+    }
+  }
+
+  void handleReport(int nodeId, LogReport report) {
+    if (!isVerified) {
+      reportsByNode.put(nodeId, report);
+    }
+  }
+
+  void handleTick() {
+    if (isVerified) {
+      return;
+    }
+    evaluateReports(false);
+    if (context.nanoTime() - nextQueryNanos >= 0) {
+      nextQueryNanos = context.nanoTime() + context.getServices().timeouts().failureNanos() / 2;
+      // This replica's membership may be outdated, so any node may be a voter.
+      directory.getPeers().forEach(peer -> handleNodeConnected(peer.getNodeId()));
+    }
+  }
+
+  /** Stops waiting for absent voters if a majority has reported, at an operator's risk. */
+  void skipAbsentVoters() {
+    if (!awaitedNodeIds.isEmpty()) {
+      evaluateReports(true);
+    }
+  }
+
+  private void evaluateReports(boolean isRiskAccepted) {
+    // A live peer has also compared this node's disk with what it witnessed.
+    reportsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
+    List<ReplicaSummary> summaries = new ArrayList<>(List.of(createSummary()));
+    for (LogReport report : reportsByNode.values()) {
+      if (report.summary() != null) {
+        summaries.add(report.summary());
       }
     }
-    return answeredCount
-        >= (hasTimeoutPassed ? membership.getQuorumSize() : membership.getVoters().size());
+    LogPrefix latestLog = summaries.stream().map(ReplicaSummary::log).max(BY_RECENCY).orElseThrow();
+    long highestTerm = summaries.stream().mapToLong(ReplicaSummary::term).max().orElseThrow();
+    if (Epochs.getEpoch(highestTerm) > Epochs.getEpoch(raft.getReplicaId())) {
+      // A forced recovery has replaced this replica, and the shard's route will delete it.
+      return;
+    }
+    Membership membership = latestLog.membership();
+    List<Integer> absentNodeIds =
+        membership.getVoters().stream()
+            .filter(voter -> !hasReported(voter))
+            .map(Member::nodeId)
+            .sorted()
+            .toList();
+    boolean hasMajority =
+        membership.getVoters().size() - absentNodeIds.size() >= membership.getQuorumSize();
+    boolean isComplete = absentNodeIds.isEmpty() || hasVerifiedMajority(membership, highestTerm);
+    boolean isVouchedFor = hasMajority && hasWitness(absentNodeIds);
+    boolean hasTimeoutPassed =
+        context.nanoTime() - startNanos > context.getServices().timeouts().getElectionNanos();
+    if (isComplete || (isVouchedFor && hasTimeoutPassed)) {
+      open(latestLog, highestTerm);
+    } else if (isRiskAccepted && hasMajority) {
+      raft.abstainThrough(highestTerm + SKIPPED_TERM_COUNT);
+      open(latestLog, highestTerm);
+    } else {
+      awaitedNodeIds = isVouchedFor ? List.of() : absentNodeIds;
+    }
+    if (allowsLeadership()) {
+      isVerified = true;
+      awaitedNodeIds = List.of();
+      reportsByNode.clear();
+    }
+  }
+
+  private boolean hasReported(Member voter) {
+    if (voter.nodeId() == directory.getOwnNodeId()) {
+      return true;
+    }
+    LogReport report = reportsByNode.get(voter.nodeId());
+    // A voter that has deleted its replica proves a later membership, which no report shows yet.
+    return report != null
+        && (report.incarnation() != voter.incarnation()
+            || report.minReplicaId() <= voter.replicaId());
+  }
+
+  /**
+   * Every earlier quorum has a member in such a majority. It must include the leader, which may
+   * still count an acknowledgement that this replica has forgotten.
+   */
+  private boolean hasVerifiedMajority(Membership membership, long highestTerm) {
+    int verifiedCount = 0;
+    boolean hasLeader = false;
+    for (Member voter : membership.getVoters()) {
+      LogReport report = reportsByNode.get(voter.nodeId());
+      ReplicaSummary summary = report == null ? null : report.summary();
+      if (report != null
+          && summary != null
+          && summary.isVerified()
+          && report.minReplicaId() == voter.replicaId()) {
+        verifiedCount++;
+        hasLeader |= summary.isLeader() && summary.term() == highestTerm;
+      }
+    }
+    return hasLeader && verifiedCount >= membership.getQuorumSize();
+  }
+
+  private boolean hasWitness(List<Integer> absentNodeIds) {
+    if (directory.isFirstBoot()) {
+      return true;
+    }
+    for (Peer peer : directory.getPeers()) {
+      if (peer.vouchesWithout(absentNodeIds)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void open(LogPrefix latestLog, long highestTerm) {
+    awaitedNodeIds = List.of();
+    if (requiredLog == null) {
+      if (directory.isFirstBoot()) {
+        isVerified = true;
+      } else {
+        raft.abstainThrough(highestTerm);
+      }
+      raft.start();
+    }
+    // Each sufficient set of reports is safe, and a reported entry may never commit.
+    if (requiredLog == null || BY_RECENCY.compare(latestLog, requiredLog) < 0) {
+      requiredLog = latestLog;
+    }
+  }
+
+  private boolean reachesRequiredLog(long lastTerm, long lastIndex) {
+    return requiredLog != null
+        && BY_RECENCY.compare(
+                new LogPrefix(lastIndex, lastTerm, requiredLog.membership()), requiredLog)
+            >= 0;
   }
 }

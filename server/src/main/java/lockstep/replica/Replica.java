@@ -16,7 +16,6 @@ import lockstep.raft.RaftReplica;
 import lockstep.raft.ReplicaAddress;
 import lockstep.raft.SavedState;
 import lockstep.shard.StateMachine;
-import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,11 +43,16 @@ final class Replica {
   private final RaftLog log;
   private final ReplicaState state;
   private final Checkpointer checkpointer;
-  private final long startNanos;
+  private final RecoveryGate gate;
 
   private @Nullable Leadership leadership;
   private @Nullable GroupMaintenance maintenance;
-  private boolean isRecovering = true;
+
+  /**
+   * Whether the log has committed entries that the leader lacks. The replica then only keeps them.
+   */
+  private boolean isDiverged;
+
   private boolean isStopped;
   private boolean isApplyScheduled;
   private boolean hasAppliedSinceTick;
@@ -63,12 +67,13 @@ final class Replica {
     this.shard = host.getShard();
     this.context = context;
     log = saved.log();
-    startNanos = context.nanoTime();
+
     raft =
         new RaftReplica(
             saved,
             new ReplicaIo(host, saved.replicaId(), this, context),
             context.getServices().timeouts());
+    gate = new RecoveryGate(shard, raft, context);
     state = new ReplicaState(shard, log, context, this::applyCommittedEntries);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
     state.reload(snapshotIndex);
@@ -93,6 +98,14 @@ final class Replica {
     }
   }
 
+  RecoveryGate getGate() {
+    return gate;
+  }
+
+  boolean isDiverged() {
+    return isDiverged;
+  }
+
   Checkpointer getCheckpointer() {
     return checkpointer;
   }
@@ -111,6 +124,8 @@ final class Replica {
 
   boolean isReadyToLead() {
     return !isStopped
+        && !isDiverged
+        && gate.allowsLeadership()
         && !context.getServices().directory().isStopping()
         && state.isLoaded()
         && raft.getCommitIndex() - state.getAppliedIndex() <= MAX_APPLY_BACKLOG;
@@ -118,7 +133,7 @@ final class Replica {
 
   /** Returns whether this replica is a voter whose state is loaded. */
   boolean isServing() {
-    return !isRecovering && isReadyToLead() && raft.getMembership().isVoter(getReplicaId());
+    return isReadyToLead() && raft.getMembership().isVoter(getReplicaId());
   }
 
   /** Returns the position of the first entry that the snapshot lacks, or Long.MAX_VALUE. */
@@ -137,7 +152,20 @@ final class Replica {
   }
 
   void handleRaftMessage(ReplicaAddress source, RaftMessage message) {
-    if (isRecovering) {
+    if (isDiverged || !gate.admitsMessage(message)) {
+      return;
+    }
+    if (raft.contradictsCommittedLog(message)) {
+      LOGGER.error(
+          "shard {}: the leader on node {} lacks entries that this replica has committed, up to"
+              + " index {}; the replica keeps its data and takes no part. See `lockstep status`",
+          shard,
+          source.nodeId(),
+          raft.getCommitIndex());
+      isDiverged = true;
+      closeEntry();
+      raft.stepDown();
+      stopLeadership();
       return;
     }
     if (message.term() > raft.getTerm()) {
@@ -158,6 +186,7 @@ final class Replica {
   }
 
   void handleNodeConnected(int nodeId) {
+    gate.handleNodeConnected(nodeId);
     raft.handleNodeConnected(nodeId);
   }
 
@@ -170,7 +199,8 @@ final class Replica {
 
   void handleTick() {
     checkpointer.handleTick();
-    if (isRecovering && !tryFinishRecovery()) {
+    gate.handleTick();
+    if (!gate.isOpen()) {
       return;
     }
     closeEntry();
@@ -234,7 +264,7 @@ final class Replica {
         shard,
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
-        Survivor.Condition.RUNNING,
+        isDiverged ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()));
@@ -267,11 +297,14 @@ final class Replica {
         raft.getCommitIndex(),
         machine == null ? 0 : state.getAppliedIndex(),
         members,
+        gate.getAwaitedNodeIds(),
         machine == null ? null : machine.getStatistics());
   }
 
   private ReplicaRole getRole() {
-    if (isRecovering) {
+    if (isDiverged) {
+      return ReplicaRole.DIVERGED;
+    } else if (!gate.isOpen()) {
       return ReplicaRole.RECOVERING;
     } else if (raft.getLeader() != null) {
       return ReplicaRole.LEADER;
@@ -281,21 +314,6 @@ final class Replica {
     return raft.getMembership().isVoter(getReplicaId())
         ? ReplicaRole.FOLLOWER
         : ReplicaRole.LEARNER;
-  }
-
-  private boolean tryFinishRecovery() {
-    NodeServices services = context.getServices();
-    boolean hasTimeoutPassed =
-        context.nanoTime() - startNanos > services.timeouts().getElectionNanos();
-    // A learner's log may not yet name any replica that still exists; the route does.
-    Route route = services.routes().getRoute(shard);
-    if (RecoveryGate.isOpen(raft.getMembership(), services.directory(), hasTimeoutPassed)
-        || (!Epochs.isBase(route.term())
-            && RecoveryGate.isOpen(route.membership(), services.directory(), hasTimeoutPassed))) {
-      isRecovering = false;
-      raft.start();
-    }
-    return !isRecovering;
   }
 
   /** Acts on whatever the last call into Raft changed. */

@@ -1,9 +1,11 @@
 package lockstep.replica;
 
+import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftMessage;
 import lockstep.shard.LinkMessage;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** A message from another node, or another event loop, to the host of {@link #shard}. */
 public sealed interface ReplicaMessage {
@@ -28,4 +30,21 @@ public sealed interface ReplicaMessage {
   @Tag(3)
   record SnapshotChunk(int shard, long transferId, long offset, byte[] data)
       implements ReplicaMessage {}
+
+  /** Asks for a {@link LogReport}, also of a node that has no replica. */
+  @Tag(20)
+  record LogQuery(int shard) implements ReplicaMessage {}
+
+  /**
+   * What a node holds of the shard, for the {@link RecoveryGate} of another.
+   *
+   * @param minReplicaId the id of its replica, or else the lowest id that it has not deleted
+   * @param summary null if it has no replica
+   */
+  @Tag(21)
+  record LogReport(int shard, long incarnation, long minReplicaId, @Nullable ReplicaSummary summary)
+      implements ReplicaMessage {}
+
+  /** A replica's term and the end of its log. {@code isVerified}: it has forgotten nothing. */
+  record ReplicaSummary(long term, LogPrefix log, boolean isVerified, boolean isLeader) {}
 }

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's part in one shard, whether or not it has a replica. It creates and deletes the replica
  * as the committed membership demands. Confined to the shard's event loop, except for {@link
- * #getUsage}.
+ * #getUsage} and {@link #isVerified}.
  */
 public final class ShardHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
@@ -42,6 +42,7 @@ public final class ShardHost {
   private final SnapshotSender snapshotSender;
   private final UsageTracker usage = new UsageTracker();
 
+  private volatile boolean isVerified;
   private @Nullable Replica replica;
   private @Nullable Identity identity;
   private long identityPosition;
@@ -68,6 +69,20 @@ public final class ShardHost {
   /** Returns the usage at the last tick. Thread-safe. */
   public ShardUsage getUsage() {
     return usage.getUsage();
+  }
+
+  /**
+   * Returns whether, at the last tick, no replica still had to rule out a rollback. Thread-safe.
+   */
+  public boolean isVerified() {
+    return isVerified;
+  }
+
+  /** Lets a restarted replica continue with a majority, although absent voters may have more. */
+  public void skipAbsentVoters() {
+    if (replica != null) {
+      replica.getGate().skipAbsentVoters();
+    }
   }
 
   /** Resumes the replica on disk, or creates the shard's first one if this node is a founder. */
@@ -104,6 +119,9 @@ public final class ShardHost {
   }
 
   public void handleMessage(int sourceNodeId, ReplicaMessage message) {
+    if (message instanceof ReplicaMessage.LogQuery && !isStartingEpoch) {
+      context.sendToNode(sourceNodeId, createLogReport());
+    }
     if (replica == null) {
       return;
     }
@@ -122,6 +140,8 @@ public final class ShardHost {
       snapshotSender.handleRequest(sourceNodeId, request);
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
       replica.getCheckpointer().handleChunk(chunk);
+    } else if (message instanceof ReplicaMessage.LogReport report) {
+      replica.getGate().handleReport(sourceNodeId, report);
     }
   }
 
@@ -167,6 +187,7 @@ public final class ShardHost {
     if (replica != null) {
       replica.handleTick();
     }
+    isVerified = replica == null || replica.getGate().isVerified();
     publishUsage();
   }
 
@@ -296,6 +317,15 @@ public final class ShardHost {
     return replica == null ? null : replica.acquireMachine();
   }
 
+  private ReplicaMessage.LogReport createLogReport() {
+    long incarnation = directory.getOwnIncarnation();
+    return replica == null
+        ? new ReplicaMessage.LogReport(
+            shard, incarnation, identity == null ? 0 : identity.replicaId() + 1, null)
+        : new ReplicaMessage.LogReport(
+            shard, incarnation, replica.getReplicaId(), replica.getGate().createSummary());
+  }
+
   private Route getRoute() {
     return context.getServices().routes().getRoute(shard);
   }
@@ -345,7 +375,8 @@ public final class ShardHost {
   private void followMembership(Membership committed) {
     if (replica != null) {
       if (committed.hasRemoved(replica.getReplicaId())
-          && !replica.getCheckpointer().isPublishing()) {
+          && !replica.getCheckpointer().isPublishing()
+          && (!replica.isDiverged() || getEpoch() > Epochs.getEpoch(replica.getReplicaId()))) {
         LOGGER.info(
             "shard {}: deleting replica {}, which was removed", shard, replica.getReplicaId());
         replica.stop();

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
+import lockstep.admin.RecoveryRequest;
 import lockstep.checker.ViolationException;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.node.NodeOptions;
@@ -161,6 +162,15 @@ public final class SimulatedCluster {
         server.getOptions().listenAddress(),
         new AdminRequest.TransferLeadership(shard, target.getOptions().nodeId()),
         reply -> {});
+  }
+
+  /** Makes the running servers stop waiting for absent voters, as {@code force} does. */
+  public void skipAbsentVoters() {
+    AdminRequest request =
+        new AdminRequest.Recover(
+            new RecoveryRequest.SkipAbsentVoters(
+                IntStream.range(0, profile.shardCount()).boxed().toList()));
+    addresses.forEach(address -> admin.sendRequest(address, request, reply -> {}));
   }
 
   /**

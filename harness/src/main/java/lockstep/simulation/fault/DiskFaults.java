@@ -14,6 +14,7 @@ import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedDisk;
+import lockstep.simulation.environment.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,15 @@ final class DiskFaults {
   private static final long WITNESS_DURATION = 700 * MILLISECOND;
 
   private final FaultContext context;
+  private final NetworkFaults networkFaults;
   private final Scheduler scheduler;
   private final Set<SimulatedServer> damagedServers = new LinkedHashSet<>();
   private final Map<SimulatedServer, List<SimulatedDisk.Image>> images = new HashMap<>();
   private long lastDamageTime;
 
-  DiskFaults(FaultContext context) {
+  DiskFaults(FaultContext context, NetworkFaults networkFaults) {
     this.context = context;
+    this.networkFaults = networkFaults;
     this.scheduler = context.scheduler;
     context.cluster.getServers().forEach(this::captureImage);
   }
@@ -122,6 +125,58 @@ final class DiskFaults {
       context.cluster.waitForStatus(
           target + " has discarded its rolled-back files",
           status -> target.getIncarnation() != incarnation);
+    }
+  }
+
+  /**
+   * Rolls a disk back in place, to before writes that only a bare majority has. The other members
+   * of that majority lose their memory and start last. The remaining servers missed the writes,
+   * because they were stopped, paused or cut off.
+   */
+  void rollBackDiskWithoutWitnesses() {
+    context.endAllFaults();
+    context.cluster.waitForStatus(
+        "all damage is repaired", status -> status.isHealthy() && damagedServers.isEmpty());
+    List<SimulatedServer> holders = new ArrayList<>(context.cluster.getServers());
+    SimulatedServer target = holders.remove(scheduler.getRandom().nextInt(holders.size()));
+    List<SimulatedServer> laggingServers = new ArrayList<>();
+    while (laggingServers.size() < context.cluster.getProfile().replicaCount() / 2) {
+      laggingServers.add(holders.remove(scheduler.getRandom().nextInt(holders.size())));
+    }
+    SimulatedDisk.Image image =
+        scheduler.drawBoolean(0.5) ? selectImage(target) : target.getDisk().captureImage();
+    long lagDuration = WITNESS_DURATION + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
+    laggingServers.forEach(server -> excludeServer(server, lagDuration + MILLISECOND));
+    context.scheduleBursts(lagDuration);
+    scheduler.runFor(lagDuration);
+
+    long absenceDuration = scheduler.drawLogUniform(SECOND, 8 * SECOND);
+    for (SimulatedServer holder : holders) {
+      context.recordServerFault(absenceDuration, "outage of a witness", holder);
+      holder.startOutage(scheduler.drawBoolean(0.5));
+      context.scheduleUndo(absenceDuration, holder::endOutage);
+    }
+    applyDamage(
+        target,
+        scheduler.drawLogUniform(MILLISECOND, SECOND),
+        server -> restoreImage(server, image, true));
+    context.scheduleBursts(absenceDuration);
+    scheduler.runFor(absenceDuration);
+  }
+
+  private void excludeServer(SimulatedServer server, long duration) {
+    SimulatedProcess process = server.getProcess();
+    int choice = scheduler.getRandom().nextInt(3);
+    if (process == null || choice == 0) {
+      context.recordServerFault(duration, "outage", server);
+      server.startOutage(scheduler.drawBoolean(0.5));
+      context.scheduleUndo(duration, server::endOutage);
+    } else if (choice == 1) {
+      context.recordServerFault(duration, "pause", server);
+      process.pause();
+      context.scheduleUndo(duration, process::resume);
+    } else {
+      networkFaults.isolateServer(server, duration);
     }
   }
 

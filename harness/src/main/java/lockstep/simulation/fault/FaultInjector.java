@@ -28,9 +28,10 @@ public final class FaultInjector {
       Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster, Workload workload) {
     this.scheduler = scheduler;
     context = new FaultContext(scheduler, cluster, workload);
-    diskFaults = new DiskFaults(context);
+
     ProcessFaults processFaults = new ProcessFaults(context, network);
     NetworkFaults networkFaults = new NetworkFaults(context, network);
+    diskFaults = new DiskFaults(context, networkFaults);
     List<Runnable> faults =
         List.of(
             processFaults::crashServer,
@@ -85,6 +86,9 @@ public final class FaultInjector {
       }
     }
     scheduler.runFor(scheduler.getRandom().nextLong(maxInterval));
+    if (scheduler.drawBoolean(0.15)) {
+      diskFaults.rollBackDiskWithoutWitnesses();
+    }
     ClusterProfile profile = context.cluster.getProfile();
     if (profile.nodeCount() > profile.replicaCount() && scheduler.drawBoolean(0.25)) {
       MajorityLoss.runOutage(context);

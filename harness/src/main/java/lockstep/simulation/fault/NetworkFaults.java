@@ -67,6 +67,12 @@ final class NetworkFaults {
     separateHosts(first, second, isOneWay, duration);
   }
 
+  void isolateServer(SimulatedServer server, long duration) {
+    List<Host> others =
+        getServerHosts().stream().filter(host -> !host.equals(server.getHost())).toList();
+    separateHosts(List.of(server.getHost()), others, false, duration);
+  }
+
   /** Cuts a leader off for longer than an election, together with a client that only reads. */
   void isolateLeaderWithReader() {
     long duration = scheduler.drawLogUniform(300 * MILLISECOND, 1200 * MILLISECOND);

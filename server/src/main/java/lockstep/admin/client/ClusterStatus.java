@@ -119,6 +119,31 @@ public record ClusterStatus(
     return nodeStatuses.containsKey(nodeId);
   }
 
+  /** Returns the absent nodes for which the restarted replicas of {@code shard} wait, in order. */
+  public List<Integer> findAwaitedNodeIds(Shard shard) {
+    if (shard.leader() != null) {
+      return List.of();
+    }
+    return nodeStatuses.values().stream()
+        .flatMap(status -> status.replicas().stream())
+        .filter(replica -> replica.shard() == shard.id())
+        .flatMap(replica -> replica.awaitedNodeIds().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the shards of which {@code nodeId} has committed entries that their leaders lack. */
+  public List<Integer> findDivergedShards(int nodeId) {
+    NodeStatus answer = nodeStatuses.get(nodeId);
+    return answer == null
+        ? List.of()
+        : answer.replicas().stream()
+            .filter(replica -> replica.role() == ReplicaRole.DIVERGED)
+            .map(ReplicaStatus::shard)
+            .toList();
+  }
+
   /** Returns the keys that wait for an unreachable shard, in order. */
   public List<ObjectName> findStuckKeys() {
     return nodeStatuses.values().stream()

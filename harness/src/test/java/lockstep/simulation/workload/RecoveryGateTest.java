@@ -1,0 +1,189 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.environment.SimulatedDisk;
+import lockstep.simulation.workload.ScriptedNodes.Client;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts while a voter is absent, with and without a disk that was rolled back in place. */
+class RecoveryGateTest {
+  private static final int WRITE_COUNT = 20;
+
+  /** Why a server misses the writes. */
+  enum Exclusion {
+    OUTAGE,
+    PAUSE,
+    PARTITION
+  }
+
+  private static Runnable excludeServer(
+      ScriptedNodes nodes, SimulatedServer server, Exclusion exclusion) {
+    return switch (exclusion) {
+      case OUTAGE -> {
+        server.startOutage(false);
+        yield server::endOutage;
+      }
+      case PAUSE -> {
+        server.getProcess().pause();
+        yield server.getProcess()::resume;
+      }
+      case PARTITION -> nodes.separate(server.getHost(), nodes.getPeers(server));
+    };
+  }
+
+  /**
+   * Commits writes on a bare majority, stops it, and restarts {@code rolledBack} without them.
+   * Returns the servers that have the writes, which stay stopped.
+   */
+  private static List<SimulatedServer> rollBackWrites(
+      ScriptedNodes nodes, SimulatedServer rolledBack, Exclusion exclusion) {
+    List<SimulatedServer> peers = nodes.getPeers(rolledBack);
+    List<SimulatedServer> holders = peers.subList(0, peers.size() / 2);
+    nodes.scheduler.runFor(SECOND);
+    SimulatedDisk.Image image = rolledBack.getDisk().captureImage();
+    List<Runnable> returnActions =
+        peers.subList(holders.size(), peers.size()).stream()
+            .map(server -> excludeServer(nodes, server, exclusion))
+            .toList();
+    nodes.scheduler.runFor(3 * SECOND);
+    Client writer = nodes.connectClient();
+    for (int count = 0; count < WRITE_COUNT; count++) {
+      nodes.awaitResult(writer.increment(0));
+    }
+    nodes.separate(writer.host, nodes.cluster.getServers());
+    holders.forEach(server -> server.startOutage(true));
+    rolledBack.startOutage(true);
+    rolledBack.getDisk().restoreImage(image, /* isInPlace= */ true);
+    rolledBack.endOutage();
+    returnActions.forEach(Runnable::run);
+    return holders;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, OUTAGE",
+    "3, 1, OUTAGE",
+    "3, 2, OUTAGE",
+    "3, 0, PAUSE",
+    "3, 1, PARTITION",
+    "5, 0, OUTAGE",
+    "5, 3, PAUSE",
+    "5, 4, PARTITION"
+  })
+  void rolledBackReplicaWaitsForTheHoldersOfItsWrites(
+      int nodeCount, int rolledBackNodeId, Exclusion exclusion) {
+    ScriptedNodes nodes = new ScriptedNodes(nodeCount, 1);
+    SimulatedServer rolledBack = nodes.cluster.getServers().get(rolledBackNodeId);
+    List<SimulatedServer> holders = rollBackWrites(nodes, rolledBack, exclusion);
+
+    CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+    nodes.assertUnanswered(read);
+    assertThat(nodes.getReplicaStatus(rolledBack, 0).awaitedNodeIds())
+        .isEqualTo(holders.stream().map(server -> server.getOptions().nodeId()).toList());
+
+    holders.forEach(SimulatedServer::endOutage);
+    assertThat(nodes.awaitResult(read)).isEqualTo(WRITE_COUNT);
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Exclusion.class)
+  void secondRestartDoesNotMakeARolledBackReplicaTrusted(Exclusion exclusion) {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    SimulatedServer rolledBack = nodes.getLeader(0);
+    List<SimulatedServer> holders = rollBackWrites(nodes, rolledBack, exclusion);
+    nodes.scheduler.runFor(10 * SECOND);
+    rolledBack.startOutage(false);
+    rolledBack.endOutage();
+
+    CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+    nodes.assertUnanswered(read);
+    holders.forEach(SimulatedServer::endOutage);
+    assertThat(nodes.awaitResult(read)).isEqualTo(WRITE_COUNT);
+  }
+
+  @Test
+  void holderThatReturnsBrieflyLosesNoWrite() {
+    for (long uptime = 10 * MILLISECOND; uptime < SECOND; uptime += uptime / 3) {
+      ScriptedNodes nodes = new ScriptedNodes(3, 1);
+      SimulatedServer holder = rollBackWrites(nodes, nodes.getLeader(0), Exclusion.OUTAGE).get(0);
+      CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+      holder.endOutage();
+      nodes.scheduler.runFor(uptime);
+      holder.startOutage(false);
+      nodes.scheduler.runFor(10 * SECOND);
+      holder.endOutage();
+      assertThat(nodes.awaitResult(read)).as("after %d ns", uptime).isEqualTo(WRITE_COUNT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningPeerVouchesForRestartsWhileAVoterIsDead(boolean isPowerLoss) {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    Client client = nodes.connectClient();
+    servers.get(2).startOutage(isPowerLoss);
+    for (int count = 1; count <= 6; count++) {
+      nodes.scheduler.runFor(SECOND);
+      servers.get(count % 2).startOutage(isPowerLoss);
+      servers.get(count % 2).endOutage();
+      assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(count);
+    }
+  }
+
+  @Test
+  void runningPeerVouchesForOneOfTwoProcessesThatCrashTogether() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    nodes.scheduler.runFor(SECOND);
+    List<SimulatedServer> crashed = nodes.cluster.getServers().subList(0, 2);
+    crashed.forEach(server -> server.startOutage(false));
+    nodes.scheduler.runFor(5 * SECOND);
+    crashed.get(0).endOutage();
+    assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
+  }
+
+  @Test
+  void replicaJoinsAWorkingMajorityOfFiveWithoutAWitness() {
+    ScriptedNodes nodes = new ScriptedNodes(5, 1);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    nodes.scheduler.runFor(SECOND);
+    servers.subList(0, 2).forEach(server -> server.startOutage(true));
+    nodes.scheduler.runFor(SECOND);
+    servers.get(0).endOutage();
+    nodes.scheduler.runFor(5 * SECOND);
+    servers.get(2).startOutage(true);
+    assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
+  }
+
+  @Test
+  void majorityResumesWithoutTheRestOnceTheRiskIsAccepted() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    Client client = nodes.connectClient();
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    for (int round = 0; round < 30; round++) {
+      assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(2 * round + 1);
+      CompletableFuture<Long> interrupted = client.increment(0);
+      nodes.scheduler.runFor(round * MILLISECOND / 20);
+      servers.forEach(server -> server.startOutage(/* isPowerLoss= */ true));
+      SimulatedServer absent = servers.get(round % servers.size());
+      nodes.getPeers(absent).forEach(SimulatedServer::endOutage);
+      nodes.scheduler.runFor(3 * SECOND);
+      assertThat(servers).noneMatch(server -> server.isLeading(0));
+      nodes.cluster.skipAbsentVoters();
+      assertThat(nodes.awaitResult(interrupted)).isEqualTo(2 * round + 2);
+      absent.endOutage();
+      nodes.awaitHealthy();
+    }
+  }
+}
