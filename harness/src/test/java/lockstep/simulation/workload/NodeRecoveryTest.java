@@ -176,7 +176,7 @@ class NodeRecoveryTest {
   }
 
   @Test
-  void leaderStopsWhenAClientHasSeenAnIndexBeyondItsLog() {
+  void clientThatHasSeenAnIndexBeyondTheLogIsRefused() {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
     List<SimulatedServer> servers = nodes.cluster.getServers();
     nodes.scheduler.runFor(SECOND);
@@ -193,9 +193,10 @@ class NodeRecoveryTest {
     }
     servers.forEach(SimulatedServer::endOutage);
 
-    nodes.assertUnanswered(client.readCount(0));
-    nodes.assertUnanswered(nodes.connectClient().readCount(0));
-    assertThat(servers).noneMatch(server -> server.isLeading(0));
+    CompletableFuture<Long> read = client.readCount(0);
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThat(read).isCompletedExceptionally();
+    assertThat(servers).anyMatch(server -> server.isLeading(0));
   }
 
   @Test
