@@ -80,8 +80,8 @@ record NodeView(
         status.replicas().stream()
             .filter(
                 replica ->
-                    replica.role() == ReplicaRole.RECOVERING
-                            || replica.role() == ReplicaRole.DIVERGED
+                    (replica.role() == ReplicaRole.RECOVERING
+                            || replica.role() == ReplicaRole.DIVERGED)
                         ? findLiveLeader(status.routes().get(replica.shard())) != null
                         : replica.statistics() == null && replica.role() != ReplicaRole.LEARNER)
             .count();
