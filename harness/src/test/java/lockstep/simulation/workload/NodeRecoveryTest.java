@@ -240,7 +240,7 @@ class NodeRecoveryTest {
       servers.forEach(server -> server.startOutage(/* isPowerLoss= */ true));
       SimulatedServer absent = servers.get(round % servers.size());
       nodes.getPeers(absent).forEach(SimulatedServer::endOutage);
-      nodes.scheduler.runFor(round * 100 * MILLISECOND);
+      nodes.scheduler.runFor(round * 100L * MILLISECOND);
       absent.endOutage();
       assertThat(nodes.awaitResult(interrupted)).isEqualTo(2 * round + 2);
       nodes.awaitHealthy();
