@@ -43,7 +43,7 @@ be to keep the decoded form of hot values on the leader.
 - A record without its class cannot extend `APersistentMap`, because `(= {:x 1} record)` would be true.
   It gets a generated subclass with the record's name, so `class` and `pr-str` agree with the client.
   Its `hashCode` first came from `AbstractMap` and differed; a differential test found that.
-- A sorted collection is rebuilt with a comparator that answers "greater" until construction ends. A
+- A sorted collection is rebuilt from its stored order, without comparisons. A
   `swap!` on another part of the value therefore never loads the comparator's code.
 - `Pattern.flags()` includes embedded flags, so recompiling `a(?i)b` with them changes its meaning.
 - Checking each count against the remaining input does not bound memory: 512 nested vectors can each

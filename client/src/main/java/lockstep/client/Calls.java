@@ -4,6 +4,7 @@ import clojure.lang.Tuple;
 import clojure.lang.Var;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.function.CallEncoder;
@@ -72,6 +73,17 @@ final class Calls {
     return parts.oldValue() == null
         ? value
         : Tuple.create(runtime.decodeValue(parts.oldValue()), value);
+  }
+
+  /** Calls {@code action} with the dynamic bindings that an earlier caller had. */
+  static <T> T callWithBindings(Object bindingFrame, Supplier<T> action) {
+    Object currentFrame = Var.getThreadBindingFrame();
+    Var.resetThreadBindingFrame(bindingFrame);
+    try {
+      return action.get();
+    } finally {
+      Var.resetThreadBindingFrame(currentFrame);
+    }
   }
 
   /** Names a write to {@code target}, or a transaction if it is null, in an error message. */

@@ -19,6 +19,7 @@ import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.SharedEventLoops;
 import lockstep.function.CapturedCall;
+import lockstep.function.ClassRequests;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
@@ -238,6 +239,8 @@ public final class LockstepClient implements Store, Closeable {
     }
     CapturedCall captured = Calls.encode(procedure, target, arguments, isBlocking);
     List<Var> settableVars = captured.settableVars();
+    ClassRequests.Inclusion includedClasses = captured.requestedClasses();
+    Object bindingFrame = Var.getThreadBindingFrame();
     Calls.requireOneCluster(this, captured);
     // Further handles in the call are more likely to be stored than used.
     Operation operation =
@@ -252,7 +255,12 @@ public final class LockstepClient implements Store, Closeable {
             case RESET, RESET_METADATA -> arguments[0];
             default -> returned;
           };
-        });
+        },
+        result ->
+            Calls.ENCODER.acceptClassRequest(includedClasses, result)
+                ? Calls.callWithBindings(
+                    bindingFrame, () -> submit(procedure, target, arguments, isBlocking))
+                : null);
   }
 
   private final class Resolver implements HandleResolver {

@@ -17,6 +17,7 @@ import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.function.CapturedCall;
+import lockstep.function.ClassRequests;
 import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
@@ -68,13 +69,8 @@ final class TransactionRequest implements ResultHandler {
       for (int index = 0; index < deliveries.size(); index++) {
         arguments[Procedure.FIRST_DELIVERY_INDEX + index] = deliveries.get(index).getValue();
       }
-      Object currentFrame = Var.getThreadBindingFrame();
-      Var.resetThreadBindingFrame(bindingFrame);
-      try {
-        return Calls.encode(Procedure.DOSYNC, null, arguments, isBlocking);
-      } finally {
-        Var.resetThreadBindingFrame(currentFrame);
-      }
+      return Calls.callWithBindings(
+          bindingFrame, () -> Calls.encode(Procedure.DOSYNC, null, arguments, isBlocking));
     }
   }
 
@@ -91,6 +87,7 @@ final class TransactionRequest implements ResultHandler {
   private @Nullable CapturedCall captured;
 
   private List<Var> settableVars = List.of();
+  private ClassRequests.@Nullable Inclusion includedClasses;
 
   private TransactionRequest(
       LockstepClient client,
@@ -233,6 +230,7 @@ final class TransactionRequest implements ResultHandler {
       CapturedCall call = captured != null ? captured : body.encode(deliveries);
       Calls.requireOneCluster(client, call);
       settableVars = call.settableVars();
+      includedClasses = call.requestedClasses();
       runtime.submitInterruptibly(createOperation(call), call.bundle(), pending, this);
     } catch (Throwable e) {
       releaseDeliveries(List.of());
@@ -304,8 +302,14 @@ final class TransactionRequest implements ResultHandler {
     }
   }
 
-  /** Returns null unless {@code result} lists unmatched values that can all be claimed. */
+  /**
+   * Returns null unless {@code result} requests a class, or lists unmatched values that can all be
+   * claimed.
+   */
   private @Nullable TransactionRequest createResubmission(Result result) {
+    if (Calls.ENCODER.acceptClassRequest(Objects.requireNonNull(includedClasses), result)) {
+      return new TransactionRequest(client, body, prediction, deliveries, submissionNumber);
+    }
     if (result instanceof Result.Failed failure
         && failure.kind() == FailureKind.DELIVERY_REVOKED
         && failure.exception() != null

@@ -65,11 +65,15 @@ final class ApplicationClasses {
   }
 
   /**
-   * Returns the class to ship with an instance of the record or enum {@code type}, or null if a
-   * server treats the instance correctly without it.
+   * Returns the class to ship with an instance of the record, enum or array {@code type}, or null
+   * if a server treats the instance correctly without it.
    */
   static @Nullable Class<?> findClassWithBehavior(Class<?> type) {
-    if (!HAS_BEHAVIOR.get(type)) {
+    boolean isArray = type.isArray();
+    while (type.isArray()) {
+      type = type.getComponentType();
+    }
+    if (isArray ? BuiltIns.isBuiltInClass(type) || type.isHidden() : !HAS_BEHAVIOR.get(type)) {
       return null;
     }
     Class<?> latest =

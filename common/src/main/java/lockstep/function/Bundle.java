@@ -54,6 +54,10 @@ public record Bundle(
   @Tag(3)
   public record CollectionDefinition(byte[] value) implements Definition {}
 
+  /** Answers a request for the class {@code name}, which the bundle has if the client has it. */
+  @Tag(4)
+  public record RequestedClassDefinition(String name) implements Definition {}
+
   /** Returns the size of the {@link CollectionDefinition}s. */
   int countCollectionBytes() {
     return definitions.stream()

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
@@ -45,6 +46,7 @@ final class BundleBuilder implements Reachability.Listener {
   private static final Field MULTIMETHOD_NAME = Reflection.getField(MultiFn.class, "name");
 
   private final CodeResolver codeResolver;
+  private final Function<String, @Nullable Class<?>> shippableClassFinder;
   private final WorkQueue queue = new WorkQueue();
   private final Reachability reachability = new Reachability(queue, this);
   private final IdentityHashMap<Object, Integer> definitionIndexes = new IdentityHashMap<>();
@@ -61,7 +63,9 @@ final class BundleBuilder implements Reachability.Listener {
   private @Nullable List<Class<?>> recordClasses;
   private long dataBytes;
 
-  BundleBuilder(CodeResolver codeResolver) {
+  BundleBuilder(
+      CodeResolver codeResolver, Function<String, @Nullable Class<?>> shippableClassFinder) {
+    this.shippableClassFinder = shippableClassFinder;
     this.codeResolver = codeResolver;
   }
 
@@ -139,6 +143,14 @@ final class BundleBuilder implements Reachability.Listener {
       return new Bundle.ClassDefinition(reachability.reachClass(type).name);
     } else if (definition instanceof Var var) {
       return captureVar(var);
+    } else if (definition instanceof RequestedClass requested) {
+      // Defining or redefining a record changes this list, and so invalidates the bundle.
+      var unused = listRecordClasses();
+      Class<?> type = shippableClassFinder.apply(requested.name());
+      if (type != null && !BuiltIns.isBuiltInClass(type)) {
+        addDefinition(type);
+      }
+      return new Bundle.RequestedClassDefinition(requested.name());
     } else if (definition instanceof CapturedCollection captured) {
       return new Bundle.CollectionDefinition(
           encodeData(writer -> writer.writeValue(captured.collection())));

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.Limits;
+import lockstep.protocol.Result;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
 import lockstep.value.Reflection;
@@ -62,6 +63,7 @@ public final class CallEncoder {
   private final Map<List<Object>, CapturedBundle> bundles = new ConcurrentHashMap<>();
 
   private final PromotionPolicy promotionPolicy = new PromotionPolicy();
+  private final ClassRequests classRequests = new ClassRequests();
   private long cachedBundleBytes;
   private volatile @Nullable ExtensionTables extensionTables;
 
@@ -171,6 +173,28 @@ public final class CallEncoder {
     }
   }
 
+  /**
+   * Returns whether a call with {@code includedClasses} failed with {@code result} only because it
+   * lacked the class of a stored value. It had no effect, and its next encoding includes that
+   * class.
+   */
+  public boolean acceptClassRequest(ClassRequests.Inclusion includedClasses, Result result) {
+    return classRequests.acceptRequest(includedClasses, result);
+  }
+
+  /** Returns the application class {@code name}, or null if it is absent or cannot be shipped. */
+  private @Nullable Class<?> findShippableClass(String name) {
+    Class<?> type = ApplicationClasses.findClass(name);
+    try {
+      if (type != null) {
+        encodeNestedFunction(type);
+      }
+      return type;
+    } catch (RuntimeException refusal) {
+      return null;
+    }
+  }
+
   /** Encodes a function that runs within another call, and so with that call's extensions. */
   CapturedCall encodeNestedFunction(Object function) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
@@ -198,7 +222,8 @@ public final class CallEncoder {
   private CapturedBundle getBundle(List<Object> roots) {
     CapturedBundle bundle = bundles.get(roots);
     if (bundle == null || !bundle.isCurrent()) {
-      bundle = new BundleBuilder(codeResolver).buildBundle(roots, verifier);
+      bundle =
+          new BundleBuilder(codeResolver, this::findShippableClass).buildBundle(roots, verifier);
       cacheBundle(List.copyOf(roots), bundle);
     }
     return bundle;
@@ -239,6 +264,10 @@ public final class CallEncoder {
 
     CapturedCall finishCall(boolean includesExtensions) {
       promotesCollections = false;
+      ClassRequests.Inclusion inclusion = classRequests.getInclusion(roots);
+      if (includesExtensions && !inclusion.classes.isEmpty()) {
+        inclusion.classes.forEach(this::getDefinitionIndex);
+      }
       CapturedBundle bundle = writeBindings(includesExtensions);
       if (bundle != null) {
         handles.addAll(bundle.handles());
@@ -251,7 +280,8 @@ public final class CallEncoder {
           unlistedHandles,
           store != null || bundle == null ? store : bundle.store(),
           capturedValues,
-          settableVars);
+          settableVars,
+          inclusion);
     }
 
     /** A transaction's delivered values are usually locals of its body too. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param store the first client that the call captures or reaches through Vars
  * @param capturedValues the non-null locals that the closures in the payload capture
  * @param settableVars as in {@link DecodedCall}
+ * @param requestedClasses see {@link CallEncoder#acceptClassRequest}
  */
 public record CapturedCall(
     Call call,
@@ -25,4 +26,5 @@ public record CapturedCall(
     List<Handle> unlistedHandles,
     @Nullable StoreMarker store,
     List<Object> capturedValues,
-    List<Var> settableVars) {}
+    List<Var> settableVars,
+    ClassRequests.Inclusion requestedClasses) {}

@@ -45,7 +45,9 @@ final class ClientCodeResolver implements CodeResolver {
 
   @Override
   public Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver) {
-    return StoredComparator.CODEC.decode(encoded).load(new Policy(handleResolver), handleResolver);
+    return StoredComparator.CODEC
+        .decode(encoded)
+        .load(new Policy(handleResolver), handleResolver, this);
   }
 
   private final class Policy implements LinkPolicy {

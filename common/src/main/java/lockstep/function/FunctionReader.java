@@ -106,6 +106,10 @@ final class FunctionReader extends ValueReader {
     };
   }
 
+  /** A call or a bundle already has the classes that its client could ship with its values. */
+  @Override
+  protected void requestClass(String name) {}
+
   @Override
   protected void onMutableValue(Object value) {
     if (isBundleData) {

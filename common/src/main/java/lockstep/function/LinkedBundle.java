@@ -51,8 +51,19 @@ public final class LinkedBundle {
   /**
    * Returns whether {@link #getValueCodec} can decode a value to an instance of a shipped class.
    */
-  public boolean hasRecordClasses() {
+  boolean hasRecordClasses() {
     return hasRecordClasses;
+  }
+
+  /**
+   * Returns {@code value}, which has the classes of {@code source}, as this bundle's code must see
+   * it. Each bundle has its own copy of a record or enum class.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public @Nullable Object convertValue(@Nullable Object value, ValueCodec source) {
+    return hasRecordClasses && source != valueCodec
+        ? valueCodec.convertValue(value, source)
+        : value;
   }
 
   /** Returns the size of the captured collections that are in this bundle and not in its calls. */

@@ -10,14 +10,17 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
+import lockstep.value.MissingClassError;
 import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueOutput;
@@ -47,6 +50,7 @@ final class LinkedCode implements CodeResolver {
   private final Map<String, Class<?>> classes = new HashMap<>();
   private final Map<FieldName, byte[]> pendingConstants = new LinkedHashMap<>();
   private final Map<Keyword, Var> builtInVars = new ConcurrentHashMap<>();
+  private final Set<String> requestedClassNames = new HashSet<>();
   private int linkDepth;
 
   LinkedCode(
@@ -64,6 +68,11 @@ final class LinkedCode implements CodeResolver {
     objects = new Object[definitions.size()];
     instantiators = new Instantiator[definitions.size()];
     bundle.classes().forEach(shipped -> classes.put(shipped.name(), loadClass(shipped, loader)));
+    for (Bundle.Definition definition : definitions) {
+      if (definition instanceof Bundle.RequestedClassDefinition requested) {
+        requestedClassNames.add(requested.name());
+      }
+    }
     for (Bundle.Constant constant : bundle.constants()) {
       pendingConstants.put(
           new FieldName(constant.className(), constant.fieldName()), constant.value());
@@ -152,6 +161,8 @@ final class LinkedCode implements CodeResolver {
       return createVar(var.name()).setDynamic(var.isDynamic());
     } else if (definition instanceof Bundle.CollectionDefinition collection) {
       return decodeData(collection.value());
+    } else if (definition instanceof Bundle.RequestedClassDefinition) {
+      return definition;
     }
     return decodeData(((Bundle.ObjectDefinition) definition).value());
   }
@@ -204,6 +215,13 @@ final class LinkedCode implements CodeResolver {
   }
 
   @Override
+  public void requestClass(String name) {
+    if (!requestedClassNames.contains(name) && !classes.containsKey(name)) {
+      throw new MissingClassError(name, "decoding a stored value");
+    }
+  }
+
+  @Override
   public @Nullable Object findEnumConstant(String typeName, String name) {
     FieldName fieldName = new FieldName(typeName, name);
     if (!pendingConstants.isEmpty()) {
@@ -225,7 +243,7 @@ final class LinkedCode implements CodeResolver {
 
   @Override
   public Comparator<?> decodeComparator(byte[] encoded, HandleResolver resolver) {
-    return StoredComparator.CODEC.decode(encoded).load(policy, resolver);
+    return StoredComparator.CODEC.decode(encoded).load(policy, resolver, this);
   }
 
   byte[] encodeCall(@Nullable Object[] values) {

@@ -44,7 +44,17 @@ public final class ObjectName implements Comparable<ObjectName> {
         (int) ((tagEnd > tagStart ? computeHash(bytes, tagStart, tagEnd) : hash) >>> Integer.SIZE);
   }
 
+  /** Refuses a {@code name} with an unpaired surrogate, which has no UTF-8 form. */
   public static ObjectName of(String name) {
+    for (int index = 0; index < name.length(); ) {
+      int codePoint = name.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException(
+            "an object name has the unpaired surrogate U+%04X at index %d; truncate names only between code points"
+                .formatted(codePoint, index));
+      }
+      index += Character.charCount(codePoint);
+    }
     return new ObjectName(name.getBytes(UTF_8));
   }
 

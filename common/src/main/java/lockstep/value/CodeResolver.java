@@ -10,6 +10,14 @@ public interface CodeResolver {
    */
   @Nullable Class<?> findClass(String name);
 
+  /**
+   * Is called before a stored value of the absent class {@code name} is decoded as a substitute
+   * that does not behave as that class does.
+   *
+   * @throws MissingClassError if the class may still be supplied
+   */
+  default void requestClass(String name) {}
+
   /** Returns a constant of the application enum {@code typeName}, or null if it is absent. */
   default @Nullable Object findEnumConstant(String typeName, String name) {
     return JavaValues.findEnum(findClass(typeName), name);

@@ -13,19 +13,9 @@ final class DecodedComparator implements Comparator<Object> {
   private final Supplier<Comparator<?>> loader;
   private volatile @Nullable Comparator<Object> delegate;
 
-  /** While true, each new element compares as the largest. */
-  private volatile boolean isAppending = true;
-
   DecodedComparator(byte @Nullable [] storedForm, Supplier<Comparator<?>> loader) {
     this.storedForm = storedForm;
     this.loader = loader;
-  }
-
-  /** Ends the construction of a collection whose {@code comparator} may be of this class. */
-  static void finishAppending(@Nullable Comparator<?> comparator) {
-    if (comparator instanceof DecodedComparator decoded) {
-      decoded.isAppending = false;
-    }
   }
 
   byte @Nullable [] getStoredForm() {
@@ -44,6 +34,6 @@ final class DecodedComparator implements Comparator<Object> {
 
   @Override
   public int compare(Object first, Object second) {
-    return isAppending ? 1 : getDelegate().compare(first, second);
+    return getDelegate().compare(first, second);
   }
 }

@@ -5,162 +5,180 @@ import clojure.lang.ExceptionInfo;
 import clojure.lang.IExceptionInfo;
 import clojure.lang.IPersistentMap;
 import clojure.lang.PersistentArrayMap;
-import clojure.lang.Tuple;
-import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes an exception as the names of its class and superclasses, its message, its data and its
- * cause. It decodes as the first of those classes that can be constructed with that message.
+ * Encodes an exception with its class, message, data, fields, cause, suppressed exceptions and
+ * stack trace. A process that lacks the class decodes it as the nearest superclass that it has.
  */
 final class Exceptions {
   private static final int MAX_CLASS_COUNT = 32;
+  private static final String DATA_FIELD = "data";
 
-  /** Attached, as a suppressed exception, to an exception that was decoded as a superclass. */
-  private static final class OriginalClass extends Exception {
-    private static final long serialVersionUID = 1;
-
-    private final transient List<String> classNames;
-
-    OriginalClass(List<String> classNames) {
-      super("thrown as " + classNames.get(0), null, false, false);
-      this.classNames = classNames;
-    }
-  }
-
+  /**
+   * What an exception holds besides other exceptions and frames.
+   *
+   * @param classNames its class and superclasses
+   * @param fields see {@link ExceptionFields}; without the data of an {@link ExceptionInfo}
+   */
   private record Content(
-      @Nullable String message, @Nullable Object data, @Nullable Throwable cause) {}
+      List<String> classNames,
+      @Nullable String message,
+      @Nullable Object data,
+      Map<String, @Nullable Object> fields) {}
+
+  /** The content of each exception that was decoded as a superclass, which re-encodes unchanged. */
+  private static final Map<Throwable, Content> ORIGINALS =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private Exceptions() {}
 
   static void writeException(ValueWriter writer, Throwable exception) {
-    writeException(writer, exception, exception.getMessage(), getData(exception));
-    writer.writeValue(exception.getCause());
-  }
-
-  /** Writes all but the cause, which the caller writes next. */
-  static void writeException(
-      ValueWriter writer, Throwable exception, @Nullable String message, @Nullable Object data) {
-    List<String> classNames = getClassNames(exception);
-    writer.output.writeHeader(Tags.EXCEPTION, classNames.size());
-    writer.writeElements(classNames);
-    writer.writeValue(message);
-    writer.writeValue(data);
-  }
-
-  private static @Nullable Object getData(Throwable exception) {
-    if (exception instanceof ArityException arity) {
-      return Tuple.create(arity.actual, arity.name);
-    }
-    return exception instanceof IExceptionInfo info ? info.getData() : null;
-  }
-
-  private static List<String> getClassNames(Throwable exception) {
-    for (Throwable suppressed : exception.getSuppressed()) {
-      if (suppressed instanceof OriginalClass original) {
-        return original.classNames;
+    Content content = ORIGINALS.get(exception);
+    content = content != null ? content : getContent(exception);
+    writer.output.writeByte(Tags.EXCEPTION);
+    writer.writeList(content.classNames());
+    writer.writeExceptionPart(content.message());
+    writer.writeExceptionPart(content.data());
+    writer.output.writeVarLong(content.fields().size());
+    for (Map.Entry<String, @Nullable Object> field : content.fields().entrySet()) {
+      writer.output.writeString(field.getKey());
+      try {
+        writer.writeExceptionPart(field.getValue());
+      } catch (UnencodableValueException e) {
+        throw e.prependPath("field " + field.getKey() + " of " + content.classNames().get(0));
       }
     }
-    List<String> names = new ArrayList<>();
-    for (Class<?> type = exception.getClass();
-        type != Object.class && names.size() < MAX_CLASS_COUNT;
-        type = type.getSuperclass()) {
-      names.add(type.getName());
+    writer.writeNestedException(exception.getCause());
+    Throwable[] suppressed = exception.getSuppressed();
+    writer.output.writeVarLong(suppressed.length);
+    for (Throwable other : suppressed) {
+      writer.writeNestedException(other);
     }
-    return names;
+    writer.writeStackTrace(exception.getStackTrace());
+  }
+
+  private static Content getContent(Throwable exception) {
+    List<String> classNames = new ArrayList<>();
+    for (Class<?> type = exception.getClass();
+        type != Object.class && classNames.size() < MAX_CLASS_COUNT;
+        type = type.getSuperclass()) {
+      classNames.add(type.getName());
+    }
+    Map<String, @Nullable Object> fields =
+        ExceptionFields.of(exception.getClass()).getValues(exception);
+    if (exception instanceof ExceptionInfo) {
+      fields.remove(DATA_FIELD);
+    }
+    Object data = exception instanceof IExceptionInfo info ? info.getData() : null;
+    return new Content(classNames, exception.getMessage(), data, fields);
   }
 
   static Throwable readException(ValueReader reader) {
-    List<String> classNames = new ArrayList<>();
-    for (Object name : reader.readElements()) {
-      classNames.add(ValueReader.requireType(name, String.class));
+    Content content = readContent(reader);
+    for (int remaining = reader.readCount(1); remaining > 0; remaining--) {
+      content.fields().put(reader.readString(), reader.readValue());
     }
+    Throwable exception = createException(reader, content, reader.readOptional(Throwable.class));
+    for (Object other : reader.readElements()) {
+      if (other != null) {
+        exception.addSuppressed(ValueReader.requireType(other, Throwable.class));
+      }
+    }
+    exception.setStackTrace(StackTraces.readStackTrace(reader));
+    return exception;
+  }
+
+  /** Reads {@link Tags#FRAMELESS_EXCEPTION}. */
+  static Throwable readFramelessException(ValueReader reader) {
+    Content content = readContent(reader);
+    if (content.classNames().get(0).equals(ArityException.class.getName())
+        && content.data() instanceof List<?> data
+        && data.size() == 2) {
+      content.fields().put("actual", data.get(0));
+      content.fields().put("name", data.get(1));
+    }
+    Throwable exception = createException(reader, content, reader.readOptional(Throwable.class));
+    exception.setStackTrace(new StackTraceElement[0]);
+    return exception;
+  }
+
+  private static Content readContent(ValueReader reader) {
+    List<String> classNames = reader.readList(String.class);
     if (classNames.isEmpty() || classNames.size() > MAX_CLASS_COUNT) {
       throw new MalformedDataException("an exception has " + classNames.size() + " class names");
     }
-    Content content =
-        new Content(
-            readOptional(reader, String.class),
-            reader.readValue(),
-            readOptional(reader, Throwable.class));
+    return new Content(
+        classNames, reader.readOptional(String.class), reader.readValue(), new LinkedHashMap<>());
+  }
+
+  private static Throwable createException(
+      ValueReader reader, Content content, @Nullable Throwable cause) {
     Throwable exception = null;
-    for (int index = 0; index < classNames.size() && exception == null; index++) {
-      exception = createException(findExceptionClass(reader, classNames.get(index)), content);
+    for (int index = 0; index < content.classNames().size() && exception == null; index++) {
+      String className = content.classNames().get(index);
+      Class<?> type = reader.findClass(className);
+      if (type == null) {
+        reader.requestClass(className);
+      } else if (Throwable.class.isAssignableFrom(type)
+          && !Modifier.isAbstract(type.getModifiers())) {
+        exception = createInstance(type, content, cause);
+      }
     }
     if (exception == null) {
       exception =
           content.data() instanceof IPersistentMap data
-              ? new ExceptionInfo(content.message(), data, content.cause())
-              : new RuntimeException(content.message(), content.cause());
+              ? new ExceptionInfo(content.message(), data, cause)
+              : new RuntimeException(content.message(), cause);
     }
-    if (!exception.getClass().getName().equals(classNames.get(0))) {
-      exception.addSuppressed(new OriginalClass(classNames));
+    if (!exception.getClass().getName().equals(content.classNames().get(0))) {
+      ORIGINALS.put(exception, content);
     }
-    // Drops the frames of the reflective constructor call, which a REPL would report as the source.
-    return exception.fillInStackTrace();
+    return exception;
   }
 
-  private static <T> @Nullable T readOptional(ValueReader reader, Class<T> type) {
-    Object value = reader.readValue();
-    return value == null ? null : ValueReader.requireType(value, type);
-  }
-
-  private static @Nullable Class<?> findExceptionClass(ValueReader reader, String name) {
-    if (!name.startsWith("java.") && !name.startsWith("clojure.lang.")) {
-      return reader.codeResolver.findClass(name);
+  /** Returns null if an instance of {@code type} cannot have this message, data and cause. */
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Throwable createInstance(
+      Class<?> type, Content content, @Nullable Throwable cause) {
+    if (content.data() instanceof IPersistentMap && !IExceptionInfo.class.isAssignableFrom(type)) {
+      return null;
+    }
+    ExceptionFields layout = ExceptionFields.of(type);
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>(content.fields());
+    if (layout.hasField(DATA_FIELD) && IExceptionInfo.class.isAssignableFrom(type)) {
+      fields.putIfAbsent(
+          DATA_FIELD,
+          content.data() instanceof IPersistentMap data ? data : PersistentArrayMap.EMPTY);
     }
     try {
-      return Class.forName(name, false, ExceptionInfo.class.getClassLoader());
-    } catch (ClassNotFoundException | LinkageError e) {
-      return null;
-    }
-  }
-
-  private static @Nullable Throwable createException(@Nullable Class<?> type, Content content) {
-    if (type == null || !Throwable.class.isAssignableFrom(type)) {
-      return null;
-    }
-    if (type == ArityException.class
-        && content.data() instanceof List<?> data
-        && data.size() == 2
-        && data.get(0) instanceof Integer actual
-        && data.get(1) instanceof String name) {
-      return new ArityException(actual, name, content.cause());
-    }
-    if (IExceptionInfo.class.isAssignableFrom(type)) {
-      Object data = content.data() == null ? PersistentArrayMap.EMPTY : content.data();
-      return constructException(
-          type, content, List.of(IPersistentMap.class, Throwable.class), data, content.cause());
-    } else if (content.data() instanceof IPersistentMap) {
-      return null;
-    }
-    Throwable exception =
-        constructException(type, content, List.of(Throwable.class), content.cause());
-    return exception != null ? exception : constructException(type, content, List.of());
-  }
-
-  /** Calls the constructor that takes the message, then {@code arguments}; null if that fails. */
-  private static @Nullable Throwable constructException(
-      Class<?> type, Content content, List<Class<?>> argumentTypes, @Nullable Object... arguments) {
-    List<Class<?>> allTypes = new ArrayList<>(argumentTypes);
-    allTypes.add(0, String.class);
-    @Nullable Object[] allArguments = new Object[arguments.length + 1];
-    allArguments[0] = content.message();
-    System.arraycopy(arguments, 0, allArguments, 1, arguments.length);
-    try {
-      Constructor<?> constructor = type.getDeclaredConstructor(allTypes.toArray(Class<?>[]::new));
-      if (!constructor.trySetAccessible() && !constructor.canAccess(null)) {
-        return null;
+      Throwable exception = layout.createException(content.message(), fields);
+      if (cause != null && exception.getCause() == null) {
+        exception.initCause(cause);
       }
-      Throwable exception = (Throwable) constructor.newInstance(allArguments);
-      if (content.cause() != null && exception.getCause() == null) {
-        exception.initCause(content.cause());
+      boolean hasData =
+          !(content.data() instanceof IPersistentMap)
+              || ((IExceptionInfo) exception).getData() != null;
+      return hasData
+              && Objects.equals(exception.getMessage(), content.message())
+              && (cause == null || exception.getCause() != null)
+          ? exception
+          : null;
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
       }
-      return Objects.equals(exception.getMessage(), content.message()) ? exception : null;
+      return null;
     } catch (ReflectiveOperationException | RuntimeException e) {
       return null;
     }

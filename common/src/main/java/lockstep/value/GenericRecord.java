@@ -24,14 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A record whose class this process does not have. It behaves, hashes and re-encodes as that record
- * does. {@link GenericRecordClasses} gives it a subclass with the record's name.
+ * does, and throws {@link MissingClassError} where only the class knows the result. {@link
+ * GenericRecordClasses} gives it a subclass with the record's name and interfaces.
  */
 @SuppressWarnings({"rawtypes", "unchecked"})
 public abstract class GenericRecord extends AbstractMap<Object, Object>
     implements IRecord, IPersistentMap, IObj, IHashEq, Cloneable {
-  record Descriptor(String name, boolean overridesToString) {}
-
-  private Descriptor descriptor = new Descriptor("", false);
+  private RecordDescriptor descriptor = new RecordDescriptor("", 0, List.of(), List.of());
   private IPersistentMap fields = PersistentArrayMap.EMPTY;
   private @Nullable IPersistentMap extensions;
   private @Nullable IPersistentMap metadata;
@@ -40,7 +39,7 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   /** Returns a record of the same class with the given content. */
   final GenericRecord createCopy(
-      Descriptor newDescriptor,
+      RecordDescriptor newDescriptor,
       IPersistentMap newFields,
       @Nullable IPersistentMap newExtensions,
       @Nullable IPersistentMap newMetadata) {
@@ -56,8 +55,13 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
     }
   }
 
-  final Descriptor getDescriptor() {
+  final RecordDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  /** The generated methods call this too. */
+  protected final Error createMissingClassError(String operation) {
+    return new MissingClassError(descriptor.name(), operation);
   }
 
   final IPersistentMap getFields() {
@@ -85,10 +89,19 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   @Override
   public IPersistentMap assoc(Object key, Object value) {
+    boolean isTyped =
+        descriptor.typedKeys().contains(key) || descriptor.hasFlag(RecordDescriptor.JAVA_RECORD);
+    if (isTyped && !isSameClass(fields.valAt(key), value)) {
+      throw createMissingClassError("converting a value to the type of the field " + key);
+    }
     return fields.containsKey(key)
         ? createCopy(descriptor, fields.assoc(key, value), extensions, metadata)
         : createCopy(
             descriptor, fields, (IPersistentMap) RT.assoc(extensions, key, value), metadata);
+  }
+
+  private static boolean isSameClass(@Nullable Object first, @Nullable Object second) {
+    return first != null && second != null && first.getClass() == second.getClass();
   }
 
   @Override
@@ -214,11 +227,8 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   @Override
   public String toString() {
-    if (descriptor.overridesToString()) {
-      throw new UnsupportedOperationException(
-          "the record "
-              + descriptor.name()
-              + " overrides toString, and its class is absent here; refer to the class in the function, for example with instance?");
+    if (descriptor.hasFlag(RecordDescriptor.OVERRIDES_TO_STRING)) {
+      throw createMissingClassError("calling toString");
     }
     return descriptor.name() + "@" + Integer.toHexString(hashCode());
   }

@@ -4,29 +4,50 @@ import clojure.asm.ClassWriter;
 import clojure.asm.MethodVisitor;
 import clojure.asm.Opcodes;
 import clojure.asm.Type;
-import clojure.lang.IPersistentMap;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Defines an empty subclass of {@link GenericRecord} per type name, so that {@code class}, printing
- * and protocol dispatch see the record's own name.
+ * Defines a subclass of {@link GenericRecord} per record type, so that {@code class}, {@code
+ * instance?}, printing and protocol dispatch see the record's own name and interfaces. The methods
+ * of those interfaces throw {@link MissingClassError}.
  */
 final class GenericRecordClasses {
-  /** Records with further names share {@link UnnamedRecord}, which bounds the class metadata. */
-  private static final int MAX_CLASS_COUNT = 4096;
+  /** Further types get a class that is not cached, and is unloaded with its instances. */
+  private static final int MAX_CACHED_CLASS_COUNT = 4096;
+
+  private static final String FALLBACK_NAME = "lockstep.UnnamedRecord";
+  private static final String SUPER_NAME = Type.getInternalName(GenericRecord.class);
 
   private static final Pattern DEFINABLE_NAME =
       Pattern.compile(
-          "(?!java\\.|clojure\\.lang\\.|lockstep\\.value\\.)[\\w$]{1,200}+(\\.[\\w$]{1,200}+){0,20}+");
+          "(?!java\\.|clojure\\.lang\\.|lockstep\\.value\\.GenericRecord$)[^.;\\[/]{1,200}+(\\.[^.;\\[/]{1,200}+){0,20}+");
 
-  private static final class UnnamedRecord extends GenericRecord {}
+  private record ClassKey(String name, List<Class<?>> interfaces) {}
 
   private static final class RecordLoader extends ClassLoader {
-    RecordLoader() {
-      super(GenericRecord.class.getClassLoader());
+    private final List<Class<?>> interfaces;
+
+    RecordLoader(Class<?> owner, List<Class<?>> interfaces) {
+      super(owner.getClassLoader());
+      this.interfaces = interfaces;
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+      for (Class<?> type : interfaces) {
+        if (type.getName().equals(name)) {
+          return type;
+        }
+      }
+      return super.loadClass(name, resolve);
     }
 
     Class<?> defineRecord(String name, byte[] bytes) {
@@ -34,42 +55,109 @@ final class GenericRecordClasses {
     }
   }
 
-  private static final GenericRecord UNNAMED = new UnnamedRecord();
-  private static final Map<String, GenericRecord> PROTOTYPES = new ConcurrentHashMap<>();
+  /** A prototype is cached in one of its application interfaces, so that both unload together. */
+  private static final ClassValue<Map<ClassKey, GenericRecord>> PROTOTYPES =
+      new ClassValue<>() {
+        @Override
+        protected Map<ClassKey, GenericRecord> computeValue(Class<?> owner) {
+          return new ConcurrentHashMap<>();
+        }
+      };
 
   private GenericRecordClasses() {}
 
-  static GenericRecord createRecord(
-      GenericRecord.Descriptor descriptor,
-      IPersistentMap fields,
-      @Nullable IPersistentMap extensions) {
-    String typeName = descriptor.name();
-    GenericRecord prototype = PROTOTYPES.get(typeName);
-    if (prototype == null) {
-      prototype =
-          PROTOTYPES.size() < MAX_CLASS_COUNT && DEFINABLE_NAME.matcher(typeName).matches()
-              ? PROTOTYPES.computeIfAbsent(typeName, GenericRecordClasses::createPrototype)
-              : UNNAMED;
+  /** Returns an empty record whose class has the interfaces that {@code reader} can resolve. */
+  static GenericRecord getPrototype(RecordDescriptor descriptor, ValueReader reader) {
+    Class<?> owner = GenericRecord.class;
+    List<Class<?>> interfaces = new ArrayList<>();
+    for (String name : descriptor.interfaceNames()) {
+      Class<?> type = reader.findClass(name);
+      if (type != null && canImplement(type) && !interfaces.contains(type)) {
+        interfaces.add(type);
+        owner = JavaValues.isBuiltInName(name) ? owner : type;
+      }
     }
-    return prototype.createCopy(descriptor, fields, extensions, null);
+    ClassKey key = new ClassKey(descriptor.name(), interfaces);
+    Map<ClassKey, GenericRecord> cache = PROTOTYPES.get(owner);
+    GenericRecord prototype = cache.get(key);
+    if (prototype == null) {
+      GenericRecord created = createPrototype(key, owner);
+      prototype =
+          cache.size() < MAX_CACHED_CLASS_COUNT
+              ? cache.computeIfAbsent(key, unused -> created)
+              : created;
+    }
+    return prototype;
+  }
+
+  private static boolean canImplement(Class<?> type) {
+    return type.isInterface()
+        && Modifier.isPublic(type.getModifiers())
+        && !type.isSealed()
+        && type.getModule().isExported(type.getPackageName());
+  }
+
+  private static GenericRecord createPrototype(ClassKey key, Class<?> owner) {
+    boolean isDefinable =
+        DEFINABLE_NAME.matcher(key.name()).matches()
+            && key.interfaces().stream().noneMatch(type -> type.getName().equals(key.name()));
+    String name = isDefinable ? key.name() : FALLBACK_NAME;
+    try {
+      Class<?> type =
+          new RecordLoader(owner, key.interfaces())
+              .defineRecord(name, emitClass(name, key.interfaces()));
+      return (GenericRecord) type.getConstructor().newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot define the record class " + key.name(), e);
+    }
   }
 
   /** Uses Clojure's copy of ASM, so that the codec depends on nothing else. */
-  private static GenericRecord createPrototype(String typeName) {
-    String superName = Type.getInternalName(GenericRecord.class);
+  private static byte[] emitClass(String name, List<Class<?>> interfaces) {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_FINAL;
-    writer.visit(Opcodes.V1_8, access, typeName.replace('.', '/'), null, superName, null);
+    writer.visit(
+        Opcodes.V1_8,
+        Opcodes.ACC_PUBLIC | Opcodes.ACC_FINAL,
+        name.replace('.', '/'),
+        null,
+        SUPER_NAME,
+        interfaces.stream().map(Type::getInternalName).toArray(String[]::new));
     MethodVisitor constructor = writer.visitMethod(Opcodes.ACC_PUBLIC, "<init>", "()V", null, null);
     constructor.visitVarInsn(Opcodes.ALOAD, 0);
-    constructor.visitMethodInsn(Opcodes.INVOKESPECIAL, superName, "<init>", "()V", false);
+    constructor.visitMethodInsn(Opcodes.INVOKESPECIAL, SUPER_NAME, "<init>", "()V", false);
     constructor.visitInsn(Opcodes.RETURN);
     constructor.visitMaxs(0, 0);
-    try {
-      Class<?> type = new RecordLoader().defineRecord(typeName, writer.toByteArray());
-      return (GenericRecord) type.getConstructor().newInstance();
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot define the record class " + typeName, e);
+    Set<String> signatures = new HashSet<>();
+    for (Method method : GenericRecord.class.getMethods()) {
+      signatures.add(getSignature(method));
     }
+    for (Class<?> type : interfaces) {
+      for (Method method : type.getMethods()) {
+        if (!Modifier.isStatic(method.getModifiers()) && signatures.add(getSignature(method))) {
+          emitThrowingMethod(writer, method);
+        }
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  private static String getSignature(Method method) {
+    return method.getName() + Type.getMethodDescriptor(method);
+  }
+
+  private static void emitThrowingMethod(ClassWriter writer, Method method) {
+    MethodVisitor code =
+        writer.visitMethod(
+            Opcodes.ACC_PUBLIC, method.getName(), Type.getMethodDescriptor(method), null, null);
+    code.visitVarInsn(Opcodes.ALOAD, 0);
+    code.visitLdcInsn("calling " + method.getName());
+    code.visitMethodInsn(
+        Opcodes.INVOKEVIRTUAL,
+        SUPER_NAME,
+        "createMissingClassError",
+        "(Ljava/lang/String;)Ljava/lang/Error;",
+        false);
+    code.visitInsn(Opcodes.ATHROW);
+    code.visitMaxs(0, 0);
   }
 }

@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import clojure.lang.IPersistentMap;
 import clojure.lang.Keyword;
 import clojure.lang.PersistentHashMap;
+import clojure.lang.PersistentHashSet;
 import clojure.lang.Util;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -20,6 +21,7 @@ final class HashMapBuilder {
   private static final int LEVEL_MASK = (1 << BITS_PER_LEVEL) - 1;
   private static final MethodHandle NEW_NODE;
   private static final MethodHandle NEW_MAP;
+  private static final MethodHandle NEW_SET;
 
   static {
     try {
@@ -40,6 +42,12 @@ final class HashMapBuilder {
       NEW_MAP =
           MethodHandles.insertArguments(newMap, 2, false, null)
               .asType(methodType(IPersistentMap.class, int.class, Object.class));
+      NEW_SET =
+          MethodHandles.privateLookupIn(PersistentHashSet.class, MethodHandles.lookup())
+              .findConstructor(
+                  PersistentHashSet.class,
+                  methodType(void.class, IPersistentMap.class, IPersistentMap.class))
+              .bindTo(null);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("unsupported Clojure version: PersistentHashMap has changed", e);
     }
@@ -47,7 +55,23 @@ final class HashMapBuilder {
 
   private HashMapBuilder() {}
 
-  /** Returns the map of {@code entries}, which alternates keys and values in any order. */
+  /** Returns the set that iterates as {@code elements}. */
+  static PersistentHashSet buildSet(@Nullable Object[] elements) {
+    if (elements.length == 0) {
+      return PersistentHashSet.EMPTY;
+    }
+    @Nullable Object[] entries = new Object[2 * elements.length];
+    for (int index = 0; index < entries.length; index++) {
+      entries[index] = elements[index / 2];
+    }
+    try {
+      return (PersistentHashSet) NEW_SET.invokeExact(buildMap(entries));
+    } catch (Throwable e) {
+      throw Util.sneakyThrow(e);
+    }
+  }
+
+  /** Returns the map that iterates as {@code entries}, which alternates keys and values. */
   static IPersistentMap buildMap(@Nullable Object[] entries) {
     int count = entries.length / 2;
     if (count == 0) {
@@ -58,7 +82,7 @@ final class HashMapBuilder {
       Object key = entries[2 * index];
       hashes[index] = key instanceof Keyword keyword ? keyword.hasheq() : Util.hasheq(key);
       if (key == null || (index > 0 && !isInTrieOrder(hashes[index - 1], hashes[index]))) {
-        return PersistentHashMap.create(entries);
+        return StoredOrderMap.createMap(entries);
       }
     }
     try {

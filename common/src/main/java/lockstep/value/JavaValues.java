@@ -1,60 +1,42 @@
 package lockstep.value;
 
+import clojure.lang.APersistentVector;
+import clojure.lang.LazySeq;
+import clojure.lang.MapEntry;
+import clojure.lang.RT;
 import java.lang.reflect.Array;
-import java.math.RoundingMode;
-import java.time.DayOfWeek;
-import java.time.Month;
-import java.time.temporal.ChronoField;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.LinkedList;
-import java.util.List;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.WeakHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** The encodings of Java arrays, enum constants and collections. */
+/** The encodings of Java arrays and enum constants. */
 final class JavaValues {
   /** A constant of an enum that this process does not have. It re-encodes unchanged. */
-  record UnresolvedEnum(String typeName, String name) {
+  @SuppressWarnings("ComparableType") // It may be compared with a resolved constant.
+  record UnresolvedEnum(String typeName, String name) implements Comparable<Object> {
+    @Override
+    public int compareTo(Object other) {
+      if (equals(other)) {
+        return 0;
+      }
+      throw new MissingClassError(typeName, "comparing the enum constant " + name);
+    }
+
     @Override
     public String toString() {
       return name;
     }
   }
 
-  /** The ordinals are part of the wire and disk formats. */
-  private enum CollectionKind {
-    LIST,
-    LINKED_LIST,
-    DEQUE,
-    SET,
-    SORTED_SET,
-    MAP,
-    SORTED_MAP
-  }
-
-  private static final CollectionKind[] COLLECTION_KINDS = CollectionKind.values();
   private static final int MAX_ARRAY_DIMENSIONS = 16;
 
-  /** The JDK classes that may be the element type of an array or the type of an enum constant. */
-  private static final Map<String, Class<?>> BUILT_IN_CLASSES =
+  private static final Map<String, Class<?>> PRIMITIVE_TYPES =
       Stream.<Class<?>>of(
               boolean.class,
               byte.class,
@@ -63,34 +45,40 @@ final class JavaValues {
               int.class,
               long.class,
               float.class,
-              double.class,
-              Object.class,
-              String.class,
-              Boolean.class,
-              Integer.class,
-              Long.class,
-              Double.class,
-              DayOfWeek.class,
-              Month.class,
-              ChronoUnit.class,
-              ChronoField.class,
-              RoundingMode.class,
-              TimeUnit.class,
-              Comparator.<String>naturalOrder().getClass())
+              double.class)
           .collect(Collectors.toUnmodifiableMap(Class::getName, type -> type));
+
+  private static final Set<String> BUILT_IN_PACKAGES =
+      Set.of("clojure.lang", "clojure.core", "clojure.core.protocols", "lockstep.handle");
+
+  /** Holds only classes that exist, which bounds it. */
+  private static final Map<String, Class<?>> BUILT_IN_CLASSES =
+      new ConcurrentHashMap<>(PRIMITIVE_TYPES);
+
+  /** The element type of each array that was decoded with {@code Object} elements instead. */
+  private static final Map<Object, String> ORIGINAL_ELEMENT_TYPES =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private JavaValues() {}
 
-  static @Nullable Class<?> findBuiltInClass(String name) {
-    return BUILT_IN_CLASSES.get(name);
+  /** Returns whether {@code name} is in a package that every client and server has. */
+  static boolean isBuiltInName(String name) {
+    return name.startsWith("java.")
+        || BUILT_IN_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
   }
 
-  static boolean isSupportedCollection(Class<?> type) {
-    return type.getPackageName().equals("java.util")
-        && type != IdentityHashMap.class
-        && type != WeakHashMap.class
-        && Stream.of(List.class, Set.class, Map.class, ArrayDeque.class)
-            .anyMatch(supported -> supported.isAssignableFrom(type));
+  /** Returns a primitive type, or a class of a built-in package without initializing it. */
+  static @Nullable Class<?> findBuiltInClass(String name) {
+    Class<?> type = BUILT_IN_CLASSES.get(name);
+    if (type == null && isBuiltInName(name)) {
+      try {
+        type = Class.forName(name, false, RT.class.getClassLoader());
+        BUILT_IN_CLASSES.put(name, type);
+      } catch (ClassNotFoundException | NoClassDefFoundError e) {
+        return null;
+      }
+    }
+    return type;
   }
 
   static void writeArray(ValueWriter writer, Object array) {
@@ -103,36 +91,82 @@ final class JavaValues {
     if (dimensionCount > MAX_ARRAY_DIMENSIONS) {
       throw Refusals.refuseValue(array);
     }
+    String originalName = elementType == Object.class ? ORIGINAL_ELEMENT_TYPES.get(array) : null;
+    writer.onNamedType(array.getClass());
     writer.output.writeHeader(Tags.ARRAY, dimensionCount);
-    writer.output.writeString(elementType.getName());
+    writer.output.writeString(originalName != null ? originalName : elementType.getName());
     int length = Array.getLength(array);
     writer.output.writeVarLong(length);
     for (int index = 0; index < length; index++) {
-      writer.writeValue(Array.get(array, index));
+      Object element = Array.get(array, index);
+      if (element != null && element.getClass() == elementType && !keepsClass(element)) {
+        throw new UnencodableValueException(
+            "cannot encode an array of "
+                + elementType.getName()
+                + ": its elements decode as another class; use an array of Object");
+      }
+      writer.writeValue(element);
     }
   }
 
-  /** Reads an array. Its element type becomes {@code Object} if this process lacks the class. */
+  private static boolean keepsClass(Object value) {
+    return switch (ValueKind.of(value.getClass())) {
+      case SEQ -> value instanceof LazySeq;
+      case MAP_ENTRY -> value instanceof MapEntry;
+      case VECTOR -> !(value instanceof APersistentVector.SubVector);
+      case JAVA_COLLECTION -> JavaCollections.isMutable(value);
+      default -> true;
+    };
+  }
+
+  /**
+   * Reads an array. If this process lacks the class of its elements, their type becomes {@code
+   * Object}, and the array re-encodes unchanged.
+   */
   static Object readArray(ValueReader reader) {
     int dimensionCount = reader.input.readByte();
     if (dimensionCount < 1 || dimensionCount > MAX_ARRAY_DIMENSIONS) {
       throw new MalformedDataException("invalid array dimension count " + dimensionCount);
     }
-    Class<?> namedType = reader.findClass(reader.readString());
-    Class<?> componentType = namedType == null ? Object.class : namedType;
-    for (int dimension = 1; dimension < dimensionCount; dimension++) {
-      componentType = componentType.arrayType();
+    String typeName = reader.readString();
+    Class<?> elementType = reader.findClass(typeName);
+    if (elementType == null) {
+      reader.requestClass(typeName);
     }
-    Object array = Array.newInstance(componentType, reader.readCount(1));
-    for (int index = 0; index < Array.getLength(array); index++) {
+    int length = reader.readCount(1);
+    Object array = createArray(elementType, dimensionCount, length);
+    boolean isSubstitute = elementType == null;
+    boolean isPrimitive = elementType != null && elementType.isPrimitive();
+    for (int index = 0; index < length; index++) {
       Object element = reader.readValue();
+      if (!isSubstitute
+          && !isPrimitive
+          && element != null
+          && array instanceof Object[] elements
+          && !array.getClass().getComponentType().isInstance(element)) {
+        isSubstitute = true;
+        array = createArray(null, dimensionCount, length);
+        System.arraycopy(elements, 0, array, 0, index);
+      }
       try {
         Array.set(array, index, element);
       } catch (IllegalArgumentException | NullPointerException e) {
-        throw new MalformedDataException("invalid element in array of " + componentType, e);
+        throw new MalformedDataException("invalid element in an array of " + typeName, e);
       }
     }
+    if (isSubstitute) {
+      ORIGINAL_ELEMENT_TYPES.put(array, typeName);
+    }
     return array;
+  }
+
+  private static Object createArray(
+      @Nullable Class<?> elementType, int dimensionCount, int length) {
+    Class<?> componentType = elementType == null ? Object.class : elementType;
+    for (int dimension = 1; dimension < dimensionCount; dimension++) {
+      componentType = componentType.arrayType();
+    }
+    return Array.newInstance(componentType, length);
   }
 
   static void writeEnum(ValueWriter writer, Object value) {
@@ -153,94 +187,25 @@ final class JavaValues {
     String name = reader.readString();
     Class<?> type = findBuiltInClass(typeName);
     Object constant =
-        type == null ? reader.codeResolver.findEnumConstant(typeName, name) : findEnum(type, name);
-    return constant == null ? new UnresolvedEnum(typeName, name) : constant;
+        type == null ? reader.findApplicationEnumConstant(typeName, name) : findEnum(type, name);
+    if (constant instanceof Enum) {
+      return constant;
+    }
+    reader.requestClass(typeName);
+    reader.substituteCount++;
+    return constant != null ? constant : new UnresolvedEnum(typeName, name);
   }
 
   /** Returns the constant {@code name} of {@code type}, or null if there is none. */
   static @Nullable Object findEnum(@Nullable Class<?> type, String name) {
-    if (type != null && type.isEnum()) {
-      for (Object constant : type.getEnumConstants()) {
+    Object[] constants = type == null ? null : type.getEnumConstants();
+    if (constants != null) {
+      for (Object constant : constants) {
         if (((Enum<?>) constant).name().equals(name)) {
           return constant;
         }
       }
     }
     return null;
-  }
-
-  static void writeCollection(ValueWriter writer, Object collection) {
-    if (!ValueWriter.isImmutableJavaCollection(collection)) {
-      writer.onMutableValue(collection);
-    }
-    writer.output.writeHeader(Tags.JAVA_COLLECTION, getCollectionKind(collection).ordinal());
-    if (collection instanceof SortedMap<?, ?> map) {
-      writer.writeComparator(map.comparator());
-    } else if (collection instanceof SortedSet<?> set) {
-      writer.writeComparator(set.comparator());
-    }
-    if (collection instanceof Map<?, ?> map) {
-      writer.output.writeVarLong(map.size());
-      map.forEach(writer::writeEntry);
-    } else {
-      writer.output.writeVarLong(((Collection<?>) collection).size());
-      writer.writeElements((Collection<?>) collection);
-    }
-  }
-
-  private static CollectionKind getCollectionKind(Object collection) {
-    if (collection instanceof Map) {
-      return collection instanceof SortedMap ? CollectionKind.SORTED_MAP : CollectionKind.MAP;
-    } else if (collection instanceof Set) {
-      return collection instanceof SortedSet ? CollectionKind.SORTED_SET : CollectionKind.SET;
-    } else if (collection instanceof List) {
-      return collection instanceof LinkedList ? CollectionKind.LINKED_LIST : CollectionKind.LIST;
-    }
-    return CollectionKind.DEQUE;
-  }
-
-  static Object readCollection(ValueReader reader) {
-    int ordinal = reader.input.readByte();
-    if (ordinal >= COLLECTION_KINDS.length) {
-      throw new MalformedDataException("unknown Java collection kind " + ordinal);
-    }
-    CollectionKind kind = COLLECTION_KINDS[ordinal];
-    boolean isSorted = kind == CollectionKind.SORTED_MAP || kind == CollectionKind.SORTED_SET;
-    boolean isMap = kind == CollectionKind.SORTED_MAP || kind == CollectionKind.MAP;
-    Comparator<Object> comparator = isSorted ? reader.readComparator() : null;
-    List<Object> values = Arrays.asList(reader.readValues(reader.readCount(isMap ? 2 : 1)));
-    Object collection;
-    try {
-      collection = createCollection(kind, comparator, values);
-    } catch (RuntimeException e) {
-      throw new MalformedDataException("invalid element in a Java collection of kind " + kind, e);
-    }
-    DecodedComparator.finishAppending(comparator);
-    return collection;
-  }
-
-  @SuppressWarnings("JdkObsolete")
-  private static Object createCollection(
-      CollectionKind kind, @Nullable Comparator<Object> comparator, List<Object> values) {
-    return switch (kind) {
-      case LIST -> new ArrayList<>(values);
-      case LINKED_LIST -> new LinkedList<>(values);
-      case DEQUE -> new ArrayDeque<>(values);
-      case SET -> new LinkedHashSet<>(values);
-      case SORTED_SET -> {
-        Set<Object> set = new TreeSet<>(comparator);
-        set.addAll(values);
-        yield set;
-      }
-      case MAP -> putEntries(new LinkedHashMap<>(), values);
-      case SORTED_MAP -> putEntries(new TreeMap<>(comparator), values);
-    };
-  }
-
-  private static Object putEntries(Map<Object, Object> map, List<Object> keysAndValues) {
-    for (int index = 0; index < keysAndValues.size(); index += 2) {
-      map.put(keysAndValues.get(index), keysAndValues.get(index + 1));
-    }
-    return map;
   }
 }

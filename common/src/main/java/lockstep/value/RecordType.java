@@ -1,6 +1,9 @@
 package lockstep.value;
 
+import clojure.lang.IHashEq;
+import clojure.lang.IKeywordLookup;
 import clojure.lang.ILookup;
+import clojure.lang.IObj;
 import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
@@ -8,22 +11,41 @@ import clojure.lang.PersistentArrayMap;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Util;
+import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a Clojure or Java record as its type name, its declared fields and its other entries, so
- * that it decodes with any version of its class, or with none.
+ * Encodes a Clojure or Java record as its {@link RecordDescriptor}, its declared fields and its
+ * other entries, so that it decodes with any version of its class, or with none.
  */
 final class RecordType {
+  /** A descriptor as one reader has resolved it. {@code type} is null if the class is absent. */
+  record ResolvedType(
+      RecordDescriptor descriptor, @Nullable RecordType type, @Nullable GenericRecord prototype) {}
+
+  private static final Set<Class<?>> STANDARD_INTERFACES =
+      Set.of(
+          IHashEq.class,
+          IKeywordLookup.class,
+          ILookup.class,
+          IObj.class,
+          IPersistentMap.class,
+          IRecord.class,
+          Serializable.class,
+          Map.class);
+
   private static final ClassValue<RecordType> TYPES =
       new ClassValue<>() {
         @Override
@@ -37,7 +59,7 @@ final class RecordType {
       };
 
   private final boolean isJavaRecord;
-  private final boolean overridesToString;
+  private final RecordDescriptor descriptor;
   private final Keyword[] keys;
   private final Constructor<?> constructor;
 
@@ -46,8 +68,6 @@ final class RecordType {
 
   private RecordType(Class<?> type) throws ReflectiveOperationException {
     isJavaRecord = type.isRecord();
-    overridesToString =
-        !isJavaRecord && type.getMethod("toString").getDeclaringClass() != Object.class;
     if (isJavaRecord) {
       RecordComponent[] components = type.getRecordComponents();
       keys = new Keyword[components.length];
@@ -72,6 +92,29 @@ final class RecordType {
     }
     constructor.setAccessible(true);
     Field.setAccessible(fields, true);
+    descriptor = createDescriptor(type);
+  }
+
+  private RecordDescriptor createDescriptor(Class<?> type) throws NoSuchMethodException {
+    int flags = isJavaRecord ? RecordDescriptor.JAVA_RECORD : 0;
+    List<Keyword> typedKeys = new ArrayList<>();
+    if (!isJavaRecord) {
+      if (type.getMethod("toString").getDeclaringClass() != Object.class) {
+        flags |= RecordDescriptor.OVERRIDES_TO_STRING;
+      }
+      for (int index = 0; index < keys.length; index++) {
+        if (constructor.getParameterTypes()[index].isPrimitive()) {
+          typedKeys.add(keys[index]);
+        }
+      }
+    }
+    List<String> interfaceNames =
+        Arrays.stream(type.getInterfaces())
+            .filter(parent -> !STANDARD_INTERFACES.contains(parent))
+            .map(Class::getName)
+            .sorted()
+            .toList();
+    return new RecordDescriptor(type.getName(), flags, List.copyOf(typedKeys), interfaceNames);
   }
 
   static boolean isRecord(Class<?> type) {
@@ -81,17 +124,14 @@ final class RecordType {
 
   static void writeRecord(ValueWriter writer, Object record) {
     writer.writeMetadata(RT.meta(record));
-    writer.output.writeByte(Tags.RECORD);
     if (record instanceof GenericRecord generic) {
-      writer.output.writeString(generic.getDescriptor().name());
-      writer.writeValue(generic.getDescriptor().overridesToString());
+      writeHeader(writer, generic.getDescriptor());
       writer.output.writeVarLong(generic.getFields().count());
       generic.forEachField(writer::writeEntry);
       writer.writeValue(generic.getExtensions());
       return;
     }
     writer.onNamedType(record.getClass());
-    writer.output.writeString(record.getClass().getName());
     try {
       TYPES.get(record.getClass()).writeContent(writer, record);
     } catch (IllegalAccessException e) {
@@ -99,8 +139,28 @@ final class RecordType {
     }
   }
 
+  /** Writes 1 plus the index of {@code descriptor} in the value, or 0 and the descriptor. */
+  @SuppressWarnings("ReferenceEquality")
+  private static void writeHeader(ValueWriter writer, RecordDescriptor descriptor) {
+    List<RecordDescriptor> known = writer.getRecordDescriptors();
+    for (int index = 0; index < known.size(); index++) {
+      RecordDescriptor other = known.get(index);
+      if (other == descriptor
+          || (other.name().hashCode() == descriptor.name().hashCode()
+              && other.equals(descriptor))) {
+        writer.output.writeHeader(Tags.RECORD, index + 1);
+        return;
+      }
+    }
+    writer.output.writeHeader(Tags.RECORD, 0);
+    descriptor.writeDescriptor(writer);
+    if (known.size() < RecordDescriptor.MAX_INDEXED_COUNT) {
+      known.add(descriptor);
+    }
+  }
+
   private void writeContent(ValueWriter writer, Object record) throws IllegalAccessException {
-    writer.writeValue(overridesToString);
+    writeHeader(writer, descriptor);
     writer.output.writeVarLong(keys.length);
     for (int index = 0; index < keys.length; index++) {
       writer.writeEntry(
@@ -111,28 +171,59 @@ final class RecordType {
   }
 
   static Object readRecord(ValueReader reader) {
-    String typeName = reader.readString();
-    boolean overridesToString = reader.readValue(Boolean.class);
+    List<ResolvedType> known = reader.getRecordTypes();
+    int index = reader.input.readVarInt() - 1;
+    if (index >= 0 && index < known.size()) {
+      return readContent(reader, known.get(index));
+    } else if (index != -1) {
+      throw new MalformedDataException("the value has no record descriptor " + index);
+    }
+    ResolvedType resolved = resolveType(reader, RecordDescriptor.readDescriptor(reader));
+    if (known.size() < RecordDescriptor.MAX_INDEXED_COUNT) {
+      known.add(resolved);
+    }
+    return readContent(reader, resolved);
+  }
+
+  /** Reads {@link Tags#UNDESCRIBED_RECORD}. */
+  static Object readUndescribedRecord(ValueReader reader) {
+    return readContent(
+        reader, resolveType(reader, RecordDescriptor.readIncompleteDescriptor(reader)));
+  }
+
+  private static ResolvedType resolveType(ValueReader reader, RecordDescriptor descriptor) {
+    Class<?> type = reader.findClass(descriptor.name());
+    if (type != null
+        && isRecord(type)
+        && !Modifier.isAbstract(type.getModifiers())
+        && !GenericRecord.class.isAssignableFrom(type)) {
+      return new ResolvedType(descriptor, TYPES.get(type), null);
+    } else if (descriptor.hasFlag(RecordDescriptor.JAVA_RECORD | RecordDescriptor.INCOMPLETE)) {
+      // A generic record cannot tell at which operation it would differ from these.
+      reader.requestClass(descriptor.name());
+    }
+    return new ResolvedType(
+        descriptor, null, GenericRecordClasses.getPrototype(descriptor, reader));
+  }
+
+  private static Object readContent(ValueReader reader, ResolvedType resolved) {
     @Nullable Object[] entries = reader.readValues(reader.readCount(2));
     for (int index = 0; index < entries.length; index += 2) {
       ValueReader.requireType(entries[index], Keyword.class);
     }
-    Object encodedExtensions = reader.readValue();
-    IPersistentMap extensions =
-        encodedExtensions == null
-            ? null
-            : ValueReader.requireType(encodedExtensions, IPersistentMap.class);
-    Class<?> type = reader.findClass(typeName);
-    Object record = null;
-    if (type != null && isRecord(type) && !Modifier.isAbstract(type.getModifiers())) {
-      record = TYPES.get(type).createRecord(entries, extensions);
+    IPersistentMap extensions = reader.readOptional(IPersistentMap.class);
+    RecordType type = resolved.type();
+    Object record = type == null ? null : type.createRecord(entries, extensions);
+    if (record != null) {
+      return record;
     }
-    return record != null
-        ? record
-        : GenericRecordClasses.createRecord(
-            new GenericRecord.Descriptor(typeName, overridesToString),
-            new PersistentArrayMap(entries),
-            extensions);
+    reader.substituteCount++;
+    GenericRecord prototype = resolved.prototype();
+    if (prototype == null) {
+      prototype = GenericRecordClasses.getPrototype(resolved.descriptor(), reader);
+    }
+    return prototype.createCopy(
+        resolved.descriptor(), new PersistentArrayMap(entries), extensions, null);
   }
 
   /** Returns null if this version of the class cannot hold the entries. */

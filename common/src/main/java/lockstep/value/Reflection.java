@@ -38,6 +38,14 @@ public final class Reflection {
     }
   }
 
+  static void setValue(Field field, Object instance, @Nullable Object value) {
+    try {
+      field.set(instance, value);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot write " + field, e);
+    }
+  }
+
   public static Object getRequiredValue(Field field, @Nullable Object instance) {
     return Objects.requireNonNull(getValue(field, instance));
   }

@@ -43,6 +43,9 @@ final class ScalarType<T> {
 
   private static final int MAX_PATTERN_LENGTH = 1 << 15;
 
+  private static final Pattern EMBEDDED_FLAGS = Pattern.compile("\\(\\?[a-zA-Z-]");
+  private static final JdkField COMPILATION_FLAGS = JdkField.of(Pattern.class, "flags");
+
   /** The index of a type is part of the wire and disk formats. */
   private static final List<ScalarType<?>> TYPES =
       List.of(
@@ -102,7 +105,7 @@ final class ScalarType<T> {
           asText(MathContext.class, MathContext::new),
           new ScalarType<>(
               Locale.class,
-              (output, value) -> output.writeString(value.toLanguageTag()),
+              ScalarType::writeLocale,
               reader -> Locale.forLanguageTag(reader.readString())),
           asSingleton(Collections.reverseOrder()),
           asSingleton(String.CASE_INSENSITIVE_ORDER));
@@ -249,18 +252,20 @@ final class ScalarType<T> {
 
   private static void writePattern(ValueOutput output, Pattern pattern) {
     output.writeString(checkPatternLength(pattern.pattern()));
-    // flags() includes the embedded flags, as in a(?i)b, which must not apply to the whole pattern.
-    int flags = pattern.flags();
-    boolean hasOnlyEmbeddedFlags = flags == 0 || flags == findEmbeddedFlags(pattern);
-    output.writeVarLong(hasOnlyEmbeddedFlags ? 0 : flags);
+    // flags() also reflects embedded flags, as in a(?i)b, which do not apply to the whole pattern.
+    boolean hasEmbeddedFlags = EMBEDDED_FLAGS.matcher(pattern.pattern()).find();
+    output.writeVarLong(
+        hasEmbeddedFlags ? (Integer) COMPILATION_FLAGS.getRequiredValue(pattern) : pattern.flags());
   }
 
-  private static int findEmbeddedFlags(Pattern pattern) {
-    try {
-      return Pattern.compile(pattern.pattern()).flags();
-    } catch (IllegalArgumentException e) {
-      // The text is valid only with its flags, such as LITERAL.
-      return 0;
+  private static void writeLocale(ValueOutput output, Locale locale) {
+    String languageTag = locale.toLanguageTag();
+    if (!Locale.forLanguageTag(languageTag).equals(locale)) {
+      throw new UnencodableValueException(
+          "cannot encode the locale "
+              + locale
+              + ": it has no equivalent language tag; create it with Locale.forLanguageTag");
     }
+    output.writeString(languageTag);
   }
 }

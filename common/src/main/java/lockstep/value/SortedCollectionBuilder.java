@@ -65,18 +65,22 @@ final class SortedCollectionBuilder {
     redLevel = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(values.length / valuesPerEntry + 1);
   }
 
-  /**
-   * Returns null unless the keys are strictly ascending. For a map, {@code values} alternates keys
-   * and values.
-   */
-  static @Nullable Object buildCollection(
+  /** For a map, {@code values} alternates keys and values. */
+  static boolean isAscending(
       Comparator<Object> comparator, @Nullable Object[] values, boolean isMap) {
     int valuesPerEntry = isMap ? 2 : 1;
     for (int index = valuesPerEntry; index < values.length; index += valuesPerEntry) {
       if (comparator.compare(values[index], values[index - valuesPerEntry]) <= 0) {
-        return null;
+        return false;
       }
     }
+    return true;
+  }
+
+  /** Returns the collection of {@code values} in the given order, without comparing them. */
+  static Object buildCollection(
+      Comparator<Object> comparator, @Nullable Object[] values, boolean isMap) {
+    int valuesPerEntry = isMap ? 2 : 1;
     try {
       int count = values.length / valuesPerEntry;
       Object root = new SortedCollectionBuilder(values, valuesPerEntry).buildNode(0, count, 0);

@@ -29,13 +29,23 @@ final class Tags {
   static final int SEQ = 24;
   static final int LAZY_SEQ = 25;
   static final int END_OF_SEQ = 26;
-  static final int RECORD = 27;
-  static final int EXCEPTION = 28;
+
+  // Only format version 1 wrote these two.
+  static final int UNDESCRIBED_RECORD = 27;
+  static final int FRAMELESS_EXCEPTION = 28;
+
   static final int COMPARATOR = 29;
   static final int ARRAY = 30;
   static final int ENUM = 31;
   static final int JAVA_COLLECTION = 32;
   static final int OPTIONAL = 33;
+  static final int RECORD = 34;
+  static final int EXCEPTION = 35;
+  static final int SHARED_OBJECT = 36;
+
+  // These occur only between the elements of a sequence.
+  static final int SEQ_TAIL = 37;
+  static final int LIST_TAIL = 38;
 
   /** Set in the kind byte of a {@link #HANDLE}. */
   static final int AUTO_ACK_FLAG = 0x40;

@@ -1,14 +1,12 @@
 package lockstep.value;
 
+import java.util.function.UnaryOperator;
 import lockstep.protocol.Limits;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** Converts state values to and from bytes, in the format of docs/value-format.md. Thread-safe. */
 public final class ValueCodec {
-  private static final int MAX_SUMMARY_MESSAGE_LENGTH = 4096;
-  private static final int MAX_SUMMARY_CAUSE_COUNT = 16;
-
   private final HandleResolver handleResolver;
   private final CodeResolver codeResolver;
 
@@ -38,38 +36,38 @@ public final class ValueCodec {
   }
 
   /**
-   * Encodes {@code exception} for a report. An unsupported value in its data becomes a string that
-   * names the class. If the encoding still fails, the data is left out and the messages are cut.
+   * Encodes a thrown {@code exception}; see {@link ExceptionReportWriter}. The decoded stack trace
+   * has the frames that {@code frameFilter} returns, then those of the decoding thread.
    */
-  public byte[] encodeException(Throwable exception) {
+  public byte[] encodeException(
+      Throwable exception, UnaryOperator<StackTraceElement[]> frameFilter) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      new ValueWriter(output, codeResolver) {
-        @Override
-        protected void writeExtension(Object value) {
-          output.writeString("#object[" + value.getClass().getName() + "]");
-        }
-      }.writeValue(exception);
+      new ExceptionReportWriter(output, codeResolver, frameFilter).writeValue(exception);
       return output.toByteArray();
-    } catch (RuntimeException e) {
-      return encodeExceptionSummary(exception);
     }
   }
 
-  private byte[] encodeExceptionSummary(Throwable exception) {
-    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      ValueWriter writer = new ValueWriter(output, codeResolver);
-      Throwable cause = exception;
-      for (int count = 0; cause != null && count < MAX_SUMMARY_CAUSE_COUNT; count++) {
-        String message = cause.getMessage();
-        if (message != null && message.length() > MAX_SUMMARY_MESSAGE_LENGTH) {
-          message = message.substring(0, MAX_SUMMARY_MESSAGE_LENGTH);
-        }
-        Exceptions.writeException(writer, cause, message, null);
-        cause = cause.getCause();
+  /**
+   * Returns a copy of {@code value}, which has the classes of {@code source}, with this codec's
+   * record and enum classes. A class that this codec lacks stays that of {@code source}.
+   */
+  public @Nullable Object convertValue(@Nullable Object value, ValueCodec source) {
+    return new ValueReader(source.encode(value), handleResolver, codeResolver) {
+      @Override
+      @Nullable Class<?> findApplicationClass(String name) {
+        Class<?> type = super.findApplicationClass(name);
+        return type != null ? type : source.codeResolver.findClass(name);
       }
-      writer.writeValue(null);
-      return output.toByteArray();
-    }
+
+      @Override
+      @Nullable Object findApplicationEnumConstant(String typeName, String name) {
+        Object constant = super.findApplicationEnumConstant(typeName, name);
+        return constant != null ? constant : source.codeResolver.findEnumConstant(typeName, name);
+      }
+
+      @Override
+      protected void requestClass(String name) {}
+    }.readLastValue();
   }
 
   /** As {@link #decode}. */

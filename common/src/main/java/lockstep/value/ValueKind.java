@@ -4,6 +4,9 @@ import clojure.lang.APersistentVector;
 import clojure.lang.IMapEntry;
 import clojure.lang.IPersistentCollection;
 import clojure.lang.ISeq;
+import clojure.lang.Keyword;
+import clojure.lang.PersistentArrayMap;
+import clojure.lang.PersistentHashMap;
 import clojure.lang.PersistentHashSet;
 import clojure.lang.PersistentList;
 import clojure.lang.PersistentQueue;
@@ -12,10 +15,12 @@ import clojure.lang.PersistentTreeSet;
 import clojure.lang.PersistentVector;
 import clojure.lang.Symbol;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Selects the encoding of a class. One lookup replaces a chain of slow interface checks. */
 enum ValueKind {
   SCALAR,
+  PATTERN,
   SYMBOL,
   BYTES,
   HANDLE,
@@ -23,7 +28,6 @@ enum ValueKind {
   HASH_SET,
   SORTED_SET,
   VECTOR,
-  PRIMITIVE_VECTOR,
   MAP_ENTRY,
   LIST,
   QUEUE,
@@ -49,13 +53,25 @@ enum ValueKind {
     return KINDS.get(type);
   }
 
+  /** Returns whether the class of {@code value} has an encoding in the state format. */
+  static boolean isSupported(Object value) {
+    return of(value.getClass()) != OTHER
+        || value instanceof Keyword
+        || value instanceof Long
+        || value instanceof Double
+        || value instanceof String
+        || value instanceof Boolean
+        || value instanceof PersistentArrayMap
+        || value instanceof PersistentHashMap;
+  }
+
   private static ValueKind classifyType(Class<?> type) {
     if (Handle.class.isAssignableFrom(type)) {
       return HANDLE;
     } else if (StoreMarker.class.isAssignableFrom(type)) {
       return OTHER;
     } else if (ScalarType.isScalar(type)) {
-      return SCALAR;
+      return type == Pattern.class ? PATTERN : SCALAR;
     } else if (type == Symbol.class) {
       return SYMBOL;
     } else if (type.isArray()) {
@@ -67,7 +83,7 @@ enum ValueKind {
     } else if (Throwable.class.isAssignableFrom(type)) {
       return EXCEPTION;
     } else if (type.getName().equals("clojure.core.Vec")) {
-      return PRIMITIVE_VECTOR;
+      return VECTOR;
     } else if (IPersistentCollection.class.isAssignableFrom(type)) {
       boolean isBuiltIn = type.getPackageName().equals("clojure.lang");
       return isBuiltIn || type.getName().equals("clojure.core.VecSeq")
@@ -76,7 +92,7 @@ enum ValueKind {
     } else if (type == Optional.class) {
       return OPTIONAL;
     }
-    return JavaValues.isSupportedCollection(type) ? JAVA_COLLECTION : OTHER;
+    return JavaCollections.isSupported(type) ? JAVA_COLLECTION : OTHER;
   }
 
   private static ValueKind classifyCollection(Class<?> type) {

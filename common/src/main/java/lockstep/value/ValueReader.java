@@ -2,7 +2,6 @@ package lockstep.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clojure.lang.AFn;
 import clojure.lang.ArraySeq;
 import clojure.lang.IObj;
 import clojure.lang.IPersistentCollection;
@@ -10,10 +9,8 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.ISeq;
 import clojure.lang.Keyword;
 import clojure.lang.LazilyPersistentVector;
-import clojure.lang.LazySeq;
 import clojure.lang.MapEntry;
 import clojure.lang.PersistentArrayMap;
-import clojure.lang.PersistentHashSet;
 import clojure.lang.PersistentList;
 import clojure.lang.PersistentQueue;
 import clojure.lang.PersistentTreeMap;
@@ -49,6 +46,15 @@ public class ValueReader {
 
   /** See {@link CodedValue#isPlain}. */
   boolean isPlain = true;
+
+  /** How many records and enum constants were decoded without their class. */
+  int substituteCount;
+
+  private @Nullable List<RecordType.ResolvedType> recordTypes;
+  private @Nullable List<StackTraceElement> frames;
+
+  /** The objects that {@link Tags#SHARED_OBJECT} can refer to, in order of completion. */
+  private @Nullable List<Object> sharedObjects;
 
   private int depth;
   private int largeObjectCount;
@@ -95,6 +101,20 @@ public class ValueReader {
     return type.cast(value);
   }
 
+  final <T> @Nullable T readOptional(Class<T> type) {
+    Object value = readValue();
+    return value == null ? null : requireType(value, type);
+  }
+
+  /** Reads a count, then that many instances of {@code type}. */
+  final <T> List<T> readList(Class<T> type) {
+    List<T> elements = new ArrayList<>();
+    for (int remaining = readCount(1); remaining > 0; remaining--) {
+      elements.add(readValue(type));
+    }
+    return elements;
+  }
+
   public final String readString() {
     return readValue(String.class);
   }
@@ -111,17 +131,46 @@ public class ValueReader {
   /** Receives each array, date and Java collection once it is complete. */
   protected void onMutableValue(Object value) {}
 
+  /** See {@link CodeResolver#requestClass}. */
+  protected void requestClass(String name) {
+    if (!JavaValues.isBuiltInName(name)) {
+      codeResolver.requestClass(name);
+    }
+  }
+
+  final List<RecordType.ResolvedType> getRecordTypes() {
+    if (recordTypes == null) {
+      recordTypes = new ArrayList<>(2);
+    }
+    return recordTypes;
+  }
+
+  final List<StackTraceElement> getFrames() {
+    if (frames == null) {
+      frames = new ArrayList<>();
+    }
+    return frames;
+  }
+
+  @Nullable Class<?> findApplicationClass(String name) {
+    return codeResolver.findClass(name);
+  }
+
+  @Nullable Object findApplicationEnumConstant(String typeName, String name) {
+    return codeResolver.findEnumConstant(typeName, name);
+  }
+
   /** Returns the JDK or application class {@code name}, or null if it is absent. */
   final @Nullable Class<?> findClass(String name) {
     if (!name.equals(lastClassName)) {
       Class<?> type = JavaValues.findBuiltInClass(name);
-      lastClass = type != null ? type : codeResolver.findClass(name);
+      lastClass = type != null ? type : findApplicationClass(name);
       lastClassName = name;
     }
     return lastClass;
   }
 
-  private @Nullable Object readTagged(int tag) {
+  final @Nullable Object readTagged(int tag) {
     if (tag >= Tags.SMALL_LONG) {
       return (long) (tag - Tags.SMALL_LONG);
     } else if (tag >= Tags.SHORT_STRING) {
@@ -157,7 +206,7 @@ public class ValueReader {
   }
 
   private @Nullable Object readComposite(int tag) {
-    isPlain &= tag < Tags.RECORD;
+    isPlain &= tag < Tags.UNDESCRIBED_RECORD;
     return switch (tag) {
       case Tags.ARRAY_MAP -> new PersistentArrayMap(readValues(readCount(2)));
       case Tags.HASH_MAP -> readHashMap();
@@ -168,29 +217,52 @@ public class ValueReader {
         Object scalar = ScalarType.readScalar(this);
         if (scalar instanceof Pattern) {
           countLargeObject();
+          addSharedObject(scalar);
         }
         yield scalar instanceof Date ? reportMutable(scalar) : scalar;
       }
-      case Tags.BYTES -> reportMutable(input.readBytes());
+      case Tags.BYTES -> addSharedObject(reportMutable(input.readBytes()));
       case Tags.HASH_SET -> readHashSet();
       case Tags.SORTED_MAP, Tags.SORTED_SET -> readSorted(tag == Tags.SORTED_MAP);
       case Tags.PRIMITIVE_VECTOR -> readPrimitiveVector();
       case Tags.MAP_ENTRY -> MapEntry.create(readValue(), readValue());
       case Tags.LIST -> PersistentList.create(Arrays.asList(readElements()));
       case Tags.QUEUE -> appendAll(PersistentQueue.EMPTY, readElements());
-      case Tags.SEQ -> requireType(readSeq(), ISeq.class);
-      case Tags.LAZY_SEQ -> createLazySeq(readSeq());
+      case Tags.SEQ -> requireType(Sequences.readSequence(this), ISeq.class);
+      case Tags.LAZY_SEQ -> Sequences.readLazySequence(this);
       case Tags.RECORD -> RecordType.readRecord(this);
-      case Tags.EXCEPTION -> {
+      case Tags.UNDESCRIBED_RECORD -> RecordType.readUndescribedRecord(this);
+      case Tags.EXCEPTION, Tags.FRAMELESS_EXCEPTION -> {
         countLargeObject();
-        yield Exceptions.readException(this);
+        yield addSharedObject(
+            tag == Tags.EXCEPTION
+                ? Exceptions.readException(this)
+                : Exceptions.readFramelessException(this));
       }
-      case Tags.ARRAY -> reportMutable(JavaValues.readArray(this));
+      case Tags.SHARED_OBJECT -> readSharedObject();
+      case Tags.ARRAY -> addSharedObject(reportMutable(JavaValues.readArray(this)));
       case Tags.ENUM -> JavaValues.readEnum(this);
-      case Tags.JAVA_COLLECTION -> reportMutable(JavaValues.readCollection(this));
+      case Tags.JAVA_COLLECTION ->
+          addSharedObject(reportMutable(JavaCollections.readCollection(this)));
       case Tags.OPTIONAL -> Optional.ofNullable(readValue());
       default -> readExtension(tag);
     };
+  }
+
+  private Object addSharedObject(Object value) {
+    if (sharedObjects == null) {
+      sharedObjects = new ArrayList<>(2);
+    }
+    sharedObjects.add(value);
+    return value;
+  }
+
+  private Object readSharedObject() {
+    int index = input.readVarInt();
+    if (sharedObjects == null || index < 0 || index >= sharedObjects.size()) {
+      throw new MalformedDataException("the value has no shared object " + index);
+    }
+    return sharedObjects.get(index);
   }
 
   private void countLargeObject() {
@@ -293,7 +365,7 @@ public class ValueReader {
   private Object readHashSet() {
     @Nullable Object[] elements = readElements();
     try {
-      return PersistentHashSet.create(elements);
+      return HashMapBuilder.buildSet(elements);
     } catch (ArithmeticException | ClassCastException e) {
       throw new MalformedDataException("a set element cannot be hashed", e);
     }
@@ -304,25 +376,24 @@ public class ValueReader {
     int count = readCount(isMap ? 2 : 1);
     Comparator<Object> custom = readComparator();
     Comparator<Object> comparator = custom == null ? RT.DEFAULT_COMPARATOR : custom;
+    int previousSubstituteCount = substituteCount;
     @Nullable Object[] values = readValues(count);
-    Object collection;
+    // A class may have changed its natural order. Comparing anything else would need absent code.
+    boolean isOrderTrusted = custom != null || substituteCount != previousSubstituteCount;
     try {
-      collection = SortedCollectionBuilder.buildCollection(comparator, values, isMap);
-      if (collection == null) {
-        ISeq unordered = ArraySeq.create(values);
-        collection =
-            isMap
-                ? PersistentTreeMap.create(comparator, unordered)
-                : PersistentTreeSet.create(comparator, unordered);
+      if (isOrderTrusted || SortedCollectionBuilder.isAscending(comparator, values, isMap)) {
+        return SortedCollectionBuilder.buildCollection(comparator, values, isMap);
       }
+      ISeq unordered = ArraySeq.create(values);
+      return isMap
+          ? PersistentTreeMap.create(comparator, unordered)
+          : PersistentTreeSet.create(comparator, unordered);
     } catch (RuntimeException e) {
       throw new MalformedDataException("the keys of a sorted collection are not comparable", e);
     }
-    DecodedComparator.finishAppending(custom);
-    return collection;
   }
 
-  /** Returns null for the default order. Pass the result to {@code finishAppending} after use. */
+  /** Returns null for the default order. */
   final @Nullable Comparator<Object> readComparator() {
     int tag = input.readByte();
     if (tag == Tags.NIL) {
@@ -357,26 +428,5 @@ public class ValueReader {
       collection = collection.cons(element);
     }
     return collection;
-  }
-
-  private @Nullable ISeq readSeq() {
-    List<@Nullable Object> elements = new ArrayList<>();
-    for (int tag = input.readByte(); tag != Tags.END_OF_SEQ; tag = input.readByte()) {
-      elements.add(readTagged(tag));
-    }
-    return ArraySeq.create(elements.toArray());
-  }
-
-  private static LazySeq createLazySeq(@Nullable ISeq elements) {
-    LazySeq sequence =
-        new LazySeq(
-            new AFn() {
-              @Override
-              public @Nullable Object invoke() {
-                return elements;
-              }
-            });
-    sequence.seq();
-    return sequence;
   }
 }

@@ -1,33 +1,32 @@
 package lockstep.value;
 
+import clojure.core.Vec;
 import clojure.lang.AFn;
+import clojure.lang.APersistentVector;
 import clojure.lang.Counted;
-import clojure.lang.Cycle;
 import clojure.lang.IKVReduce;
 import clojure.lang.IMapEntry;
 import clojure.lang.IMeta;
 import clojure.lang.IPersistentMap;
 import clojure.lang.IPersistentVector;
 import clojure.lang.ISeq;
-import clojure.lang.Iterate;
 import clojure.lang.Keyword;
-import clojure.lang.LazySeq;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.PersistentHashMap;
 import clojure.lang.PersistentTreeMap;
 import clojure.lang.PersistentTreeSet;
 import clojure.lang.PersistentVector;
 import clojure.lang.RT;
-import clojure.lang.Reflector;
-import clojure.lang.Repeat;
 import clojure.lang.Symbol;
-import java.lang.reflect.Field;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Date;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes values. A subclass adds the types that only calls may hold. Not thread-safe. */
@@ -38,16 +37,18 @@ public class ValueWriter {
   /** Most exceptions and patterns in one value. Each takes kilobytes of memory once decoded. */
   static final int MAX_LARGE_OBJECT_COUNT = 8192;
 
-  private static final Field REPEAT_COUNT = Reflection.getField(Repeat.class, "count");
-
   protected final ValueOutput output;
-  private final CodeResolver codeResolver;
+  final CodeResolver codeResolver;
 
   /** See {@link CodedValue#isPlain}. */
   boolean isPlain = true;
 
-  private int depth;
-  private int largeObjectCount;
+  int depth;
+  int largeObjectCount;
+
+  private @Nullable List<RecordDescriptor> recordDescriptors;
+  private @Nullable Map<StackTraceElement, Integer> frameIndexes;
+  private @Nullable SharedObjects sharedObjects;
 
   private final AFn entryWriter =
       new AFn() {
@@ -120,7 +121,7 @@ public class ValueWriter {
 
   protected void onHandle(Handle handle) {}
 
-  /** Receives the class of each record and enum constant, which is written by name. */
+  /** Receives the class of each record, enum constant and array, which is written by name. */
   protected void onNamedType(Class<?> type) {}
 
   /** Receives each array, date and mutable Java collection. */
@@ -132,11 +133,43 @@ public class ValueWriter {
         && value.getClass().getName().startsWith("java.util.ImmutableCollections$");
   }
 
+  /** Writes the message, the data or a field of an exception. */
+  void writeExceptionPart(@Nullable Object part) {
+    writeValue(part);
+  }
+
+  /** Writes a cause or a suppressed exception. */
+  void writeNestedException(@Nullable Throwable exception) {
+    writeValue(exception);
+  }
+
+  void writeStackTrace(StackTraceElement[] frames) {
+    StackTraces.writeStackTrace(this, frames, /* isRemote= */ false);
+  }
+
+  @Nullable ISeq realizeSequence(ISeq sequence) {
+    return sequence.seq();
+  }
+
+  final List<RecordDescriptor> getRecordDescriptors() {
+    if (recordDescriptors == null) {
+      recordDescriptors = new ArrayList<>(2);
+    }
+    return recordDescriptors;
+  }
+
+  final Map<StackTraceElement, Integer> getFrameIndexes() {
+    if (frameIndexes == null) {
+      frameIndexes = new HashMap<>();
+    }
+    return frameIndexes;
+  }
+
   private void writeByKind(Object value) {
     ValueKind kind = ValueKind.of(value.getClass());
     isPlain &=
         switch (kind) {
-          case HANDLE, SYMBOL, HASH_SET, SORTED_MAP, SORTED_SET, LIST, QUEUE -> true;
+          case HANDLE, PATTERN, SYMBOL, HASH_SET, SORTED_MAP, SORTED_SET, LIST, QUEUE -> true;
           case SCALAR -> !(value instanceof Date);
           default -> false;
         };
@@ -145,20 +178,14 @@ public class ValueWriter {
       case SCALAR -> {
         if (value instanceof Date) {
           onMutableValue(value);
-        } else if (value instanceof Pattern) {
-          countLargeObject();
         }
         ScalarType.writeScalar(output, value);
       }
+      case PATTERN, BYTES, ARRAY, EXCEPTION, JAVA_COLLECTION -> writeSharedObject(kind, value);
       case SYMBOL -> {
         Symbol symbol = (Symbol) value;
         writeMetadata(symbol.meta());
         writeName(Tags.SYMBOL, symbol);
-      }
-      case BYTES -> {
-        onMutableValue(value);
-        output.writeByte(Tags.BYTES);
-        output.writeBytes((byte[]) value);
       }
       case SORTED_MAP -> {
         writeCollectionHeader(Tags.SORTED_MAP, value);
@@ -171,33 +198,62 @@ public class ValueWriter {
         writeElements((Iterable<?>) value);
       }
       case HASH_SET -> writeCollection(Tags.HASH_SET, value);
-      case VECTOR -> writeCollection(Tags.VECTOR, value);
-      case LIST -> writeCollection(Tags.LIST, value);
+      case VECTOR -> writeVector((IPersistentVector) value);
+      case LIST -> Sequences.writeList(this, (ISeq) value);
       case QUEUE -> writeCollection(Tags.QUEUE, value);
-      case PRIMITIVE_VECTOR -> {
-        writeCollection(Tags.PRIMITIVE_VECTOR, (IPersistentVector) value);
-        Object tail = Reflector.getInstanceField(value, "tail");
-        output.writeString(tail.getClass().getComponentType().getName());
-      }
       case MAP_ENTRY -> {
         output.writeByte(Tags.MAP_ENTRY);
         writeEntry(((IMapEntry) value).key(), ((IMapEntry) value).val());
       }
-      case SEQ -> writeSeq((ISeq) value);
-
+      case SEQ -> Sequences.writeSequence(this, (ISeq) value);
       case RECORD -> RecordType.writeRecord(this, value);
-      case EXCEPTION -> {
-        countLargeObject();
-        Exceptions.writeException(this, (Throwable) value);
-      }
-      case ARRAY -> JavaValues.writeArray(this, value);
       case ENUM -> JavaValues.writeEnum(this, value);
-      case JAVA_COLLECTION -> JavaValues.writeCollection(this, value);
       case OPTIONAL -> {
         output.writeByte(Tags.OPTIONAL);
         writeValue(((Optional<?>) value).orElse(null));
       }
       case OTHER -> writeExtension(value);
+    }
+  }
+
+  /** Writes an object whose identity matters, or its index if the value has held it before. */
+  private void writeSharedObject(ValueKind kind, Object value) {
+    if (sharedObjects == null) {
+      sharedObjects = new SharedObjects();
+    }
+    int index = sharedObjects.findIndex(value);
+    if (index >= 0 && (kind != ValueKind.JAVA_COLLECTION || JavaCollections.isMutable(value))) {
+      output.writeHeader(Tags.SHARED_OBJECT, index);
+      return;
+    }
+    switch (kind) {
+      case PATTERN -> {
+        countLargeObject();
+        ScalarType.writeScalar(output, value);
+      }
+      case BYTES -> {
+        onMutableValue(value);
+        output.writeByte(Tags.BYTES);
+        output.writeBytes((byte[]) value);
+      }
+      case EXCEPTION -> {
+        countLargeObject();
+        Exceptions.writeException(this, (Throwable) value);
+      }
+      case ARRAY -> JavaValues.writeArray(this, value);
+      default -> JavaCollections.writeCollection(this, value);
+    }
+    sharedObjects.addObject(value);
+  }
+
+  /** A subvec of a {@code vector-of} converts the elements that are added, as its source does. */
+  private void writeVector(IPersistentVector vector) {
+    Object source = vector instanceof APersistentVector.SubVector slice ? slice.v : vector;
+    if (source instanceof Vec primitiveVector) {
+      writeCollection(Tags.PRIMITIVE_VECTOR, vector);
+      output.writeString(primitiveVector.tail.getClass().getComponentType().getName());
+    } else {
+      writeCollection(Tags.VECTOR, vector);
     }
   }
 
@@ -250,7 +306,7 @@ public class ValueWriter {
     }
   }
 
-  private void writeCollection(int tag, Object collection) {
+  final void writeCollection(int tag, Object collection) {
     writeCollectionHeader(tag, collection);
     writeElements((Iterable<?>) collection);
   }
@@ -260,30 +316,16 @@ public class ValueWriter {
     output.writeHeader(tag, ((Counted) collection).count());
   }
 
+  /** Writes a count, then the elements. */
+  final void writeList(List<?> elements) {
+    output.writeVarLong(elements.size());
+    writeElements(elements);
+  }
+
   final void writeElements(Iterable<?> elements) {
     for (Object element : elements) {
       writeValue(element);
     }
-  }
-
-  private void writeSeq(ISeq sequence) {
-    writeMetadata(RT.meta(sequence));
-    output.writeByte(sequence instanceof LazySeq ? Tags.LAZY_SEQ : Tags.SEQ);
-    for (ISeq rest = sequence.seq(); rest != null; rest = rest.next()) {
-      if (isInfinite(rest)) {
-        throw new ValueLimitException(
-            "an infinite sequence (from range, iterate, repeat or cycle) cannot be encoded; bound it with take");
-      }
-      writeValue(rest.first());
-    }
-    output.writeByte(Tags.END_OF_SEQ);
-  }
-
-  private static boolean isInfinite(ISeq sequence) {
-    return sequence instanceof Iterate
-        || sequence instanceof Cycle
-        || (sequence instanceof Repeat
-            && (long) Reflection.getRequiredValue(REPEAT_COUNT, sequence) < 0);
   }
 
   private void countLargeObject() {

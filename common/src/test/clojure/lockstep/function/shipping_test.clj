@@ -5,7 +5,7 @@
   (:import (clojure.lang ArityException)
            (lockstep.function Bundle CapturedCall TestServer)
            (lockstep.function.verifier VerificationException)
-           (lockstep.value TestHandles UnencodableValueException ValueLimitException)
+           (lockstep.value MissingClassError TestHandles UnencodableValueException ValueLimitException)
            (lockstep.wire MalformedDataException)))
 
 (set! *warn-on-reflection* true)
@@ -38,7 +38,7 @@
       (is (= [var @var] (seq (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))))))))
 
 (deftest a-missing-to-string-is-an-error
-  (is (thrown-with-msg? UnsupportedOperationException #"Money overrides toString" (run-shipped str (corpus/->Money 5))))
+  (is (thrown-with-msg? MissingClassError #"toString needs the class .*Money" (run-shipped str (corpus/->Money 5))))
   (is (= "$0.05" (run-shipped #(when (instance? lockstep.function.corpus.Money %) (str %)) (corpus/->Money 5)))))
 
 (deftest captured-values-do-not-change-the-bundle

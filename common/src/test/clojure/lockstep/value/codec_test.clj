@@ -1,23 +1,30 @@
 (ns lockstep.value.codec-test
   (:require [clojure.test :refer [deftest is testing]]
-            [lockstep.function.support :refer [client-codec]])
-  (:import (clojure.lang ArityException ExceptionInfo LazySeq MapEntry PersistentQueue)
+            [lockstep.function.support :refer [client-codec encode-call]])
+  (:import (clojure.lang ArityException LazySeq MapEntry PersistentHashMap PersistentQueue)
            (java.time DayOfWeek Duration Instant LocalDate LocalDateTime LocalTime MonthDay OffsetDateTime
                       OffsetTime Period Year YearMonth ZoneId ZoneOffset ZonedDateTime)
-           (java.util ArrayDeque ArrayList Arrays Collection Collections Date HashMap HashSet LinkedList
-                      Locale Map Optional Random TreeMap TreeSet UUID)
+           (java.util ArrayDeque ArrayList Arrays Base64 Collection Collections Date HashMap HashSet LinkedList
+                      Locale Map Optional Properties Random Stack TreeMap TreeSet UUID)
+           (java.util.function UnaryOperator)
            (java.util.regex Pattern PatternSyntaxException)
-           (lockstep.function LinkedBundle TestServer)
+           (lockstep.function TestServer)
            (lockstep.protocol Limits)
-           (lockstep.value TestHandles UnencodableValueException ValueCodec ValueLimitException ValueWriter)
+           (lockstep.value CodeResolver MissingClassError TestHandles UnencodableValueException ValueCodec
+                           ValueLimitException ValueWriter)
            (lockstep.wire MalformedDataException)))
 
 (set! *warn-on-reflection* true)
 
 (defrecord Pair [left right])
+(defrecord Bin [^long total ^boolean open])
+(defrecord Stop [minute]
+  Comparable
+  (compareTo [_ other] (compare minute (:minute other))))
 
 (def ^ValueCodec server-codec
-  (.getValueCodec (LinkedBundle/createEmpty TestServer/INSTANCE TestHandles/INSTANCE)))
+  "Has no application class, and does not ask for one."
+  (ValueCodec. TestHandles/INSTANCE (reify CodeResolver (findClass [_ _] nil))))
 
 (defn- encode-value ^bytes [value] (.encode client-codec value))
 (defn- round-trip [value] (.decode client-codec (encode-value value)))
@@ -30,9 +37,12 @@
     (float? value) [(class value) (Double/doubleToRawLongBits value)]
     (instance? Pattern value) [(str value) (.flags ^Pattern value)]
     (.isArray (class value)) [(class value) (mapv describe-value value)]
-    (seq? value) [:seq (list? value) (describe-value (meta value)) (mapv describe-value value)]
+    (seq? value) [:seq (list? value) (describe-value (meta value)) (mapv describe-value value)
+                  (for [tail (rest (take-while seq (iterate rest value)))]
+                    [(list? tail) (keys (meta tail))])]
     (map-entry? value) [:entry (mapv describe-value value)]
-    (coll? value) [(class value) (describe-value (meta value)) (mapv describe-value value)]
+    (coll? value) [(if (instance? PersistentHashMap value) PersistentHashMap (class value))
+                   (describe-value (meta value)) (mapv describe-value value)]
     :else [(class value) (describe-value (meta value)) value (str value)]))
 
 (def scalars
@@ -56,6 +66,9 @@
 (def leaves
   [##NaN #"a+" (Pattern/compile "(" Pattern/LITERAL) (byte-array [1 -1]) (long-array [1 2])
    (char-array "ab") (object-array [:a nil]) (into-array ["s"]) (into-array [(int-array 2)])
+   (into-array [:a]) (into-array [1M]) (into-array [(->Pair 1 2)]) (->Bin 1 true) (sorted-set (->Stop 2) (->Stop 1))
+   Thread$State/NEW (set (DayOfWeek/values)) (zipmap (map #(re-pattern (str %)) (range 12)) (range))
+   (conj (with-meta '(1) {:k 1}) 2) (cons 1 (with-meta '(2 3) {:k 1})) (with-meta (seq (object-array 2)) {:k 1})
    (vector-of :int 1 2) (range 3) (repeat 2 :x) (seq "ab") (keys {:a 1}) (sorted-map) (sorted-set)])
 
 (defn- choose-element [^Random random elements]
@@ -129,10 +142,13 @@
   (is (thrown? ArithmeticException (encode-value (map / [0])))))
 
 (deftest embedded-regex-flags-stay-local
-  (is (= [nil "aB"] (map #(re-matches (round-trip #"a(?i)b") %) ["AB" "aB"]))))
+  (is (= [nil "aB"] (map #(re-matches (round-trip #"a(?i)b") %) ["AB" "aB"])))
+  (is (re-matches (round-trip (Pattern/compile "a(?i)b" Pattern/CASE_INSENSITIVE)) "AB"))
+  (is (nil? (re-matches (round-trip (Pattern/compile "a(?i)b" Pattern/DOTALL)) "AB"))))
 
 (deftest java-collections-round-trip
   (doseq [^Object value [(ArrayList. [1 nil]) (LinkedList. [1]) (HashMap. {"a" [1] "b" 2}) (HashSet. [3 1])
+                         (doto (Stack.) (.push 1)) (doto (Properties.) (.put "a" "b"))
                          (TreeMap. {2 1 1 2}) (doto (TreeSet. (Collections/reverseOrder)) (.addAll [1 2]))]]
     (let [decoded (round-trip value)]
       (is (instance? (class value) decoded))
@@ -140,25 +156,78 @@
   (is (= [1 2] (seq (round-trip (ArrayDeque. ^Collection (list 1 2))))))
   (is (= (Map/of "a" 1) (round-trip (Map/of "a" 1)))))
 
+(deftest repeated-objects-stay-one-object
+  (doseq [value [(int-array 1) (byte-array 1) #"a" (ArrayList.) (Error.)]]
+    (let [[_ first-copy second-copy] (round-trip [(object-array 0) value value])]
+      (is (identical? first-copy second-copy))))
+  (testing "an immutable collection becomes mutable, so each occurrence is a copy"
+    (is (not (apply identical? (round-trip (repeat 2 (Collections/emptyList))))))))
+
+(deftest values-that-would-change-are-refused
+  (doseq [value [(into-array [(range 3)]) (Locale. "not a language") (Properties. (doto (Properties.) (.put "a" "b")))
+                 (Collections/newSetFromMap (java.util.IdentityHashMap.))]]
+    (is (thrown? UnencodableValueException (encode-value value)))))
+
+(deftest records-without-their-class-refuse-what-needs-it
+  (let [[bin stops] (.decode server-codec (encode-value [(->Bin 1 true) (doto (TreeSet.) (.addAll [(->Stop 2) (->Stop 1)]))]))]
+    (is (= (->Bin 2 true) (.decode client-codec (.encode server-codec (assoc bin :total 2)))))
+    (is (thrown-with-msg? MissingClassError #"field :total needs the class .*Bin" (assoc bin :total 2.5)))
+    (is (= [1 2] (map :minute stops)))
+    (is (instance? Comparable (first stops)))
+    (is (thrown-with-msg? MissingClassError #"calling compareTo" (apply compare stops)))))
+
 (defn- describe-exception [^Throwable exception]
   (when exception
-    [(class exception) (ex-message exception) (ex-data exception) (describe-exception (ex-cause exception))]))
+    [(class exception) (ex-message exception) (ex-data exception) (describe-exception (ex-cause exception))
+     (map describe-exception (.getSuppressed exception))]))
 
-(deftest exceptions-keep-class-message-data-and-cause
-  (doseq [exception [(ex-info "outer" {:a [1]} (ArithmeticException. "inner")) (NullPointerException.)
-                     (AssertionError. "failed") (ArityException. 2 "user$f") (java.io.IOException. "io")
-                     (doto (ClassCastException. "cast") (.initCause (Error. "root")))]]
-    (is (= (describe-exception exception) (describe-exception (round-trip exception)))))
-  (testing "a class without a message constructor decodes as its superclass and re-encodes unchanged"
-    (let [exception (PatternSyntaxException. "bad" "(" 0)
-          decoded (round-trip exception)]
-      (is (= [IllegalArgumentException (ex-message exception)] (take 2 (describe-exception decoded))))
-      (is (Arrays/equals (encode-value exception) (encode-value decoded))))))
+(deftest exceptions-keep-class-message-data-cause-and-frames
+  (doseq [^Throwable exception [(ex-info "outer" {:a [1]} (ArithmeticException. "inner")) (NullPointerException.)
+                                (AssertionError. "failed") (ArityException. 2 "user$f") (java.io.IOException. "io")
+                                (doto (ClassCastException. "cast") (.initCause (Error. "root")))
+                                (doto (Error.) (.addSuppressed (Exception. "closing")))
+                                (PatternSyntaxException. "bad" "(" 0) (java.net.URISyntaxException. "a b" "space" 1)
+                                (java.lang.reflect.InvocationTargetException. (Error. "target"))
+                                (java.nio.file.NoSuchFileException. "file")]
+          :let [^Throwable decoded (round-trip exception)]]
+    (is (= (describe-exception exception) (describe-exception decoded)))
+    (is (= (seq (.getStackTrace exception)) (seq (.getStackTrace decoded))))
+    (is (Arrays/equals (encode-value exception) (encode-value decoded)))))
+
+(deftest an-exception-without-its-class-re-encodes-unchanged
+  (let [encoded (encode-value (org.opentest4j.MultipleFailuresError. "heading" []))
+        decoded (.decode server-codec encoded)]
+    (is (= [AssertionError "heading"] (take 2 (describe-exception decoded))))
+    (is (Arrays/equals encoded (.encode server-codec decoded)))))
 
 (deftest exception-reports-always-encode
-  (let [report #(.decode client-codec (.encodeException client-codec %))]
+  (let [report #(.decode client-codec (.encodeException client-codec % (UnaryOperator/identity)))
+        cyclic (Exception. "first")]
     (is (= {:n 1 :f "#object[clojure.core$inc]"} (ex-data (report (ex-info "m" {:n 1 :f inc})))))
-    (is (= [ExceptionInfo "m" {} nil] (describe-exception (report (ex-info "m" {:all (range)})))))))
+    (is (= {:n 1 :all "#omitted[clojure.lang.Iterate: it is too large or infinite]"}
+           (ex-data (report (ex-info "m" {:n 1 :all (range)})))))
+    (is (= {:n 1 :lockstep/omitted-entry-count 500}
+           (ex-data (report (ex-info "m" (into {:n 1} (map #(vector % (.repeat "x" 10000))) (range 500)))))))
+    (is (= 4096 (count (ex-message (report (ex-info (.repeat "x" 5000000) {}))))))
+    (.initCause cyclic (Exception. "second" cyclic))
+    (is (= ["first" "second"] (map ex-message (take 2 (iterate ex-cause (report cyclic))))))))
+
+(deftest format-version-1-decodes
+  (let [decode-text (fn [^ValueCodec codec text] (.decode codec (.decode (Base64/getDecoder) ^String text)))
+        bin "G5psb2Nrc3RlcC52YWx1ZS5zYW1wbGVzLkJpbgEBRXRvdGFsygA="]
+    (is (= "#lockstep.value.samples.Bin{:total 10}" (pr-str (decode-text client-codec bin))))
+    (testing "a server asks for the class of a record that does not describe it"
+      (is (thrown? MissingClassError (decode-text (.getValueCodec (TestServer/linkCall (encode-call inc))) bin))))
+    (is (= [1 2] (map :minute (decode-text client-codec (str "EgIAG5tsb2Nrc3RlcC52YWx1ZS5zYW1wbGVzLlN0b3ABAUZtaW51dGXBABubbG9ja3N0ZXAudmFsdWUu"
+                                                             "c2FtcGxlcy5TdG9wAQFGbWludXRlwgA=")))))
+    (is (= (describe-exception (ex-info "m" {:a 1} (ArityException. 2 "f")))
+           (describe-exception
+            (decode-text client-codec
+                         (str "HASaY2xvanVyZS5sYW5nLkV4Y2VwdGlvbkluZm+aamF2YS5sYW5nLlJ1bnRpbWVFeGNlcHRpb26TamF2YS5sYW5nLkV4Y2VwdGlvbpNq"
+                              "YXZhLmxhbmcuVGhyb3dhYmxlgW0OAUFhwRwFm2Nsb2p1cmUubGFuZy5Bcml0eUV4Y2VwdGlvbqJqYXZhLmxhbmcuSWxsZWdhbEFyZ3Vt"
+                              "ZW50RXhjZXB0aW9ummphdmEubGFuZy5SdW50aW1lRXhjZXB0aW9uk2phdmEubGFuZy5FeGNlcHRpb26TamF2YS5sYW5nLlRocm93YWJs"
+                              "ZaVXcm9uZyBudW1iZXIgb2YgYXJncyAoMikgcGFzc2VkIHRvOiBmEwIKAASBZgA=")))))
+    (is (= [{:k 1} [0 1]] ((juxt meta vec) (decode-text client-codec "DQ4BQWvBGMDBGg=="))))))
 
 (defn- nest-vectors [depth] (nth (iterate vector 1) depth))
 
@@ -174,7 +243,8 @@
 (deftest expensive-values-are-refused
   (doseq [value [(cons 1 (repeat 1)) (cycle [1]) (.shiftLeft BigInteger/ONE 524288)
                  (bigdec (.shiftLeft BigInteger/ONE 131072)) (re-pattern (apply str (repeat 16385 "a|")))
-                 (repeat 8193 #"a") (repeat 8193 (Error.))]]
+                 (repeatedly 8193 #(re-pattern "a"))
+                 (repeatedly 8193 #(doto (Error.) (.setStackTrace (make-array StackTraceElement 0))))]]
     (is (thrown? ValueLimitException (encode-value value)))))
 
 (deftest unsupported-values-report-their-path
@@ -204,7 +274,7 @@
                        :let [mutated (Arrays/copyOf sample (int (max 1 (+ (alength sample) (choose-element random [0 0 0 -1 3])))))]]
                    (do (dotimes [_ (inc (.nextInt random 3))]
                          (aset mutated (.nextInt random (alength mutated))
-                               (unchecked-byte (.nextInt random (int (choose-element random [34 256]))))))
+                               (unchecked-byte (.nextInt random (int (choose-element random [39 256]))))))
                        (decode-untrusted (choose-element random [server-codec client-codec]) mutated)))]
     (is (= #{:decoded :refused} (set outcomes)))))
 

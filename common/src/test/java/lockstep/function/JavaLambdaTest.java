@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import lockstep.function.verifier.VerificationException;
 import lockstep.handle.UpdateFunction;
+import lockstep.value.MissingClassError;
 import lockstep.value.TestHandles;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
@@ -113,8 +114,16 @@ class JavaLambdaTest {
     LinkedBundle linked = TestServer.linkCall(call);
     var shipped = (UpdateFunction<Object>) linked.decodeCall(call.call().payload()).values()[0];
     ValueCodec serverCodec = linked.getValueCodec();
-    return (T)
-        CODEC.decode(serverCodec.encode(shipped.apply(serverCodec.decode(CODEC.encode(state)))));
+    try {
+      return (T)
+          CODEC.decode(serverCodec.encode(shipped.apply(serverCodec.decode(CODEC.encode(state)))));
+    } catch (MissingClassError e) {
+      assertThat(
+              TestServer.ENCODER.acceptClassRequest(
+                  call.requestedClasses(), ClassRequests.createRequest(e, "")))
+          .isTrue();
+      return runShipped(function, state);
+    }
   }
 
   private static <T> void assertSameResult(UpdateFunction<T> function, T state) {
@@ -191,7 +200,7 @@ class JavaLambdaTest {
   }
 
   @Test
-  void preservesRecordsAndEnumsWithoutTheirClasses() {
+  void preservesRecordsAndEnumsThatTheFunctionDoesNotName() {
     Parcel parcel = new Parcel("p", 1, Status.DELIVERED, List.of());
     JavaLambdaTest.<Object>assertSameResult(value -> value, parcel);
   }

@@ -37,6 +37,16 @@ class ClojureApiTest {
   }
 
   @Test
+  void storedValues() {
+    runNamespace("lockstep.objects.stored-value-test");
+  }
+
+  @Test
+  void valueDifferential() {
+    runNamespace("lockstep.objects.value-differential-test");
+  }
+
+  @Test
   void shippedCode() {
     runNamespace("lockstep.objects.shipped-code-test");
   }

@@ -80,6 +80,18 @@ public final class ClientRuntime {
       byte @Nullable [] bundle,
       Supplier<String> subject,
       Function<Result, T> decoder) {
+    return submit(operation, bundle, subject, decoder, result -> null);
+  }
+
+  /**
+   * {@code resubmitter} sees each result first, and may return a request that replaces this one.
+   */
+  public <T extends @Nullable Object> PendingResult<T> submit(
+      Operation operation,
+      byte @Nullable [] bundle,
+      Supplier<String> subject,
+      Function<Result, T> decoder,
+      Function<Result, @Nullable PendingResult<T>> resubmitter) {
     PendingResult<T> pending = createPendingResult();
     submitInterruptibly(
         operation,
@@ -88,7 +100,13 @@ public final class ClientRuntime {
         new ResultHandler() {
           @Override
           public void handleResult(Result result) {
-            pending.complete(() -> decoder.apply(requireSuccess(result)));
+            pending.complete(
+                () -> {
+                  PendingResult<T> resubmission = resubmitter.apply(result);
+                  return resubmission != null
+                      ? resubmission.await()
+                      : decoder.apply(requireSuccess(result));
+                });
           }
 
           @Override

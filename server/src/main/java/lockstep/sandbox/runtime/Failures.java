@@ -1,21 +1,25 @@
 package lockstep.sandbox.runtime;
 
 import clojure.lang.Compiler;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import lockstep.function.ClassRequests;
 import lockstep.function.verifier.VerificationException;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
 import lockstep.sandbox.guard.SandboxError;
+import lockstep.value.MissingClassError;
 import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueCodec;
 import lockstep.value.ValueLimitException;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** Describes the failures that the sandbox causes, as opposed to a function's own exceptions. */
+/** Describes how a run failed: by a refusal of the sandbox, or by the function's own exception. */
 final class Failures {
   private static final int MAX_PATH_FUNCTIONS = 12;
   private static final int MAX_MESSAGE_LENGTH = 4000;
@@ -43,6 +47,16 @@ final class Failures {
           "The function ran out of memory. Allocate less, or give the servers a larger heap."
               + describePath(thrown));
     }
+    if (thrown instanceof MissingClassError error) {
+      return ClassRequests.createRequest(
+          error,
+          truncateMessage(
+              "The function is refused because "
+                  + error.getMessage()
+                  + " or cannot be shipped. Load a version of the class whose methods are pure and"
+                  + " whose fields can hold the stored value."
+                  + describePath(thrown)));
+    }
     if (thrown instanceof LinkageError) {
       return createFailure(
           FailureKind.FUNCTION_REJECTED,
@@ -64,6 +78,44 @@ final class Failures {
     return null;
   }
 
+  /** Describes anything that a run throws. May run shipped code, so the caller meters it. */
+  static Result.Failed describeFailure(Throwable thrown, ValueCodec codec) {
+    Result.Failed refusal = describeRefusal(thrown);
+    if (refusal != null) {
+      return refusal;
+    }
+    // The toString of an ex-info would print its data, which may be infinite.
+    String message = thrown.getMessage();
+    return new Result.Failed(
+        FailureKind.THROWN,
+        thrown.getClass().getName() + (message == null ? "" : ": " + truncateMessage(message)),
+        codec.encodeException(thrown, Failures::selectFunctionFrames));
+  }
+
+  /** Returns the frames from the top to the outermost function, without the server's own. */
+  private static StackTraceElement[] selectFunctionFrames(StackTraceElement[] frames) {
+    int frameCount = frames.length;
+    while (frameCount > 0
+        && !isShipped(frames[frameCount - 1])
+        && !isClojureFunction(frames[frameCount - 1])) {
+      frameCount--;
+    }
+    return Arrays.stream(frames, 0, frameCount)
+        .filter(frame -> isShipped(frame) || !frame.getClassName().startsWith("lockstep.sandbox."))
+        .map(
+            frame ->
+                new StackTraceElement(
+                    frame.getClassName(),
+                    frame.getMethodName(),
+                    frame.getFileName(),
+                    frame.getLineNumber()))
+        .toArray(StackTraceElement[]::new);
+  }
+
+  private static boolean isShipped(StackTraceElement frame) {
+    return BundleClassLoader.NAME.equals(frame.getClassLoaderName());
+  }
+
   /** Describes an exception that ended a step which must not throw. Runs no shipped code. */
   static Result.Failed describeUnexpected(String step, Throwable thrown) {
     Result.Failed refusal = describeRefusal(thrown);
@@ -81,8 +133,11 @@ final class Failures {
   }
 
   static Result.Failed createFailure(FailureKind kind, String message) {
-    return new Result.Failed(
-        kind, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+    return new Result.Failed(kind, truncateMessage(message));
+  }
+
+  private static String truncateMessage(String message) {
+    return message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
   }
 
   /**
@@ -94,7 +149,7 @@ final class Failures {
     StackTraceElement[] frames = thrown.getStackTrace();
     boolean isInBuiltInFunction = false;
     for (int index = frames.length - 1; index >= 0; index--) {
-      boolean isShipped = BundleClassLoader.NAME.equals(frames[index].getClassLoaderName());
+      boolean isShipped = isShipped(frames[index]);
       if (isShipped || (!isInBuiltInFunction && isClojureFunction(frames[index]))) {
         functions.add(getFunctionName(frames[index], isShipped));
         isInBuiltInFunction = !isShipped;

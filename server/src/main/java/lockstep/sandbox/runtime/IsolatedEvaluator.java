@@ -296,9 +296,7 @@ public final class IsolatedEvaluator implements Evaluator {
     @Override
     public @Nullable Object convertValue(@Nullable Object value, Call validator) {
       LinkedBundle bundle = findBundle(validator.bundleId());
-      return bundle == ownBundle || !bundle.hasRecordClasses()
-          ? value
-          : bundle.getValueCodec().decode(encodeValue(value));
+      return bundle.convertValue(value, ownBundle.getValueCodec());
     }
 
     @Override
@@ -317,13 +315,7 @@ public final class IsolatedEvaluator implements Evaluator {
 
     @Override
     public Result.Failed describeFailure(Throwable thrown) {
-      Result.Failed refusal = Failures.describeRefusal(thrown);
-      if (refusal != null) {
-        return refusal;
-      }
-      Result.Failed failure = Failures.createFailure(FailureKind.THROWN, thrown.toString());
-      return new Result.Failed(
-          failure.kind(), failure.message(), ownBundle.getValueCodec().encodeException(thrown));
+      return Failures.describeFailure(thrown, ownBundle.getValueCodec());
     }
 
     /** Returns whether a bundle's mutable constants changed. Its next call loads it afresh. */

@@ -1,0 +1,252 @@
+package lockstep.value;
+
+import java.util.AbstractMap;
+import java.util.AbstractSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Hashtable;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.Stack;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.Vector;
+import java.util.WeakHashMap;
+import java.util.stream.Stream;
+import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** The encodings of the collections of {@code java.util}. */
+@SuppressWarnings("JdkObsolete")
+final class JavaCollections {
+  /** The ordinals are part of the wire and disk formats. */
+  private enum Kind {
+    LIST,
+    LINKED_LIST,
+    DEQUE,
+    SET,
+    SORTED_SET,
+    MAP,
+    SORTED_MAP,
+    ACCESS_ORDERED_MAP,
+    ENUM_SET,
+    ENUM_MAP,
+    VECTOR,
+    STACK,
+    PROPERTIES;
+
+    boolean isMap() {
+      return switch (this) {
+        case MAP, SORTED_MAP, ACCESS_ORDERED_MAP, ENUM_MAP, PROPERTIES -> true;
+        default -> false;
+      };
+    }
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final JdkField ACCESS_ORDER = JdkField.of(LinkedHashMap.class, "accessOrder");
+  private static final JdkField ENUM_SET_TYPE = JdkField.of(EnumSet.class, "elementType");
+  private static final JdkField ENUM_MAP_TYPE = JdkField.of(EnumMap.class, "keyType");
+
+  private JavaCollections() {}
+
+  static boolean isSupported(Class<?> type) {
+    return type.getPackageName().equals("java.util")
+        && type != IdentityHashMap.class
+        && type != WeakHashMap.class
+        && type != Hashtable.class
+        && !type.getName().equals("java.util.Collections$SetFromMap")
+        && Stream.of(List.class, Set.class, Map.class, ArrayDeque.class)
+            .anyMatch(supported -> supported.isAssignableFrom(type));
+  }
+
+  /** Returns false for a view or an unmodifiable collection, which decodes as a mutable copy. */
+  static boolean isMutable(Object collection) {
+    return collection.getClass().getName().indexOf('$') < 0;
+  }
+
+  static void writeCollection(ValueWriter writer, Object collection) {
+    if (!ValueWriter.isImmutableJavaCollection(collection)) {
+      writer.onMutableValue(collection);
+    }
+    Kind kind = getKind(collection);
+    writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
+    if (collection instanceof SortedMap<?, ?> map) {
+      writer.writeComparator(map.comparator());
+    } else if (collection instanceof SortedSet<?> set) {
+      writer.writeComparator(set.comparator());
+    } else if (kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
+      writer.writeValue(findEnumConstant(collection));
+    } else if (collection instanceof Properties properties
+        && !properties.keySet().containsAll(properties.stringPropertyNames())) {
+      throw new UnencodableValueException(
+          "cannot encode java.util.Properties with defaults; copy them into it");
+    }
+    if (collection instanceof Map<?, ?> map) {
+      writer.output.writeVarLong(map.size());
+      map.forEach(writer::writeEntry);
+    } else {
+      writer.output.writeVarLong(((Collection<?>) collection).size());
+      writer.writeElements((Collection<?>) collection);
+    }
+  }
+
+  private static Kind getKind(Object collection) {
+    if (collection instanceof SortedMap) {
+      return Kind.SORTED_MAP;
+    } else if (collection instanceof EnumMap) {
+      return Kind.ENUM_MAP;
+    } else if (collection instanceof Properties) {
+      return Kind.PROPERTIES;
+    } else if (collection instanceof Map) {
+      return collection instanceof LinkedHashMap
+              && (Boolean) ACCESS_ORDER.getRequiredValue(collection)
+          ? Kind.ACCESS_ORDERED_MAP
+          : Kind.MAP;
+    } else if (collection instanceof EnumSet) {
+      return Kind.ENUM_SET;
+    } else if (collection instanceof Set) {
+      return collection instanceof SortedSet ? Kind.SORTED_SET : Kind.SET;
+    } else if (collection instanceof Vector) {
+      return collection instanceof Stack ? Kind.STACK : Kind.VECTOR;
+    } else if (collection instanceof List) {
+      return collection instanceof LinkedList ? Kind.LINKED_LIST : Kind.LIST;
+    }
+    return Kind.DEQUE;
+  }
+
+  /** Returns the first constant of the enum of an {@link EnumSet} or an {@link EnumMap}. */
+  private static @Nullable Object findEnumConstant(Object collection) {
+    JdkField typeField = collection instanceof EnumSet ? ENUM_SET_TYPE : ENUM_MAP_TYPE;
+    Class<?> type = (Class<?>) typeField.getRequiredValue(collection);
+    Object[] constants = type.getEnumConstants();
+    return constants.length == 0 ? null : constants[0];
+  }
+
+  static Object readCollection(ValueReader reader) {
+    int ordinal = reader.input.readByte();
+    if (ordinal >= KINDS.length) {
+      throw new MalformedDataException("unknown Java collection kind " + ordinal);
+    }
+    Kind kind = KINDS[ordinal];
+    int previousSubstituteCount = reader.substituteCount;
+    boolean isSorted = kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET;
+    Comparator<Object> comparator = isSorted ? reader.readComparator() : null;
+    Object constant = kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP ? reader.readValue() : null;
+    List<Object> values = Arrays.asList(reader.readValues(reader.readCount(kind.isMap() ? 2 : 1)));
+    boolean hasSubstitutes = reader.substituteCount != previousSubstituteCount;
+    try {
+      if (isSorted && (comparator != null || hasSubstitutes)) {
+        return kind.isMap() ? buildTreeMap(comparator, values) : buildTreeSet(comparator, values);
+      }
+      // An enum has no constants while the static fields of its bundle are being linked.
+      return constant instanceof Enum<?> member
+              && !hasSubstitutes
+              && member.getDeclaringClass().getEnumConstants() != null
+          ? createEnumCollection(kind, member.getDeclaringClass(), values)
+          : createCollection(kind, values);
+    } catch (RuntimeException e) {
+      throw new MalformedDataException("invalid element in a Java collection of kind " + kind, e);
+    }
+  }
+
+  private static Object createCollection(Kind kind, List<Object> values) {
+    return switch (kind) {
+      case LIST -> new ArrayList<>(values);
+      case LINKED_LIST -> new LinkedList<>(values);
+      case VECTOR -> new Vector<>(values);
+      case STACK -> addElements(new Stack<>(), values);
+      case DEQUE -> new ArrayDeque<>(values);
+      case SET, ENUM_SET -> new LinkedHashSet<>(values);
+      case SORTED_SET -> new TreeSet<>(values);
+      case MAP, ENUM_MAP -> putEntries(new LinkedHashMap<>(), values);
+      case ACCESS_ORDERED_MAP ->
+          putEntries(new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true), values);
+      case SORTED_MAP -> putEntries(new TreeMap<>(), values);
+      case PROPERTIES -> putEntries(new Properties(), values);
+    };
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  private static Object createEnumCollection(Kind kind, Class type, List<Object> values) {
+    return kind.isMap()
+        ? putEntries(new EnumMap(type), values)
+        : addElements(EnumSet.noneOf(type), values);
+  }
+
+  private static Object addElements(Collection<Object> collection, List<Object> values) {
+    collection.addAll(values);
+    return collection;
+  }
+
+  private static Object putEntries(Map<Object, Object> map, List<Object> keysAndValues) {
+    for (int index = 0; index < keysAndValues.size(); index += 2) {
+      map.put(keysAndValues.get(index), keysAndValues.get(index + 1));
+    }
+    return map;
+  }
+
+  /** Copying a sorted set takes its order as given, so no comparison runs. */
+  @SuppressWarnings("serial")
+  private static Object buildTreeSet(@Nullable Comparator<Object> comparator, List<Object> values) {
+    return new TreeSet<>(
+        new TreeSet<Object>(comparator) {
+          @Override
+          public int size() {
+            return values.size();
+          }
+
+          @Override
+          public Iterator<Object> iterator() {
+            return values.iterator();
+          }
+        });
+  }
+
+  /** As {@link #buildTreeSet}. */
+  @SuppressWarnings("serial")
+  private static Object buildTreeMap(
+      @Nullable Comparator<Object> comparator, List<Object> keysAndValues) {
+    List<Map.Entry<Object, Object>> entries = new ArrayList<>();
+    for (int index = 0; index < keysAndValues.size(); index += 2) {
+      entries.add(
+          new AbstractMap.SimpleEntry<>(keysAndValues.get(index), keysAndValues.get(index + 1)));
+    }
+    return new TreeMap<>(
+        new TreeMap<Object, Object>(comparator) {
+          @Override
+          public int size() {
+            return entries.size();
+          }
+
+          @Override
+          public Set<Map.Entry<Object, Object>> entrySet() {
+            return new AbstractSet<>() {
+              @Override
+              public int size() {
+                return entries.size();
+              }
+
+              @Override
+              public Iterator<Map.Entry<Object, Object>> iterator() {
+                return entries.iterator();
+              }
+            };
+          }
+        });
+  }
+}

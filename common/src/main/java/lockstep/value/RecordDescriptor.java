@@ -1,0 +1,58 @@
+package lockstep.value;
+
+import clojure.lang.Keyword;
+import java.util.List;
+
+/**
+ * What a stored record says about its class, so that a process without the class can tell which
+ * operations would need it.
+ *
+ * @param flags a set of the constants below
+ * @param typedKeys the fields whose declared type restricts or converts their values
+ * @param interfaceNames the interfaces other than those that every record has
+ */
+record RecordDescriptor(
+    String name, int flags, List<Keyword> typedKeys, List<String> interfaceNames) {
+  static final int OVERRIDES_TO_STRING = 1;
+  static final int JAVA_RECORD = 2;
+
+  /** The record was stored with {@link Tags#UNDESCRIBED_RECORD}, which omits the two lists. */
+  static final int INCOMPLETE = 4;
+
+  private static final int HAS_LISTS = 8;
+
+  /** A value refers by index to this many of its descriptors, and repeats further ones. */
+  static final int MAX_INDEXED_COUNT = 64;
+
+  boolean hasFlag(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  void writeDescriptor(ValueWriter writer) {
+    boolean hasLists = !typedKeys.isEmpty() || !interfaceNames.isEmpty();
+    writer.output.writeString(name);
+    writer.output.writeByte(hasLists ? flags | HAS_LISTS : flags);
+    if (hasLists) {
+      writer.writeList(typedKeys);
+      writer.writeList(interfaceNames);
+    }
+  }
+
+  static RecordDescriptor readDescriptor(ValueReader reader) {
+    String name = reader.readString();
+    int flags = reader.input.readByte();
+    return (flags & HAS_LISTS) == 0
+        ? new RecordDescriptor(name, flags, List.of(), List.of())
+        : new RecordDescriptor(
+            name,
+            flags & ~HAS_LISTS,
+            reader.readList(Keyword.class),
+            reader.readList(String.class));
+  }
+
+  static RecordDescriptor readIncompleteDescriptor(ValueReader reader) {
+    String name = reader.readString();
+    int flags = reader.readValue(Boolean.class) ? INCOMPLETE | OVERRIDES_TO_STRING : INCOMPLETE;
+    return new RecordDescriptor(name, flags, List.of(), List.of());
+  }
+}
