@@ -5,6 +5,7 @@
             [lockstep.benchmark.features.apis :as apis :refer [async blocking java]]
             [lockstep.benchmark.features.channels :as channels]
             [lockstep.benchmark.features.fixture :as fixture]
+            [lockstep.benchmark.features.hot-objects :as hot-objects]
             [lockstep.benchmark.features.objects :as objects])
   (:import (lockstep.benchmark.feature Feature Trial Trial$Load)
            (lockstep.benchmark.measurement LoadGenerator$Operation)
@@ -20,6 +21,7 @@
   "Name, APIs, operations in flight unless the API blocks, and the function that prepares a fixture."
   [["swap" all-apis 256 #(objects/prepare-swap % 100)]
    ["swap-hot" [async java] 256 #(objects/prepare-hot-swap % 100)]
+   ["swap-hot-watched-map" [async] 1024 #(hot-objects/prepare-watched-map % 4)]
    ["swap-100000-atoms" [async] 256 #(objects/prepare-uniform-swap % 100000 100)]
    ["deref" all-apis 256 #(objects/prepare-deref % 100)]
    ["reset" all-apis 256 #(objects/prepare-reset % 100)]
@@ -42,6 +44,10 @@
    ["transaction-20" all-apis 32 #(objects/prepare-transaction % 20)]
    ["transaction-200" all-apis 4 #(objects/prepare-transaction % 200)]
    ["transaction-200-read-only" all-apis 4 #(objects/prepare-read-only-transaction % 200)]
+   ["hot-put-in-body" [async] 256 #(hot-objects/prepare-transactional-put % :body)]
+   ["hot-put-in-branch" [async] 256 #(hot-objects/prepare-transactional-put % :branch)]
+   ["hot-put-in-helper" [async] 256 #(hot-objects/prepare-transactional-put % :helper)]
+   ["set-40000-ids" [blocking async] 16 hot-objects/prepare-large-set]
    ["discovered-keys" all-apis 256 objects/prepare-discovered-keys]
    ["captured-2000-refs" all-apis 64 objects/prepare-captured-collection]
    ["300-functions" all-apis 16 objects/prepare-many-functions]
@@ -51,7 +57,8 @@
    ["channel-backlog-1M" all-apis 256 channels/prepare-backlog]
    ["consume" [blocking async] 256 channels/prepare-consume]
    ["alts-2" [blocking async] 16 #(channels/prepare-alts % 2)]
-   ["alts-32" [blocking async] 16 #(channels/prepare-alts % 32)]])
+   ["alts-32" [blocking async] 16 #(channels/prepare-alts % 32)]
+   ["alts-48-clients" [blocking async] 16 #(channels/prepare-shared-alts % 48 4)]])
 
 (def ^:private neighbours
   "Name, operations in flight and preparation of the load beside a quiet caller's blocking swaps, and
@@ -61,6 +68,7 @@
    ["beside-busy-channel" 4096 #(channels/prepare-round-trip % 0) #{:shard}]
    ["beside-busy-client" 4096 #(objects/prepare-swap % 100) #{}]
    ["beside-1MiB-swaps" 16 #(objects/prepare-swap % mebibyte) #{:shard}]
+   ["beside-40000-id-set" 16 hot-objects/prepare-large-set #{:shard}]
    ["beside-slow-functions" 256 objects/prepare-slow-swap #{:shard}]
    ["beside-200-ref-transactions" 16 #(objects/prepare-transaction % 200) #{}]])
 

@@ -17,6 +17,7 @@ import picocli.CommandLine.ParameterException;
       OperationCommand.TransferCommand.class,
       OperationCommand.ChannelCommand.class,
       FeaturesCommand.class,
+      CompareCommand.class,
       UsageCommand.class,
     })
 public final class BenchCommand {

@@ -80,20 +80,52 @@
           (then (fn [_] (select-and-ack channels)))
           (then record-take)))))
 
+(defn- create-handoff!
+  "Returns `:send`, which puts a message on a channel and completes when the message has been passed
+  to `:receive`."
+  [{{:keys [put]} :api :as fixture}]
+  (let [{:keys [create-message record-take]} (create-ledger! fixture 0)
+        pending (ConcurrentHashMap.)]
+    {:send (fn [channel]
+             (let [message (create-message)
+                   received (CompletableFuture.)]
+               (.put pending (:id message) received)
+               (then (put channel message) (constantly received))))
+     :receive (fn [message]
+                (record-take message)
+                (.complete ^CompletableFuture (.remove pending (:id message)) nil))}))
+
 (defn prepare-consume
   "An operation ends when a consumer's handler has run."
-  [{{:keys [put]} :api :keys [in-flight] :as fixture}]
+  [{:keys [in-flight] :as fixture}]
   (let [[channel] (create-channels! fixture "consumed" 1 in-flight)
-        {:keys [create-message record-take]} (create-ledger! fixture 0)
-        pending (ConcurrentHashMap.)
-        consumer (lsa/consume channel
-                              (fn [message]
-                                (record-take message)
-                                (.complete ^CompletableFuture (.remove pending (:id message)) nil))
-                              {:concurrency 16 :prefetch in-flight})]
+        {:keys [send receive]} (create-handoff! fixture)
+        consumer (lsa/consume channel receive {:concurrency 16 :prefetch in-flight})]
     (fixture/add-cleanup! fixture #(.close ^Closeable consumer))
-    (fn [_]
-      (let [message (create-message)
-            handled (CompletableFuture.)]
-        (.put pending (:id message) handled)
-        (then (put channel message) (constantly handled))))))
+    (fn [_] (send channel))))
+
+(defn- start-selecting-thread!
+  "Passes the values of `channels` to `receive`, until the fixture's cleanup."
+  [fixture channels receive]
+  (let [stop (a/chan)
+        finished (a/thread
+                   (loop []
+                     (let [[message channel] (a/alts!! (conj channels stop))]
+                       (when message
+                         (lsa/ack! channel message)
+                         (receive message)
+                         (recur)))))]
+    (fixture/add-cleanup! fixture (fn [] (a/close! stop) (a/<!! finished)))))
+
+(defn prepare-shared-alts
+  "Each of `client-count` other clients waits in `alts!!` on the same `channel-count` channels. An
+  operation ends when one of them has acknowledged its value."
+  [{:keys [in-flight prefix] :as fixture} client-count channel-count]
+  (let [channels (create-channels! fixture "shared" channel-count in-flight)
+        {:keys [send receive]} (create-handoff! fixture)]
+    (dotimes [_ (fixture/scale-count fixture client-count 2)]
+      (let [{:keys [client]} (fixture/connect! fixture)
+            own-channels (mapv #(lsa/chan client (str prefix "shared/" %) in-flight)
+                               (range channel-count))]
+        (start-selecting-thread! fixture own-channels receive)))
+    (fn [_] (send (rand-nth channels)))))

@@ -11,6 +11,10 @@ import java.util.concurrent.Callable;
 public record Feature(String name, String api, Callable<Trial> setUp) {
   /** Returns the text that {@code --only} searches. */
   public String getLabel() {
+    return formatLabel(name, api);
+  }
+
+  static String formatLabel(String name, String api) {
     return name + "/" + api;
   }
 }

@@ -4,8 +4,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The figures of one {@link Feature}. CPU time is null where it is unknown, or includes a
- * neighbour's load.
+ * The figures of one {@link Feature}. CPU time and packets are null where they are unknown, or
+ * include a neighbour's load.
  */
 public record FeatureResult(
     String feature,
@@ -17,9 +17,10 @@ public record FeatureResult(
     double maxMs,
     @Nullable Double clientCpuUsPerOperation,
     @Nullable Double serverCpuUsPerOperation,
+    @Nullable Double clientPacketsPerOperation,
     @Nullable Double neighbourThroughput,
     double setUpS) {
-  private static final String ROW_FORMAT = "%-28s %-8s %6s %9s %8s %8s %8s %9s %9s %11s %7s";
+  private static final String ROW_FORMAT = "%-28s %-8s %6s %9s %8s %8s %8s %9s %9s %7s %11s %7s";
 
   public static final String HEADER =
       ROW_FORMAT.formatted(
@@ -32,8 +33,13 @@ public record FeatureResult(
           "MAX ms",
           "CLIENT us",
           "SERVER us",
+          "PACKETS",
           "NEIGHBOUR/S",
           "SETUP s");
+
+  public String getLabel() {
+    return Feature.formatLabel(feature, api);
+  }
 
   public String formatRow() {
     return ROW_FORMAT.formatted(
@@ -46,6 +52,7 @@ public record FeatureResult(
         formatNumber(maxMs, 1),
         formatNumber(clientCpuUsPerOperation, 1),
         formatNumber(serverCpuUsPerOperation, 1),
+        formatNumber(clientPacketsPerOperation, 2),
         formatNumber(neighbourThroughput, 0),
         formatNumber(setUpS, 1));
   }

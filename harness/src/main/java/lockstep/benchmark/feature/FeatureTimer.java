@@ -11,6 +11,7 @@ import lockstep.benchmark.measurement.LatencyRecorder;
 import lockstep.benchmark.measurement.LoadGenerator;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
+import lockstep.benchmark.usage.Resource;
 import lockstep.benchmark.usage.UsageMeter;
 
 /**
@@ -38,6 +39,8 @@ public record FeatureTimer(long warmupMicros, long durationMicros, List<ProcessH
       IntervalSummary latency = run.latencies.summarize().total();
       double count = run.operationCount.doubleValue();
       boolean isAlone = trial.neighbour() == null;
+      boolean isOwnLoad = isAlone && !feature.api().equals("process");
+      Long packetCount = clientMeter.getUsage().amounts().get(Resource.DATA_PACKETS_SENT);
       return new FeatureResult(
           feature.name(),
           feature.api(),
@@ -46,10 +49,9 @@ public record FeatureTimer(long warmupMicros, long durationMicros, List<ProcessH
           latency.p50Ms(),
           latency.p99Ms(),
           latency.maxMs(),
-          isAlone && !feature.api().equals("process")
-              ? clientMeter.getUsage().getCpuMicros() / count
-              : null,
+          isOwnLoad ? clientMeter.getUsage().getCpuMicros() / count : null,
           isAlone && !servers.isEmpty() ? serverMeter.getUsage().getCpuMicros() / count : null,
+          isOwnLoad && packetCount != null ? packetCount / count : null,
           isAlone ? null : run.neighbourCount.doubleValue() / run.elapsedSeconds,
           setUpSeconds);
     } finally {
