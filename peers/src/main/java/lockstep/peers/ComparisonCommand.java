@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import lockstep.benchmark.RunResources;
@@ -101,14 +101,14 @@ public final class ComparisonCommand implements Callable<Integer> {
       RunProcess process, int round, String system, RunSettings settings, List<String> command)
       throws IOException, InterruptedException {
     Row row = settings.row();
-    OptionalDouble figure =
+    Optional<Summary.Run> run =
         process.measure(
             round + " " + row + " " + system,
             command,
             row.getMetric(),
             settings.warmupS() + settings.durationS());
-    summary.addRun(row, system, figure);
-    hasFailure |= figure.isEmpty();
+    summary.addRun(row, system, run);
+    hasFailure |= run.isEmpty();
   }
 
   private List<String> createLockstepCommand(RunSettings settings) {

@@ -17,7 +17,7 @@ final class ComparisonOptions {
   private static final String CORE_LIST_PATTERN = "\\d+(-\\d+)?(,\\d+(-\\d+)?)*";
   private static final int MAX_IN_FLIGHT_COUNT = 16_384;
 
-  /** Exceeds the kill time plus the slowest peer's election timeout. */
+  /** Exceeds the time of the fault plus the slowest peer's election timeout. */
   private static final double MIN_FAILOVER_DURATION_S = 4;
 
   @Option(
@@ -166,7 +166,7 @@ final class ComparisonOptions {
         row,
         inFlightCounts.getOrDefault(row, row.getInFlightCount()),
         isNativeServer && nativeWarmupS != null ? nativeWarmupS : warmupS,
-        row == Row.FAILOVER ? Math.max(durationS, MIN_FAILOVER_DURATION_S) : durationS,
+        row.hasFault() ? Math.max(durationS, MIN_FAILOVER_DURATION_S) : durationS,
         scale,
         seed,
         serverCores,

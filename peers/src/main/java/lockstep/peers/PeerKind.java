@@ -31,7 +31,7 @@ enum PeerKind {
       case HOT_COUNTER, LATENCY -> List.of(RATIS, SOFAJRAFT, HAZELCAST_UNSYNCED);
       case ZIPF -> List.of(SOFAJRAFT, RATIS, HAZELCAST_UNSYNCED);
       case CHANNEL -> List.of(NATS_UNSYNCED, NATS_SYNCED);
-      case FAILOVER -> List.of(RATIS, SOFAJRAFT);
+      case FAILOVER, FREEZE -> List.of(RATIS, SOFAJRAFT);
       case DISPATCH, HUB -> List.of(POSTGRES_BATCHED, POSTGRES_UNBATCHED);
     };
   }

@@ -3,6 +3,7 @@ package lockstep.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.Gson;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -101,11 +102,18 @@ public final class PeerRunner {
     successCount += generator.getSuccessCount();
   }
 
-  private void injectFault(RunClock clock) throws InterruptedException {
+  private void injectFault(RunClock clock) throws IOException, InterruptedException {
+    if (!settings.row().hasFault()) {
+      return;
+    }
+    clock.sleepUntil(RunClock.toMicros(Row.FAULT_TIME_S));
+    meter.saveCounters();
+    int leader = peer.findLeader();
     if (settings.row() == Row.FAILOVER) {
-      clock.sleepUntil(RunClock.toMicros(Row.KILL_TIME_S));
-      meter.saveCounters();
-      servers.killNode(peer.findLeader());
+      servers.killNode(leader);
+    } else {
+      servers.freezeNode(leader);
+      peer.disconnectNode(leader);
     }
   }
 }

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import lockstep.peers.run.Row;
 
@@ -28,7 +28,8 @@ final class RunProcess {
   }
 
   /** Returns empty if the process fails, its audit fails, or it completes no operation. */
-  OptionalDouble measure(String label, List<String> command, Row.Metric metric, double loadSeconds)
+  Optional<Summary.Run> measure(
+      String label, List<String> command, Row.Metric metric, double loadSeconds)
       throws IOException, InterruptedException {
     Path resultFile = directory.resolve(label.replace(' ', '-') + ".json");
     Path logFile = directory.resolve(label.replace(' ', '-') + ".log");
@@ -51,13 +52,17 @@ final class RunProcess {
     if (!json.startsWith("{")) {
       output.println(
           prefix + (hasFinished ? "FAILED: " : "TIMED OUT after: ") + readLastLine(logFile));
-      return OptionalDouble.empty();
+      return Optional.empty();
     }
     JsonObject result = JsonParser.parseString(json).getAsJsonObject();
     output.println(prefix + describeResult(result));
     return process.exitValue() == 0 && result.get("operation_count").getAsLong() > 0
-        ? OptionalDouble.of(result.get(metric.getJsonField()).getAsDouble())
-        : OptionalDouble.empty();
+        ? Optional.of(
+            new Summary.Run(
+                result.get(metric.getJsonField()).getAsDouble(),
+                result.get("server_cpu_us_per_operation").getAsDouble(),
+                result.get("client_cpu_us_per_operation").getAsDouble()))
+        : Optional.empty();
   }
 
   /** SIGTERM lets the process stop its servers and delete their files. */
@@ -72,16 +77,23 @@ final class RunProcess {
     return lines.isEmpty() ? "" : lines.get(lines.size() - 1);
   }
 
+  private static double getFigure(JsonObject result, String name) {
+    return result.has(name) ? result.get(name).getAsDouble() : Double.NaN;
+  }
+
   private static String describeResult(JsonObject result) {
     return String.format(
         Locale.ROOT,
-        "%.0f/s, p50 %.2f p99 %.1f gap %d ms, cores %.1f+%.1f, audit %s",
+        "%.0f/s, p50 %.2f p99 %.1f gap %d ms, cores %.1f+%.1f, CPU us/op %.1f+%.1f, steal %.1f%%, audit %s",
         result.get("throughput").getAsDouble(),
         result.get("p50_ms").getAsDouble(),
         result.get("p99_ms").getAsDouble(),
         result.get("longest_gap_ms").getAsInt(),
-        result.has("server_busy_cores") ? result.get("server_busy_cores").getAsDouble() : 0,
-        result.get("client_busy_cores").getAsDouble(),
+        getFigure(result, "server_busy_cores"),
+        getFigure(result, "client_busy_cores"),
+        getFigure(result, "server_cpu_us_per_operation"),
+        getFigure(result, "client_cpu_us_per_operation"),
+        getFigure(result, "steal_percent"),
         result.get("audit").getAsString());
   }
 }

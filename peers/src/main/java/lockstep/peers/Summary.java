@@ -5,46 +5,51 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalDouble;
-import java.util.function.DoubleFunction;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lockstep.peers.run.Row;
 
-/** The figure of every run, and Lockstep's ratio to each peer in every round. */
+/** The figures of every run, and Lockstep's ratio to each peer in every round. */
 final class Summary {
   static final String LOCKSTEP = "lockstep";
 
-  /** By row, system and round. A run that failed, or failed its audit, has no figure. */
-  private final Map<Row, Map<String, List<OptionalDouble>>> figures = new LinkedHashMap<>();
+  /** The row's figure, and the CPU time per operation. */
+  record Run(double figure, double serverCpuMicros, double clientCpuMicros) {
+    String formatCpu() {
+      return String.format(Locale.ROOT, "%.1f+%.1f", serverCpuMicros, clientCpuMicros);
+    }
+  }
 
-  void addRun(Row row, String system, OptionalDouble figure) {
-    figures
+  /** By row, system and round. A run that failed, or failed its audit, is empty. */
+  private final Map<Row, Map<String, List<Optional<Run>>>> runsByRow = new LinkedHashMap<>();
+
+  void addRun(Row row, String system, Optional<Run> run) {
+    runsByRow
         .computeIfAbsent(row, unused -> new LinkedHashMap<>())
         .computeIfAbsent(system, unused -> new ArrayList<>())
-        .add(figure);
+        .add(run);
   }
 
   String format() {
     StringBuilder text =
-        new StringBuilder("Every round; a ratio above 1 means that Lockstep is better.\n");
-    figures.forEach(
+        new StringBuilder(
+            "Every round; a ratio above 1 means that Lockstep is better. CPU is servers+clients.\n");
+    runsByRow.forEach(
         (row, systems) -> {
           Row.Metric metric = row.getMetric();
-          List<OptionalDouble> own = systems.getOrDefault(LOCKSTEP, List.of());
+          List<Optional<Run>> ownRuns = systems.getOrDefault(LOCKSTEP, List.of());
           text.append(row + ", " + metric.getUnit() + "\n");
           systems.forEach(
               (system, runs) -> {
-                text.append(" " + system + " " + formatRuns(runs, metric::formatValue, "FAILED"));
-                if (!system.equals(LOCKSTEP) && !own.isEmpty()) {
-                  List<OptionalDouble> ratios =
-                      IntStream.range(0, runs.size())
-                          .mapToObj(round -> computeRatio(metric, own.get(round), runs.get(round)))
-                          .toList();
-                  text.append(
-                      " | ratio "
-                          + formatRuns(
-                              ratios, ratio -> String.format(Locale.ROOT, "%.2f", ratio), "-"));
+                text.append(" " + system + " ")
+                    .append(formatRuns(runs, run -> metric.formatValue(run.figure()), "FAILED"));
+                if (!system.equals(LOCKSTEP) && !ownRuns.isEmpty()) {
+                  text.append(" | ratio " + formatRatios(metric, ownRuns, runs));
+                }
+                if (metric == Row.Metric.THROUGHPUT) {
+                  text.append(" | CPU us/op " + formatRuns(runs, Run::formatCpu, "-"));
                 }
                 text.append('\n');
               });
@@ -52,17 +57,26 @@ final class Summary {
     return text.toString();
   }
 
-  private static OptionalDouble computeRatio(
-      Row.Metric metric, OptionalDouble own, OptionalDouble peer) {
-    return own.isPresent() && peer.isPresent()
-        ? OptionalDouble.of(metric.computeRatio(own.getAsDouble(), peer.getAsDouble()))
-        : OptionalDouble.empty();
+  private static String formatRatios(
+      Row.Metric metric, List<Optional<Run>> ownRuns, List<Optional<Run>> peerRuns) {
+    List<Optional<Double>> ratios =
+        IntStream.range(0, peerRuns.size())
+            .mapToObj(round -> computeRatio(metric, ownRuns.get(round), peerRuns.get(round)))
+            .toList();
+    return formatRuns(ratios, ratio -> String.format(Locale.ROOT, "%.2f", ratio), "-");
   }
 
-  private static String formatRuns(
-      List<OptionalDouble> runs, DoubleFunction<String> formatValue, String absentText) {
+  private static Optional<Double> computeRatio(
+      Row.Metric metric, Optional<Run> own, Optional<Run> peer) {
+    return own.isPresent() && peer.isPresent()
+        ? Optional.of(metric.computeRatio(own.get().figure(), peer.get().figure()))
+        : Optional.empty();
+  }
+
+  private static <T> String formatRuns(
+      List<Optional<T>> runs, Function<T, String> formatValue, String absentText) {
     return runs.stream()
-        .map(run -> run.isPresent() ? formatValue.apply(run.getAsDouble()) : absentText)
+        .map(run -> run.map(formatValue).orElse(absentText))
         .collect(Collectors.joining(" "));
   }
 }

@@ -31,6 +31,7 @@ public final class FrontendClient implements Peer {
   private final Class<?> nodeClass;
   private final Servers servers;
   private final Counters counters;
+  private final List<Socket> sockets = new ArrayList<>();
   private final List<BufferedSender> senders = new ArrayList<>();
   private final AtomicIntegerArray disconnectedFlags = new AtomicIntegerArray(Servers.SERVER_COUNT);
   private final AtomicIntegerArray leaders = new AtomicIntegerArray(Counters.GROUP_COUNT);
@@ -67,6 +68,7 @@ public final class FrontendClient implements Peer {
   private void connect(int node, int port) throws Exception {
     Socket socket =
         servers.retryDuringStart(() -> new Socket(InetAddress.getLoopbackAddress(), port));
+    sockets.add(socket);
     senders.add(new BufferedSender(socket));
     DaemonThreads.start("receiver", () -> receiveReplies(node, socket));
   }
@@ -149,6 +151,11 @@ public final class FrontendClient implements Peer {
   @Override
   public int findLeader() {
     return leaders.get(0);
+  }
+
+  @Override
+  public void disconnectNode(int node) throws IOException {
+    sockets.get(node).close();
   }
 
   @Override

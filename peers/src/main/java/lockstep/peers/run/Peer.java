@@ -1,5 +1,6 @@
 package lockstep.peers.run;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** A system under test, for one run. Its clients end with the process. */
@@ -17,4 +18,9 @@ public interface Peer {
 
   /** Checks the state after {@code successCount} operations; returns "ok" or the violations. */
   String audit(long successCount) throws Exception;
+
+  /** Makes the client stop waiting for {@code node}, as a perfect failure detector would. */
+  default void disconnectNode(int node) throws IOException {
+    throw new UnsupportedOperationException("this peer runs no row with a frozen node");
+  }
 }

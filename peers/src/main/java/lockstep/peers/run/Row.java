@@ -9,12 +9,13 @@ public enum Row {
   ZIPF(Metric.THROUGHPUT, 1024, "zipf"),
   LATENCY(Metric.MEDIAN_LATENCY, 1, "hot-counter"),
   CHANNEL(Metric.THROUGHPUT, 1024, "channel"),
-  FAILOVER(Metric.LONGEST_GAP, 64, "hot-counter", "--kill-server-at", "" + Row.KILL_TIME_S),
+  FAILOVER(Metric.LONGEST_GAP, 64, "hot-counter", "--kill-server-at", "" + Row.FAULT_TIME_S),
+  FREEZE(Metric.LONGEST_GAP, 64, "hot-counter", "--freeze-server-at", "" + Row.FAULT_TIME_S),
   DISPATCH(Metric.THROUGHPUT, 4096, "dispatch"),
   HUB(Metric.THROUGHPUT, 1024, "transfer", "--pattern", "hub");
 
-  /** Seconds into the measured interval of {@link #FAILOVER}. */
-  public static final int KILL_TIME_S = 1;
+  /** Seconds into the measured interval of a row that {@link #hasFault}. */
+  public static final int FAULT_TIME_S = 1;
 
   /** A figure in the JSON of a run. */
   public enum Metric {
@@ -64,6 +65,10 @@ public enum Row {
 
   public Metric getMetric() {
     return metric;
+  }
+
+  public boolean hasFault() {
+    return metric == Metric.LONGEST_GAP;
   }
 
   public int getInFlightCount() {

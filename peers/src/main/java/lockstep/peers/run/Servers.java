@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lockstep.benchmark.RunResources;
+import lockstep.benchmark.SystemCommands;
 import lockstep.local.JavaExecutable;
 
 /** The server processes of one run: pinned, on free loopback ports, and ended with the run. */
@@ -136,6 +137,11 @@ public final class Servers {
   /** Sends SIGKILL to {@code node}. */
   public void killNode(int node) {
     processes.get(node).destroyForcibly();
+  }
+
+  /** Sends SIGSTOP to {@code node}. */
+  public void freezeNode(int node) throws IOException, InterruptedException {
+    SystemCommands.sendSignal("STOP", processes.get(node).pid());
   }
 
   public List<ProcessHandle> getProcessTrees() {
