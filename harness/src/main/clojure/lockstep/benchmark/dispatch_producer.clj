@@ -57,8 +57,11 @@
 (defn- get-depot [client prefix index]
   (ls/ref client (str prefix "depot/" index)))
 
-(defn- parse-parcel-index [^Handle parcel]
-  (let [parcel-name (str (.getName parcel))]
+(defn- get-name ^String [^Handle handle]
+  (str (.getName handle)))
+
+(defn- parse-parcel-index [parcel]
+  (let [parcel-name (get-name parcel)]
     (Long/parseLong (subs parcel-name (inc (.lastIndexOf parcel-name "/"))))))
 
 (defn create-task [client prefix ^Task task]
@@ -112,6 +115,12 @@
         (operations/load-atom! (get-counter client prefix) 0))
       (putTask [_ task]
         (operations/put-async! (channels (.channel task)) (create-task client prefix task)))
+      (listObjectNames [_ task]
+        (let [{:keys [parcel driver transfer intake delivered]} (create-task client prefix task)]
+          (into [] (keep #(some-> % get-name))
+                [parcel driver (:from transfer) (:to transfer) (:parcel intake) delivered])))
+      (getCounterName [_]
+        (get-name (get-counter client prefix)))
       (deleteChannels [_]
         (run! ls/delete! channels))
       (readDriver [_ index]

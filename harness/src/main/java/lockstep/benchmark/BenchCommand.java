@@ -18,6 +18,7 @@ import picocli.CommandLine.ParameterException;
       OperationCommand.ChannelCommand.class,
       FeaturesCommand.class,
       CompareCommand.class,
+      FloorServerCommand.class,
       UsageCommand.class,
     })
 public final class BenchCommand {

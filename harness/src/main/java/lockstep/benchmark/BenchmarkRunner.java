@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import lockstep.benchmark.floor.NetworkFloor;
+import lockstep.benchmark.measurement.BurstFigures;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.report.BenchmarkResult;
@@ -40,6 +42,7 @@ final class BenchmarkRunner {
   private static final Set<String> MACHINE_SETTINGS =
       Set.of(
           "servers",
+          "floor-servers",
           "credential",
           "machine-index",
           "client-cores",
@@ -52,6 +55,11 @@ final class BenchmarkRunner {
           "report",
           "work-dir",
           "keep-files");
+
+  /** Measures the network floor before the workload starts; null if the run has none. */
+  interface FloorMeasurement {
+    NetworkFloor.@Nullable Result measure(RunContext context) throws Exception;
+  }
 
   private final RunOptions run;
   private final ClusterOptions clusterOptions;
@@ -72,12 +80,15 @@ final class BenchmarkRunner {
       String name,
       Map<String, String> settings,
       LoadSettings load,
-      Function<RunContext, Workload> createWorkload)
+      Function<RunContext, Workload> createWorkload,
+      FloorMeasurement floorMeasurement)
       throws Exception {
     try (RunResources resources = new RunResources(log)) {
       try {
         RunContext context = createContext(name, settings, load, resources);
-        return measure(name, settings, context, resources.add(createWorkload.apply(context)));
+        NetworkFloor.Result floor = floorMeasurement.measure(context);
+        return measure(
+            name, settings, context, floor, resources.add(createWorkload.apply(context)));
       } finally {
         requireNoServerFailure();
       }
@@ -92,9 +103,17 @@ final class BenchmarkRunner {
   }
 
   private Optional<BenchmarkResult> measure(
-      String name, Map<String, String> settings, RunContext context, Workload workload)
+      String name,
+      Map<String, String> settings,
+      RunContext context,
+      NetworkFloor.@Nullable Result floor,
+      Workload workload)
       throws Exception {
     LoadSettings load = context.load();
+    Map<String, String> clusterSize =
+        cluster == null && run.machineIndex == 0
+            ? ClusterSize.describe(context.access())
+            : Map.of();
     workload.prepare();
     context.machines().exchange("prepared", true);
 
@@ -105,13 +124,14 @@ final class BenchmarkRunner {
     RunUsageMeter meter =
         new RunUsageMeter(() -> ClusterOptions.getProcesses(cluster), () -> clients);
     CompletableFuture<RunUsage> ownUsage = new CompletableFuture<>();
-    FaultInjector injector = new FaultInjector(faults, cluster, workload, clock, meter, log);
+    FaultTimeline timeline = new FaultTimeline(clock, meter, log);
+    FaultInjector injector = new FaultInjector(faults, cluster, workload, timeline);
     runConcurrently(
         new ProgressPrinter(clock, load, workload),
         List.of(
             threadIndex -> workload.run(clock),
             threadIndex -> ownUsage.complete(meter.measure(clock, load.durationMicros())),
-            threadIndex -> injector.run(load.durationMicros())));
+            threadIndex -> injector.run(load)));
     RunUsage usage = sumOverMachines(context.machines(), ownUsage.get());
 
     Path recordFile = context.directory().resolve("records");
@@ -125,21 +145,30 @@ final class BenchmarkRunner {
     Workload.Outcome outcome = workload.evaluate(context.machines().receiveFiles(recordFile));
     Map<String, String> effectiveSettings = new LinkedHashMap<>(settings);
     effectiveSettings.put("seed", Long.toString(context.seed()));
+    effectiveSettings.putAll(clusterSize);
+    Map<String, Number> figures = new LinkedHashMap<>(injector.getFigures());
+    if (load.burst() != null) {
+      figures.putAll(
+          BurstFigures.compute(outcome.measurements().series(), load.burst(), load.rate()));
+    }
+    if (floor != null) {
+      figures.putAll(floor.computeFigures(outcome.measurements().total().p99Ms()));
+    }
+    figures.putAll(outcome.counts());
     return Optional.of(
         new BenchmarkResult(
             name,
             effectiveSettings,
             outcome.measurements(),
-            injector.getEvents(),
+            timeline.getEvents(),
             usage,
-            outcome.counts(),
+            figures,
             outcome.audit()));
   }
 
   private static RunUsage sumOverMachines(Machines machines, RunUsage ownUsage)
       throws InterruptedException, TimeoutException {
-    return machines.exchange("usage", BenchmarkResult.GSON.toJson(ownUsage)).stream()
-        .map(json -> BenchmarkResult.GSON.fromJson(json, RunUsage.class))
+    return machines.exchangeRecord("usage", ownUsage, RunUsage.class).stream()
         .reduce(RunUsage::add)
         .orElseThrow();
   }

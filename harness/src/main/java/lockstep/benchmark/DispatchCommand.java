@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import lockstep.benchmark.dispatch.DispatchSettings;
 import lockstep.benchmark.dispatch.DispatchWorkload;
+import lockstep.benchmark.floor.NetworkFloor;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
@@ -88,6 +89,17 @@ final class DispatchCommand extends WorkloadCommand {
       description = "Repeatable; replaces the default options.")
   List<String> workerJvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--floor",
+      description = "Measure the network floor on this machine first, and report the ratio to it.")
+  boolean measuresLocalFloor;
+
+  @Option(
+      names = "--floor-servers",
+      paramLabel = "HOST:PORT,...",
+      description = "The same with a `bench floor-server` on each server's machine.")
+  @Nullable String floorServers;
+
   @Override
   LoadSettings createLoadSettings() {
     LoadSettings load =
@@ -113,6 +125,7 @@ final class DispatchCommand extends WorkloadCommand {
     requireOption(
         load.createSchedule().getOperationCount() <= MAX_TASK_COUNT,
         "--rate and --duration-s give more than " + MAX_TASK_COUNT + " tasks");
+    validateFloorOptions(load);
     run.rate = load.isOpenLoop() ? load.rate() : null;
     if (concurrency == null) {
       double taskCount =
@@ -123,6 +136,34 @@ final class DispatchCommand extends WorkloadCommand {
           Math.max(MIN_DEFAULT_CONCURRENCY, (int) Math.ceil(taskCount / countWorkerClients()));
     }
     return load;
+  }
+
+  private void validateFloorOptions(LoadSettings load) {
+    requireOption(
+        load.isOpenLoop() || (!measuresLocalFloor && floorServers == null),
+        "--floor and --floor-servers cannot be used with --in-flight");
+    if (measuresLocalFloor) {
+      requireOption(
+          cluster.servers == null && floorServers == null,
+          "--floor cannot be used with --servers or --floor-servers: use only --floor-servers");
+      FloorServerCommand.requireServerCount(cluster.nodeCount);
+    } else if (floorServers != null) {
+      FloorServerCommand.parseServers(floorServers);
+    }
+  }
+
+  @Override
+  NetworkFloor.@Nullable Result measureFloor(RunContext context) throws Exception {
+    if (!measuresLocalFloor && floorServers == null) {
+      return null;
+    }
+    context.log().println("measuring the network floor");
+    NetworkFloor floor =
+        new NetworkFloor(
+            new NetworkFloor.Job(channelCount, countedShare), context.load(), context.machines());
+    return floorServers == null
+        ? floor.measureLocally(cluster.nodeCount)
+        : floor.measure(FloorServerCommand.parseServers(floorServers));
   }
 
   private LoadSettings createClosedLoopSettings(int taskCount) {

@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 
 /** The faults to inject. Times are seconds into the measured interval. */
 final class FaultOptions {
+  private static final int DEFAULT_REPLICA_COUNT = 3;
+
   @Option(names = "--kill-server-at", paramLabel = "T", split = ",", description = "Send SIGKILL.")
   List<Double> serverKillTimes = new ArrayList<>();
 
@@ -19,6 +21,39 @@ final class FaultOptions {
       split = ",",
       description = "Send SIGSTOP.")
   List<Double> serverFreezeTimes = new ArrayList<>();
+
+  @Option(
+      names = "--slow-server-at",
+      paramLabel = "T",
+      split = ",",
+      description = "Starve a server of CPU.")
+  List<Double> serverSlowTimes = new ArrayList<>();
+
+  @Option(
+      names = "--slow-share",
+      paramLabel = "F",
+      description = "Fraction of every 100 ms in which a slowed server runs (default 0.2).")
+  double slowShare = 0.2;
+
+  @Option(
+      names = "--rebuild-server-at",
+      paramLabel = "T",
+      split = ",",
+      description = "Kill a server, and start it with an empty disk.")
+  List<Double> serverRebuildTimes = new ArrayList<>();
+
+  @Option(
+      names = "--rolling-restart-at",
+      paramLabel = "T",
+      split = ",",
+      description = "Restart each server in turn, whenever the cluster is healthy.")
+  List<Double> rollingRestartTimes = new ArrayList<>();
+
+  @Option(
+      names = "--lose-majority-at",
+      paramLabel = "T",
+      description = "Kill the majority of as few shards as possible. Dispatch only.")
+  @Nullable Double majorityLossTime;
 
   @Option(names = "--kill-worker-at", paramLabel = "T", split = ",", description = "Dispatch only.")
   List<Double> workerKillTimes = new ArrayList<>();
@@ -39,37 +74,68 @@ final class FaultOptions {
 
   @Option(
       names = "--target-server",
-      paramLabel = "ID",
-      description = "The server to fault (default: the leader of the busiest object).")
-  @Nullable Integer targetServer;
+      paramLabel = "TARGET",
+      description =
+          "A node id; for dispatch also channel or counter, meaning its leader"
+              + " (default: the leader of the busiest object).")
+  @Nullable String targetServer;
 
   @Option(
       names = "--recover-after-s",
       paramLabel = "T",
-      description = "Restart a killed server, or resume a frozen process (default: never).")
+      description =
+          "Restart a killed server, or resume a frozen or slowed process (default: never).")
   @Nullable Double recoverAfterS;
 
+  @Nullable Integer findTargetNodeId() {
+    return targetServer != null && targetServer.matches("\\d{1,9}")
+        ? Integer.valueOf(targetServer)
+        : null;
+  }
+
+  boolean targetsCounter() {
+    return "counter".equalsIgnoreCase(targetServer);
+  }
+
   void validate(RunOptions run, ClusterOptions cluster, int workerProcessCount) {
-    requireOption(
+    List<Double> serverTimes =
         Stream.of(
                 serverKillTimes,
                 serverFreezeTimes,
-                workerKillTimes,
-                workerFreezeTimes,
-                reconnectTimes)
+                serverSlowTimes,
+                serverRebuildTimes,
+                rollingRestartTimes,
+                Stream.ofNullable(majorityLossTime).toList())
+            .flatMap(List::stream)
+            .toList();
+    requireOption(
+        Stream.of(serverTimes, workerKillTimes, workerFreezeTimes, reconnectTimes)
             .flatMap(List::stream)
             .allMatch(time -> time >= 0 && time < run.durationS),
         "the time of a fault must be at least 0 and less than --duration-s");
     requireOption(
-        cluster.servers == null || (serverKillTimes.isEmpty() && serverFreezeTimes.isEmpty()),
-        "--kill-server-at and --freeze-server-at cannot be used with --servers");
+        cluster.servers == null || serverTimes.isEmpty(),
+        "a fault of a server cannot be used with --servers");
+    requireOption(slowShare > 0 && slowShare < 1, "--slow-share must be above 0 and below 1");
+    boolean isDispatch = workerProcessCount > 0;
+    requireOption(
+        majorityLossTime == null
+            || (isDispatch
+                && cluster.nodeCount > DEFAULT_REPLICA_COUNT
+                && recoverAfterS != null
+                && majorityLossTime + recoverAfterS + 1 <= run.durationS),
+        "--lose-majority-at needs dispatch, at least 4 --nodes, and a --recover-after-s that ends"
+            + " at least 1 s before --duration-s");
     int workerFaultCount = workerKillTimes.size() + workerFreezeTimes.size();
     requireOption(
         workerFaultCount == 0 || workerFaultCount < workerProcessCount,
         "each worker fault needs its own dispatch worker process, and one more must remain");
+    Integer targetNodeId = findTargetNodeId();
     requireOption(
-        targetServer == null || (targetServer >= 0 && targetServer < cluster.nodeCount),
-        "--target-server must be at least 0 and less than --nodes");
+        targetServer == null
+            || (targetNodeId != null && targetNodeId < cluster.nodeCount)
+            || (isDispatch && (targetsCounter() || targetServer.equalsIgnoreCase("channel"))),
+        "--target-server must be a node id below --nodes; for dispatch also channel or counter");
     requireOption(
         recoverAfterS == null || recoverAfterS >= 0, "--recover-after-s must not be negative");
   }

@@ -10,12 +10,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import lockstep.benchmark.floor.NetworkFloor;
 import lockstep.benchmark.report.BenchmarkResult;
 import lockstep.benchmark.report.HtmlReport;
 import lockstep.benchmark.report.TextReport;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,6 +42,10 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
   abstract Workload createWorkload(RunContext context);
 
+  NetworkFloor.@Nullable Result measureFloor(RunContext context) throws Exception {
+    return null;
+  }
+
   int getWorkerProcessCount() {
     return 0;
   }
@@ -51,7 +57,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
     try {
       Optional<BenchmarkResult> result =
           new BenchmarkRunner(run, cluster, faults, log)
-              .runWorkload(spec.name(), describeSettings(), load, this::createWorkload);
+              .runWorkload(
+                  spec.name(), describeSettings(), load, this::createWorkload, this::measureFloor);
       if (result.isEmpty()) {
         log.println("sent this machine's records to machine 0, which prints the result");
         return ExitCode.OK;

@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,10 +35,22 @@ class BenchCommandTest {
     cluster.close();
   }
 
-  private BenchRun runBench(String arguments) {
+  private BenchRun runBench(String arguments, String... pathArguments) {
     return BenchRun.execute(
         arguments + " --warmup-s 0 --duration-s 1 --json --servers " + cluster.getServerList(),
-        "--work-dir=" + directory);
+        Stream.concat(Stream.of("--work-dir=" + directory), Stream.of(pathArguments))
+            .toArray(String[]::new));
+  }
+
+  @Test
+  void resultStatesSizeOfGivenCluster() throws IOException {
+    JsonObject settings =
+        runBench("hot-counter --rate 10 --nodes 9 --shards 99")
+            .assertExitCode(0)
+            .parseResult()
+            .getAsJsonObject("settings");
+    assertThat(settings.get("nodes").getAsInt()).isEqualTo(cluster.getNodeCount());
+    assertThat(settings.get("shards").getAsInt()).isEqualTo(cluster.getStatus().shards().size());
   }
 
   @Test
@@ -76,8 +89,12 @@ class BenchCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"duplicate", "loss"})
   void plantedDefectFailsAudit(String defect) {
-    BenchRun run = runBench(SMALL_DISPATCH + " --plant " + defect).assertExitCode(1);
+    Path report = directory.resolve("report.html");
+    BenchRun run =
+        runBench(SMALL_DISPATCH + " --plant " + defect, "--report=" + report).assertExitCode(1);
     assertThat(run.parseResult().get("audit").getAsString()).containsPattern("parcel \\d+ is");
+    assertThat(run.log()).containsSubsequence("AUDIT FAILED", "window");
+    assertThat(report).content().contains("<h1>AUDIT FAILED");
   }
 
   @Test
@@ -122,6 +139,12 @@ class BenchCommandTest {
     "dispatch --kill-server-at 0, cannot be used with --servers",
     "dispatch --rate 10 --in-flight 10, not both",
     "dispatch --reconnect-at 1, less than --duration-s",
+    "dispatch --rebuild-server-at 0, cannot be used with --servers",
+    "dispatch --slow-share 1, --slow-share must be",
+    "dispatch --target-server gateway, --target-server must be",
+    "zipf --target-server counter, --target-server must be",
+    "dispatch --floor, use only --floor-servers",
+    "dispatch --floor-servers 127.0.0.1:1, needs 3 to 256 servers",
     "dispatch --clients 2, --clients must provide",
     "zipf --tls, use --credential FILE",
     "zipf --machine-count 2, needs --run-id",

@@ -35,4 +35,23 @@ class DispatchFaultTest {
         .doesNotContain("<b>");
     assertThat(workDirectory).isEmptyDirectory();
   }
+
+  @Test
+  void floorBurstSlowServerAndRebuildAreReported() {
+    JsonObject result =
+        BenchRun.execute(
+                "dispatch --rate 100 --scale 0.001 --clients 4 --worker-processes 1 --shards 4"
+                    + " --warmup-s 0 --duration-s 3 --floor --target-server counter"
+                    + " --burst-at 0 --burst-s 1 --burst-factor 3 --slow-server-at 0"
+                    + " --rebuild-server-at 0.5 --json",
+                "--work-dir=" + directory)
+            .assertExitCode(0)
+            .parseResult();
+
+    assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(500);
+    assertThat(result.get("floor_p99_ms").getAsDouble()).isPositive();
+    assertThat(result.keySet()).contains("p99_ratio_to_floor", "burst_percent_of_rate");
+    assertThat(result.get("events").toString())
+        .contains("slowed server", "leader of the counter", "erased", "restored the rate");
+  }
 }

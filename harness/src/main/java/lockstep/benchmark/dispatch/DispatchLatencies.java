@@ -14,6 +14,11 @@ final class DispatchLatencies {
     void visit(int producer, long scheduledMicros, int worker, long startMicros, Attempt attempt);
   }
 
+  /** Receives the latency of each acknowledged task. */
+  interface LatencyListener {
+    void onLatency(int taskId, long latencyMicros);
+  }
+
   private DispatchLatencies() {}
 
   /**
@@ -23,7 +28,8 @@ final class DispatchLatencies {
       IntToLongFunction putTimes,
       long durationMicros,
       List<Path> recordFiles,
-      List<Long> clockOrigins)
+      List<Long> clockOrigins,
+      LatencyListener listener)
       throws IOException {
     ClockOffsets offsets = new ClockOffsets(recordFiles.size(), durationMicros);
     visitTasks(
@@ -41,6 +47,8 @@ final class DispatchLatencies {
           long offsetMicros = offsets.getOffsetMicros(producer, scheduledMicros, worker);
           long completedMicros = startMicros - offsetMicros + attempt.durationMicros();
           recorder.record(scheduledMicros, completedMicros, attempt.sleepMicros());
+          listener.onLatency(
+              attempt.taskId(), completedMicros - scheduledMicros - attempt.sleepMicros());
         });
     return recorder.summarize();
   }

@@ -1,5 +1,6 @@
 package lockstep.benchmark.dispatch;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One client that loads data, puts tasks and reads the state. */
@@ -18,6 +19,11 @@ public interface DispatchProducer extends DispatchState {
 
   /** Completes when the channel has acknowledged the put. */
   CompletableFuture<?> putTask(Task task);
+
+  /** Returns the names of the atoms and refs in the transaction of {@code task}. */
+  List<String> listObjectNames(Task task);
+
+  String getCounterName();
 
   void deleteChannels();
 }

@@ -24,6 +24,7 @@ import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
 import lockstep.client.ClientFaults;
+import org.jspecify.annotations.Nullable;
 
 /** The dispatch job: producers in this process, and the example application in worker processes. */
 public final class DispatchWorkload implements Workload {
@@ -48,6 +49,7 @@ public final class DispatchWorkload implements Workload {
 
   private DispatchPlan plan;
   private IntToLongFunction putTimes;
+  private @Nullable Outage outage;
 
   /** Each machine's {@link RunClock#originEpochMicros}. */
   private List<Long> clockOrigins = List.of();
@@ -172,14 +174,45 @@ public final class DispatchWorkload implements Workload {
     }
     String verdict = audit.checkFinalState(producers, context.log());
     producers.get(0).deleteChannels();
+    OutageTally tally = outage == null ? null : createTally(outage);
     Measurements measurements =
         DispatchLatencies.measure(
-            putTimes, context.load().durationMicros(), recordFiles, clockOrigins);
+            putTimes,
+            context.load().durationMicros(),
+            recordFiles,
+            clockOrigins,
+            tally == null ? (taskId, latencyMicros) -> {} : tally::addLatency);
     Map<String, Number> counts = new LinkedHashMap<>(audit.getCounts());
+    if (tally != null) {
+      counts.putAll(tally.getFigures());
+    }
     if (closedConnectionCount.sum() > 0) {
       counts.put("closed_connection_count", closedConnectionCount.sum());
     }
     return new Outcome(measurements, verdict, counts);
+  }
+
+  private OutageTally createTally(Outage shardOutage) {
+    return new OutageTally(
+        shardOutage,
+        plan.getTaskCount(),
+        putTimes,
+        id -> {
+          Task task = plan.createTask(id);
+          return shardOutage.isUnavailable().test(channelNames.get(task.channel()))
+              || producers.get(0).listObjectNames(task).stream()
+                  .anyMatch(shardOutage.isUnavailable());
+        });
+  }
+
+  @Override
+  public void recordOutage(Outage shardOutage) {
+    outage = shardOutage;
+  }
+
+  @Override
+  public String getCounterName() {
+    return producers.get(0).getCounterName();
   }
 
   @Override

@@ -41,6 +41,10 @@ public record BenchmarkResult(
     return audit.equals(Violations.NONE);
   }
 
+  String describeCluster() {
+    return "servers: %s, shards: %s".formatted(settings.get("nodes"), settings.get("shards"));
+  }
+
   /** Returns one line, which ends with the main figures. */
   public String formatJson(boolean includesSeries) {
     JsonObject json = new JsonObject();

@@ -13,16 +13,18 @@ public final class HtmlReport {
       <head>
       <meta charset="utf-8">
       <meta name="viewport" content="width=device-width, initial-scale=1">
-      <title>Lockstep benchmark: %1$s</title>
+      <title>%7$sLockstep benchmark: %1$s</title>
       <style>
       body { font: 15px/1.5 system-ui, sans-serif; max-width: 960px; margin: 2em auto; padding: 0 1em }
       pre { overflow-x: auto }
+      .failed { background: #b00020; color: white; padding: 1em }
       svg { width: 100%% }
       </style>
       </head>
       <body>
-      <h1>Lockstep benchmark: %1$s</h1>
-      <p>Audit: <strong>%2$s</strong></p>
+      <h1>%7$sLockstep benchmark: %1$s</h1>
+      <p class="%8$s">Audit: <strong>%2$s</strong></p>
+      <p>%9$s</p>
       <h2>Latency in ms, by scheduled time</h2>
       %3$s
       <h2>Operations completed per second</h2>
@@ -56,6 +58,9 @@ public final class HtmlReport {
         new SvgPlot(series, latencies, SvgPlot.Scale.LOGARITHMIC).render(result.events()),
         new SvgPlot(series, throughput, SvgPlot.Scale.LINEAR).render(result.events()),
         SvgPlot.escapeText(TextReport.format(result)),
-        SvgPlot.escapeText(settings));
+        SvgPlot.escapeText(settings),
+        result.isAuditClean() ? "" : "AUDIT FAILED. ",
+        result.isAuditClean() ? "clean" : "failed",
+        SvgPlot.escapeText(result.describeCluster()));
   }
 }

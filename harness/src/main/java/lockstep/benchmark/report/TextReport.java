@@ -11,6 +11,10 @@ public final class TextReport {
 
   public static String format(BenchmarkResult result) {
     StringBuilder text = new StringBuilder();
+    if (!result.isAuditClean()) {
+      text.append("AUDIT FAILED, so these figures are invalid: " + result.audit() + "\n\n");
+    }
+    text.append(result.describeCluster()).append("\n\n");
     text.append("window          ops/s    p50 ms    p99 ms  p99.9 ms    max ms  over 1 s\n");
     for (IntervalSummary window : result.measurements().windows()) {
       String label = String.format(Locale.ROOT, "%.0f-%.0f s", window.startS(), window.endS());

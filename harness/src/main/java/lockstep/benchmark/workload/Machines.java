@@ -1,6 +1,7 @@
 package lockstep.benchmark.workload;
 
 import clojure.lang.IFn;
+import com.google.gson.Gson;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,6 +84,15 @@ public final class Machines implements Closeable {
       values = sortByMachine(getFunction("read-values").invoke(coordination, key));
     }
     return values;
+  }
+
+  /** As {@link #exchange}, for a record that has a JSON form. */
+  public <T> List<T> exchangeRecord(String key, T value, Class<T> type)
+      throws InterruptedException, TimeoutException {
+    Gson gson = new Gson();
+    return exchange(key, gson.toJson(value)).stream()
+        .map(json -> gson.fromJson(json, type))
+        .toList();
   }
 
   @SuppressWarnings("unchecked")

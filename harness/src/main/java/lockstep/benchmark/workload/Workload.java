@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import lockstep.benchmark.measurement.Measurements;
 import lockstep.benchmark.measurement.RunClock;
 
@@ -17,6 +18,13 @@ public interface Workload extends AutoCloseable {
    * @param counts further figures of this workload, by their JSON names
    */
   record Outcome(Measurements measurements, String audit, Map<String, Number> counts) {}
+
+  /**
+   * An interval on the {@link RunClock} in which some shards had no majority.
+   *
+   * @param isUnavailable tests the name of an object
+   */
+  record Outage(long startMicros, long endMicros, Predicate<String> isUnavailable) {}
 
   /** Connects the clients and loads this machine's share of the data. */
   void prepare() throws Exception;
@@ -35,6 +43,16 @@ public interface Workload extends AutoCloseable {
 
   /** Returns the name of the atom, ref or channel that gets the most requests. */
   String getBusiestObjectName();
+
+  /** Returns the name of the hot counter, or of the busiest object if there is none. */
+  default String getCounterName() {
+    return getBusiestObjectName();
+  }
+
+  /** Makes {@link #evaluate} report on the operations that {@code outage} should not delay. */
+  default void recordOutage(Outage outage) {
+    throw new UnsupportedOperationException("only the dispatch job reports on an outage");
+  }
 
   /** Returns the client processes that {@link #prepare} started. */
   default List<ProcessHandle> getWorkerProcesses() {

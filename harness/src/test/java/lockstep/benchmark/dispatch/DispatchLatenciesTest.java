@@ -51,7 +51,9 @@ class DispatchLatenciesTest {
     }
 
     IntervalSummary total =
-        DispatchLatencies.measure(schedule::getTimeMicros, DURATION_MICROS, files, origins).total();
+        DispatchLatencies.measure(
+                schedule::getTimeMicros, DURATION_MICROS, files, origins, (id, micros) -> {})
+            .total();
 
     assertThat(total.p50Ms()).isCloseTo(10, withinPercentage(2));
     assertThat(total.maxMs()).isCloseTo(10, withinPercentage(4));

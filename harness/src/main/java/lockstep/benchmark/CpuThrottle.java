@@ -1,0 +1,34 @@
+package lockstep.benchmark;
+
+import java.io.IOException;
+import java.util.Locale;
+
+/**
+ * Lets a process run for only a share of every 100 ms, as a CPU quota or a busy hypervisor does. It
+ * alternates SIGSTOP and SIGCONT, which need no privilege.
+ */
+final class CpuThrottle {
+  private static final double PERIOD_S = 0.1;
+
+  /**
+   * Ends by itself, with the process running, when the throttle gets SIGTERM or the process ends.
+   */
+  private static final String SCRIPT =
+      "trap 'kill -CONT %1$d; exit' TERM INT HUP;"
+          + " while kill -STOP %1$d; do sleep %2$.4f; kill -CONT %1$d; sleep %3$.4f; done";
+
+  private final Process shell;
+
+  CpuThrottle(long processId, double runningShare) throws IOException {
+    String script =
+        String.format(
+            Locale.ROOT, SCRIPT, processId, PERIOD_S * (1 - runningShare), PERIOD_S * runningShare);
+    shell = new ProcessBuilder("sh", "-c", script).start();
+  }
+
+  /** Returns when the process runs freely. Idempotent. */
+  void stop() {
+    shell.destroy();
+    shell.onExit().join();
+  }
+}

@@ -1,0 +1,44 @@
+package lockstep.benchmark;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import lockstep.admin.client.ClusterStatus.Shard;
+
+/** Servers whose loss leaves the shards {@code shardIds} without a majority. */
+record MajorityLoss(List<Integer> nodeIds, Set<Integer> shardIds) {
+  /** Returns the loss that affects the fewest shards, and none of {@code sparedShardIds}. */
+  static Optional<MajorityLoss> findSmallest(List<Shard> shards, Set<Integer> sparedShardIds) {
+    List<MajorityLoss> candidates = new ArrayList<>();
+    for (Shard shard : shards) {
+      List<Integer> replicas = new ArrayList<>(shard.replicas());
+      // With three replicas, the rotations give every pair.
+      for (int rotation = 0; rotation < replicas.size(); rotation++) {
+        Collections.rotate(replicas, 1);
+        List<Integer> nodeIds = replicas.stream().limit(countFatalLosses(shard)).sorted().toList();
+        candidates.add(new MajorityLoss(nodeIds, findLostShards(shards, nodeIds)));
+      }
+    }
+    return candidates.stream()
+        .filter(loss -> Collections.disjoint(loss.shardIds, sparedShardIds))
+        .min(Comparator.comparingInt(loss -> loss.shardIds.size()));
+  }
+
+  private static int countFatalLosses(Shard shard) {
+    return (shard.replicas().size() + 1) / 2;
+  }
+
+  private static Set<Integer> findLostShards(List<Shard> shards, List<Integer> nodeIds) {
+    return shards.stream()
+        .filter(
+            shard ->
+                shard.replicas().stream().filter(nodeIds::contains).count()
+                    >= countFatalLosses(shard))
+        .map(Shard::id)
+        .collect(Collectors.toSet());
+  }
+}
