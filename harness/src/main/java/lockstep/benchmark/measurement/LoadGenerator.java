@@ -18,6 +18,13 @@ public final class LoadGenerator {
   public static final int MAX_IN_FLIGHT = 1_000_000;
 
   private static final int MAX_RATE_PER_THREAD = 15_000;
+
+  /**
+   * A thread of an open loop wakes at most this often, because a wake-up for each operation costs
+   * more CPU time than starting it. The delay counts as latency.
+   */
+  private static final long MIN_WAKE_INTERVAL_MICROS = 500;
+
   private static final int STALL_TIMEOUT_SECONDS = 60;
 
   /** Starts operations without blocking. */
@@ -69,10 +76,17 @@ public final class LoadGenerator {
     Threads.runAll(
         threadCount,
         threadIndex -> {
+          long earliestWakeMicros = Long.MIN_VALUE;
           for (long ordinal = threadIndex;
               getIndex(ordinal) < schedule.getOperationCount() && firstFailure.get() == null;
               ordinal += threadCount) {
-            startScheduled(ordinal, schedule.getTimeMicros(getIndex(ordinal)));
+            long scheduledMicros = schedule.getTimeMicros(getIndex(ordinal));
+            if (scheduledMicros > clock.readMicros()) {
+              long wakeMicros = Math.max(scheduledMicros, earliestWakeMicros);
+              clock.sleepUntil(wakeMicros);
+              earliestWakeMicros = wakeMicros + MIN_WAKE_INTERVAL_MICROS;
+            }
+            startScheduled(ordinal, scheduledMicros);
           }
         });
     awaitCompletion();
@@ -97,7 +111,6 @@ public final class LoadGenerator {
 
   private void startScheduled(long ordinal, long scheduledMicros)
       throws InterruptedException, ExecutionException {
-    clock.sleepUntil(scheduledMicros);
     acquirePermits(1);
     var unused =
         operation
