@@ -51,11 +51,16 @@
 (defn get-counter [client prefix]
   (ls/atom client (str prefix "dispatch-count")))
 
+(defn- format-name
+  "Avoids the argument sequence of `str`, since every task needs several names."
+  [^String prefix ^String kind ^long index]
+  (-> (StringBuilder. prefix) (.append kind) (.append "/") (.append index) (.toString)))
+
 (defn- get-atom [client prefix kind index]
-  (ls/atom client (str prefix kind "/" index)))
+  (ls/atom client (format-name prefix kind index)))
 
 (defn- get-depot [client prefix index]
-  (ls/ref client (str prefix "depot/" index)))
+  (ls/ref client (format-name prefix "depot" index)))
 
 (defn- get-name ^String [^Handle handle]
   (str (.getName handle)))

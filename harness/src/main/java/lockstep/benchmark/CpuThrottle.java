@@ -10,19 +10,18 @@ import java.util.Locale;
 final class CpuThrottle {
   private static final double PERIOD_S = 0.1;
 
-  /**
-   * Ends by itself, with the process running, when the throttle gets SIGTERM or the process ends.
-   */
-  private static final String SCRIPT =
-      "trap 'kill -CONT %1$d; exit' TERM INT HUP;"
-          + " while kill -STOP %1$d; do sleep %2$.4f; kill -CONT %1$d; sleep %3$.4f; done";
-
   private final Process shell;
 
   CpuThrottle(long processId, double runningShare) throws IOException {
+    // The shell ends with the process, or on a signal, after which the process runs freely.
     String script =
         String.format(
-            Locale.ROOT, SCRIPT, processId, PERIOD_S * (1 - runningShare), PERIOD_S * runningShare);
+            Locale.ROOT,
+            "trap 'kill -CONT %1$d; exit' TERM INT HUP;"
+                + " while kill -STOP %1$d; do sleep %2$.4f; kill -CONT %1$d; sleep %3$.4f; done",
+            processId,
+            PERIOD_S * (1 - runningShare),
+            PERIOD_S * runningShare);
     shell = new ProcessBuilder("sh", "-c", script).start();
   }
 
