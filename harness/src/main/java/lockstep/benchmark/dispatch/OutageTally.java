@@ -44,7 +44,8 @@ final class OutageTally {
     int taskCount = independentTasks.cardinality();
     figures.put("outage_independent_task_count", taskCount);
     if (taskCount > 0) {
-      figures.put("outage_timely_percent", 1000L * timelyTasks.cardinality() / taskCount / 10.0);
+      figures.put(
+          "outage_timely_percent", Math.floor(1000.0 * timelyTasks.cardinality() / taskCount) / 10);
     }
     return figures;
   }
