@@ -1,6 +1,12 @@
 package lockstep.protocol;
 
 import lockstep.transport.Address;
+import org.jspecify.annotations.Nullable;
 
-/** Where clients and peers reach the server with id {@code nodeId}. */
-public record NodeAddress(int nodeId, Address address) {}
+/**
+ * Where a node listens.
+ *
+ * @param resolvedAddress the IP address at which the sender reaches the host name in {@code
+ *     address}, or null. A client's JVM may have cached an older one.
+ */
+public record NodeAddress(int nodeId, Address address, @Nullable Address resolvedAddress) {}

@@ -155,7 +155,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public String getPeerIpAddress() {
     return channel.remoteAddress() instanceof InetSocketAddress address
-        ? address.getHostString()
+        ? address.getAddress().getHostAddress()
         : "";
   }
 

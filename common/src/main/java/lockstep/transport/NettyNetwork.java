@@ -3,21 +3,24 @@ package lockstep.transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -43,6 +46,12 @@ public final class NettyNetwork implements Network {
           new SynchronousQueue<>(),
           new DefaultThreadFactory("lockstep-resolver", true));
 
+  /** A blocking name lookup. */
+  interface HostResolver {
+    InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
+
+  private final HostResolver resolver;
   private final Duration connectTimeout;
   private final @Nullable TlsCredentials credentials;
 
@@ -53,6 +62,12 @@ public final class NettyNetwork implements Network {
 
   /** With {@code credentials}, every connection in either direction uses mutual TLS. */
   public NettyNetwork(Duration connectTimeout, @Nullable TlsCredentials credentials) {
+    this(connectTimeout, credentials, InetAddress::getAllByName);
+  }
+
+  NettyNetwork(
+      Duration connectTimeout, @Nullable TlsCredentials credentials, HostResolver resolver) {
+    this.resolver = resolver;
     this.connectTimeout = connectTimeout;
     this.credentials = credentials;
   }
@@ -75,62 +90,57 @@ public final class NettyNetwork implements Network {
 
   private void startConnecting(
       Address address, Preamble preamble, NettyEventLoop loop, ConnectionHandler handler) {
+    ConnectAttempt attempt =
+        new ConnectAttempt(
+            loop,
+            channel -> startConnection(channel, preamble, loop, handler),
+            handler::handleClose);
     if (loop.getExecutor().isShuttingDown()) {
-      handler.handleClose("the event loop is closed");
+      attempt.abort("the event loop is closed");
       return;
     }
-    Channel channel;
-    try {
-      channel = new NioSocketChannel();
-    } catch (ChannelException failure) {
-      handler.handleClose("cannot create a socket: " + failure.getCause());
-      return;
-    }
-    NettyConnection.configureChannel(channel);
-    channel.config().setConnectTimeoutMillis(0);
-    NettyConnection connection = new NettyConnection(channel, loop, handler);
-    channel.pipeline().addLast(connection);
-    loop.getExecutor().register(channel);
     loop.schedule(
         connectTimeout.toNanos(),
-        () -> {
-          if (!connection.isOpened()) {
-            connection.close("connection timed out after " + connectTimeout.toMillis() + " ms");
-          }
-        });
+        () -> attempt.abort("connection timed out after " + connectTimeout.toMillis() + " ms"));
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
     if (literal != null) {
-      connectChannel(channel, new InetSocketAddress(literal, address.port()), preamble, connection);
+      attempt.connect(List.of(new InetSocketAddress(literal, address.port())));
       return;
     }
     RESOLVER.execute(
         () -> {
           try {
-            InetSocketAddress resolved = resolveAddress(address);
-            loop.execute(() -> connectChannel(channel, resolved, preamble, connection));
+            List<InetSocketAddress> targets = resolveTargets(address);
+            loop.execute(() -> attempt.connect(targets));
           } catch (UnknownHostException unknown) {
-            connection.close(NettyConnection.describeFailure(unknown));
+            loop.execute(() -> attempt.abort(describeUnknownHost(address)));
           }
         });
   }
 
-  private void connectChannel(
-      Channel channel, InetSocketAddress target, Preamble preamble, NettyConnection connection) {
-    channel
-        .connect(target)
-        .addListener(
-            attempt -> {
-              if (!attempt.isSuccess()) {
-                connection.close(NettyConnection.describeFailure(attempt.cause()));
-              } else if (channel.localAddress().equals(channel.remoteAddress())) {
-                // TCP connects a socket to itself if its ephemeral port equals an unused target.
-                channel.config().setOption(ChannelOption.SO_LINGER, 0);
-                connection.close("Connection refused: " + target);
-              } else {
-                channel.writeAndFlush(preamble.encode());
-                connection.start(credentials, /* isAccepted= */ false);
-              }
-            });
+  private NettyConnection startConnection(
+      Channel channel, Preamble preamble, NettyEventLoop loop, ConnectionHandler handler) {
+    NettyConnection connection = new NettyConnection(channel, loop, handler);
+    channel.pipeline().addLast(connection);
+    channel.writeAndFlush(preamble.encode());
+    connection.start(credentials, /* isAccepted= */ false);
+    return connection;
+  }
+
+  /**
+   * Returns all addresses of the host, the JVM's preferred family first. Their order is random, so
+   * that a server that accepts and then refuses does not get every attempt.
+   */
+  private List<InetSocketAddress> resolveTargets(Address address) throws UnknownHostException {
+    List<InetAddress> records = new ArrayList<>(List.of(resolver.resolveHost(address.host())));
+    boolean prefersIpv4 = records.get(0) instanceof Inet4Address;
+    Collections.shuffle(records);
+    records.sort(Comparator.comparing(record -> (record instanceof Inet4Address) != prefersIpv4));
+    return records.stream().map(record -> new InetSocketAddress(record, address.port())).toList();
+  }
+
+  private static String describeUnknownHost(Address address) {
+    return "cannot resolve the host name \"" + address.host() + "\"";
   }
 
   /** {@inheritDoc} {@code acceptor} must select {@link NettyEventLoop}s. */
@@ -203,7 +213,7 @@ public final class NettyNetwork implements Network {
   private static InetSocketAddress resolveAddress(Address address) throws UnknownHostException {
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
     if (resolved.isUnresolved()) {
-      throw new UnknownHostException("cannot resolve the host name \"" + address.host() + "\"");
+      throw new UnknownHostException(describeUnknownHost(address));
     }
     return resolved;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +79,23 @@ class NettyNetworkTest {
     Address named = new Address("localhost", fixture.address.port());
     fixture.connect(network, named, 0).awaitOpen().send(new byte[] {7}, 1);
     assertThat(fixture.awaitAccepted().awaitFrame()).containsExactly(7);
+  }
+
+  @Test
+  void connectsToTheOneRecordOfANameThatHasAServer() throws Exception {
+    InetAddress[] records = {
+      InetAddress.getAllByName("127.0.0.2")[0], InetAddress.getLoopbackAddress()
+    };
+    NettyNetwork resolving =
+        new NettyNetwork(NettyNetwork.DEFAULT_CONNECT_TIMEOUT, null, host -> records);
+    Address named = new Address("seeds.example", fixture.address.port());
+    for (int count = 0; count < 20; count++) {
+      Connection connection = fixture.connect(resolving, named, 0).awaitOpen();
+      assertThat(connection.getPeerIpAddress()).isEqualTo("127.0.0.1");
+      connection.close();
+    }
+    fixture.listener.close();
+    assertThat(fixture.connect(resolving, named, 0).awaitClose()).contains("refused");
   }
 
   @Test

@@ -47,6 +47,7 @@ public sealed interface AdminReply {
    *
    * @param members the shard's replicas as the leader sees them; empty on other nodes
    * @param awaitedNodeIds the absent voters that may have writes that this replica's disk has lost
+   * @param isReplicating it has caught up since the node started, and leads or hears from a leader
    * @param statistics null while the state is being loaded
    */
   record ReplicaStatus(
@@ -58,6 +59,7 @@ public sealed interface AdminReply {
       long appliedIndex,
       List<MemberStatus> members,
       List<Integer> awaitedNodeIds,
+      boolean isReplicating,
       @Nullable ShardStatistics statistics) {}
 
   /** A replica as its leader sees it. {@code isCaughtUp}: it answers and its log is current. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDegraded whether it hands its shards over, because its disk has stalled or it is
  *     stopping
  * @param liveNodeIds this node and the peers that answer it
+ * @param oneWayNodeIds the live peers that do not reach it, or have removed it
  * @param shortages those of this node and of its live peers
  * @param spareDiskBytes space that data may still use before writes are refused
  * @param stateHeapBytes estimated heap of its replicas
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeHealth(
     boolean isDegraded,
     List<Integer> liveNodeIds,
+    List<Integer> oneWayNodeIds,
     List<Shortage> shortages,
     long spareDiskBytes,
     long stateHeapBytes,

@@ -1,6 +1,7 @@
 package lockstep.cli;
 
 import java.io.IOException;
+import java.security.Security;
 import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -96,6 +97,9 @@ public final class Main {
         .putIfAbsent(
             "java.util.logging.SimpleFormatter.format",
             "%1$tFT%1$tT.%1$tL%1$tz %4$s %3$s - %5$s%6$s%n");
+    // A restarted server may have a new IP address, and the JDK caches lookups for 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     System.exit(createCommandLine().execute(arguments));
   }
 }

@@ -14,6 +14,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import lockstep.transport.Address;
 import lockstep.transport.TlsCredentials;
@@ -32,7 +34,9 @@ public final class MonitoringServer implements Closeable {
   private final boolean isLoopbackOnly;
   private final Endpoints endpoints;
   private @Nullable Channel listener;
-  private int connectionCount;
+
+  /** Oldest first. */
+  private final Set<Channel> connections = new LinkedHashSet<>();
 
   private MonitoringServer(
       MonitoredNode node, @Nullable TlsCredentials credentials, boolean isLoopbackOnly) {
@@ -79,18 +83,20 @@ public final class MonitoringServer implements Closeable {
   }
 
   private void openConnection(Channel channel) {
-    if (connectionCount >= MAX_CONNECTIONS) {
-      channel.close();
-      return;
+    if (connections.size() >= MAX_CONNECTIONS) {
+      // Refusing the new connection would let idle ones fail the liveness probe.
+      Channel oldest = connections.iterator().next();
+      connections.remove(oldest);
+      oldest.close();
     }
-    connectionCount++;
+    connections.add(channel);
     var timeout =
         loop.schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     channel
         .closeFuture()
         .addListener(
             closed -> {
-              connectionCount--;
+              connections.remove(channel);
               timeout.cancel(false);
             });
     if (credentials != null) {

@@ -75,16 +75,26 @@ record NodeView(
       return "the server is stopping, or its disk has stalled";
     } else if (countShardsWithoutLeader() == descriptor.shardCount()) {
       return "no shard has a reachable leader";
+    } else if (!health.oneWayNodeIds().isEmpty()) {
+      return "nodes "
+          + health.oneWayNodeIds()
+          + " do not reach this server at its address, or have removed it";
     }
-    long loadingCount =
+    List<ReplicaStatus> voters =
         status.replicas().stream()
-            .filter(
-                replica ->
-                    (replica.role() == ReplicaRole.RECOVERING
-                            || replica.role() == ReplicaRole.DIVERGED)
-                        ? findLiveLeader(status.routes().get(replica.shard())) != null
-                        : replica.statistics() == null && replica.role() != ReplicaRole.LEARNER)
+            .filter(replica -> replica.role() != ReplicaRole.LEARNER)
+            .toList();
+    long loadingCount = voters.stream().filter(replica -> replica.statistics() == null).count();
+    if (loadingCount > 0) {
+      return loadingCount + " replicas are loading their state";
+    }
+    long laggingCount =
+        voters.stream()
+            .filter(replica -> !replica.isReplicating())
+            .filter(replica -> findLiveLeader(status.routes().get(replica.shard())) != null)
             .count();
-    return loadingCount == 0 ? null : loadingCount + " replicas are loading their state";
+    return laggingCount == 0
+        ? null
+        : laggingCount + " replicas have not caught up with their leaders";
   }
 }

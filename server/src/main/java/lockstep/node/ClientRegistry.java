@@ -69,7 +69,12 @@ final class ClientRegistry {
   ClusterView createView() {
     return new ClusterView(
         directory.getDescriptor().getCurrentNodes().stream()
-            .map(node -> new NodeAddress(node.nodeId(), node.address()))
+            .map(
+                node ->
+                    new NodeAddress(
+                        node.nodeId(),
+                        node.address(),
+                        directory.findResolvedAddress(node.nodeId())))
             .toList(),
         routes.getRoutes().stream().map(Route::toShardRoute).toList());
   }

@@ -160,6 +160,9 @@ final class ControlPlane implements PeerEvents {
   @Override
   public void handleLivenessChange(Peer peer) {
     node.executeOnAll(shardLoop -> shardLoop.handleLivenessChange(peer));
+    if (peer.isAlive() && peer.getResolvedAddress() != null) {
+      sendViewToClients();
+    }
   }
 
   @Override
@@ -206,6 +209,10 @@ final class ControlPlane implements PeerEvents {
     }
     directory.setDescriptor(descriptor);
     failureDetector.broadcast(new ControlMessage.DescriptorChanged(descriptor));
+    sendViewToClients();
+  }
+
+  private void sendViewToClients() {
     ServerMessage view = node.getClients().createView();
     node.getClients().getClients().forEach(client -> client.sendNow(view));
   }

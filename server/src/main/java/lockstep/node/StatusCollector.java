@@ -9,6 +9,7 @@ import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.metrics.Activity;
+import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.protocol.ObjectName;
 import lockstep.replica.Leadership;
@@ -81,6 +82,10 @@ final class StatusCollector {
         directory.getDescriptor().getCurrentNodes().stream()
             .map(ClusterDescriptor.NodeDescriptor::nodeId)
             .filter(directory::isAlive)
+            .toList(),
+        directory.getPeers().stream()
+            .filter(peer -> peer.isAlive() && !peer.reachesThisNode())
+            .map(Peer::getNodeId)
             .toList(),
         directory.findShortages(),
         Math.max(0, resources.getDiskSpace().spareBytes()),

@@ -31,6 +31,7 @@ public sealed interface ControlMessage {
   /**
    * Shows that messages flow in both directions.
    *
+   * @param isCallerAlive whether the answering node reaches the caller at its address
    * @param isDegraded whether the answering node should lead no shard
    * @param observations what the answering node has seen of the caller's earlier boots
    * @param attestation null if a rollback of the caller's disk could be consistent with {@code
@@ -39,6 +40,7 @@ public sealed interface ControlMessage {
   @Tag(1)
   record Pong(
       long incarnation,
+      boolean isCallerAlive,
       boolean isDegraded,
       @Nullable Shortage shortage,
       List<Observation> observations,

@@ -62,6 +62,7 @@ public final class ControlSession {
         sender.send(
             new Pong(
                 directory.getOwnIncarnation(),
+                directory.isAlive(boot.nodeId()),
                 directory.isDegraded(),
                 directory.getShortage(),
                 witness.getObservations(boot),

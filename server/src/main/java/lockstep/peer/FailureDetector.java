@@ -112,6 +112,7 @@ public final class FailureDetector {
 
     @Override
     public void handleReady() {
+      peer.setIpAddress(Objects.requireNonNull(connection).getPeerIpAddress());
       send(events.createPing());
       send(new ControlMessage.DescriptorChanged(directory.getDescriptor()));
       send(new Routes(events.getRoutes()));

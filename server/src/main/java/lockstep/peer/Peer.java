@@ -13,6 +13,8 @@ public final class Peer {
 
   private volatile boolean isAlive;
   private volatile ControlMessage.@Nullable Attestation attestation;
+  private volatile boolean reachesThisNode;
+  private volatile @Nullable Address resolvedAddress;
   private volatile boolean isDegraded;
   private volatile @Nullable Shortage shortage;
   private volatile long incarnation;
@@ -32,6 +34,23 @@ public final class Peer {
 
   public Address getAddress() {
     return address;
+  }
+
+  /** Returns the IP address of the last connection, or null if {@link #getAddress} is that. */
+  public @Nullable Address getResolvedAddress() {
+    return resolvedAddress;
+  }
+
+  void setIpAddress(String ipAddress) {
+    resolvedAddress =
+        ipAddress.isEmpty() || ipAddress.equals(address.host())
+            ? null
+            : new Address(ipAddress, address.port());
+  }
+
+  /** Returns whether the peer's own connection to this node works. Valid while it is alive. */
+  public boolean reachesThisNode() {
+    return reachesThisNode;
   }
 
   public boolean isAlive() {
@@ -100,6 +119,7 @@ public final class Peer {
       lastDegradedNanos = nowNanos;
     }
     shortage = pong.shortage();
+    reachesThisNode = pong.isCallerAlive();
     if (pong.attestation() != null) {
       attestation = pong.attestation();
     }

@@ -50,6 +50,10 @@ public final class PeerConnection<M> implements ConnectionHandler {
     return this;
   }
 
+  String getPeerIpAddress() {
+    return connection == null ? "" : connection.getPeerIpAddress();
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.Shortage;
+import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /** This node and the others of its cluster. The control loop writes; any thread reads. */
@@ -69,6 +70,12 @@ public final class PeerDirectory {
 
   public @Nullable Peer findPeer(int nodeId) {
     return peers.get(nodeId);
+  }
+
+  /** Returns the IP address at which a live peer's host name answers, or null. */
+  public @Nullable Address findResolvedAddress(int nodeId) {
+    Peer peer = findPeer(nodeId);
+    return peer == null || !peer.isAlive() ? null : peer.getResolvedAddress();
   }
 
   public boolean isAlive(int nodeId) {

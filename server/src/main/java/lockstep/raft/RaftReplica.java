@@ -303,7 +303,8 @@ public final class RaftReplica {
     state.send(source, new VoteReply(getTerm(), false, isGranted));
   }
 
-  private boolean hasLiveLeader() {
+  /** Returns whether this replica leads, or receives the log of a leader on a live node. */
+  public boolean hasLiveLeader() {
     return role instanceof Leader
         || (role instanceof Follower follower
             && follower.getLeader() != null

@@ -298,6 +298,7 @@ final class Replica {
         machine == null ? 0 : state.getAppliedIndex(),
         members,
         gate.getAwaitedNodeIds(),
+        gate.isVerified() && raft.hasLiveLeader(),
         machine == null ? null : machine.getStatistics());
   }
 

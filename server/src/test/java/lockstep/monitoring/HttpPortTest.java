@@ -11,13 +11,18 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import lockstep.admin.AdminRequest;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.NodeAdmin;
 import lockstep.admin.client.Polling;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.cluster.ClusterDescriptor;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.security.CertificateAuthority;
 import lockstep.server.ConfigurationFile;
@@ -161,6 +166,49 @@ class HttpPortTest {
       assertThat(exchange(connect(address), "GET", "/", "site.example")).startsWith("HTTP/1.1 403");
       assertThat(fetch(address, "/absent")).startsWith("HTTP/1.1 404");
       assertThat(fetch(address, "/" + "a".repeat(5000))).startsWith("HTTP/1.1 400");
+    }
+  }
+
+  @Test
+  void isNotReadyWhilePeersLackItsAddressOrAfterItsRemoval() throws Exception {
+    try (TestCluster cluster = TestCluster.start(options -> options.enableHttp().setNodeCount(4));
+        ClusterAdmin admin = new ClusterAdmin(cluster.getAddresses())) {
+      Address address = cluster.findHttpAddress(3);
+      awaitText(address, "/readyz", "200 OK");
+      ClusterDescriptor.NodeDescriptor node = admin.getStatus().descriptor().findNode(3);
+      // Node 2 answers at this address, and refuses connections that are meant for node 3.
+      admin.sendRequest(
+          cluster.getAddresses().get(0),
+          new AdminRequest.UpdateNode(
+              new ClusterDescriptor.NodeDescriptor(
+                  3,
+                  cluster.getAddresses().get(2),
+                  node.zone(),
+                  node.state(),
+                  node.version() + 1)));
+      assertThat(awaitText(address, "/readyz", "nodes [0, 1, 2] do not reach this server"))
+          .startsWith("HTTP/1.1 503");
+
+      new NodeAdmin(admin).addNode(node.address());
+      awaitText(address, "/readyz", "200 OK");
+      new NodeAdmin(admin).removeNode(3, TIMEOUT);
+      awaitText(address, "/readyz", "HTTP/1.1 503");
+    }
+  }
+
+  @Test
+  void staysLiveWithMoreIdleConnectionsThanItsLimit() throws Exception {
+    List<Socket> idleSockets = new ArrayList<>();
+    try (TestCluster cluster = TestCluster.start(options -> options.enableHttp().setNodeCount(1))) {
+      Address address = cluster.findHttpAddress(0);
+      for (int count = 0; count < 200; count++) {
+        idleSockets.add(connect(address));
+      }
+      assertThat(fetch(address, "/livez")).startsWith("HTTP/1.1 200");
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
     }
   }
 

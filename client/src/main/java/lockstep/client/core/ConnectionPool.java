@@ -131,6 +131,11 @@ final class ConnectionPool {
   /** An address, and the state of connecting to it. */
   private final class Server implements ServerConnection.Listener {
     final Address address;
+
+    /** Where a server last reached {@link #address}. Failed attempts alternate between the two. */
+    @Nullable Address resolvedAddress;
+
+    boolean usesResolvedAddress;
     @Nullable ServerConnection connection;
     boolean isReady;
     boolean isBackingOff;
@@ -144,8 +149,24 @@ final class ConnectionPool {
     void connectIfNeeded() {
       if (connection == null && !isBackingOff && !isClosed && isNeeded()) {
         connection = new ServerConnection(loop, clusterId, this);
-        network.connect(address, lane, loop, connection);
+        Address target = usesResolvedAddress && resolvedAddress != null ? resolvedAddress : address;
+        network.connect(target, lane, loop, connection);
       }
+    }
+
+    void updateResolvedAddress(@Nullable Address reported) {
+      if (reported != null && !reported.equals(resolvedAddress)) {
+        // The first report is no sign of a move, and the client may be in another network.
+        usesResolvedAddress = resolvedAddress != null;
+        resolvedAddress = reported;
+      }
+    }
+
+    /** Returns whether the address belongs to another node than the one that answered at it. */
+    private boolean isConnectedToWrongNode() {
+      return connection != null
+          && serversByNodeId.containsValue(this)
+          && !equals(serversByNodeId.get(connection.getNodeId()));
     }
 
     private boolean isNeeded() {
@@ -174,10 +195,20 @@ final class ConnectionPool {
         return;
       }
       for (NodeAddress node : view.nodes()) {
-        serversByNodeId.put(
-            node.nodeId(), serversByAddress.computeIfAbsent(node.address(), Server::new));
+        Server server = serversByAddress.computeIfAbsent(node.address(), Server::new);
+        server.updateResolvedAddress(node.resolvedAddress());
+        serversByNodeId.put(node.nodeId(), server);
       }
       listener.handleMessage(source, view);
+      for (Server server : List.copyOf(serversByAddress.values())) {
+        if ((server.isReady || equals(server)) && server.isConnectedToWrongNode()) {
+          Objects.requireNonNull(server.connection).close("another node answers at this address");
+        }
+      }
+      if (connection == null) {
+        connectToNeededServers();
+        return;
+      }
       if (!isReady) {
         isReady = true;
         readyCount++;
@@ -194,6 +225,8 @@ final class ConnectionPool {
       if (isReady) {
         isReady = false;
         readyCount--;
+      } else {
+        usesResolvedAddress = !usesResolvedAddress;
       }
       if (isClosed) {
         return;

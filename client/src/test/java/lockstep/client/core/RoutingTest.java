@@ -81,6 +81,30 @@ class RoutingTest {
   }
 
   @Test
+  void reachesANodeAfterAnotherHasAnsweredAtItsAddress() {
+    cluster.cachedHosts.put("server-0", "ip-1");
+    leader.disconnect();
+    client.read(NAME, NO_TIMEOUT, handler);
+    cluster.advanceMillis(5000);
+    assertThat(leader.drain()).isEmpty();
+
+    cluster.cachedHosts.clear();
+    cluster.advanceMillis(1000);
+    assertThat(leader.drain()).hasExactlyElementsOfTypes(ClientMessage.Read.class);
+  }
+
+  @Test
+  void reachesANodeWhoseNameIsCachedWithAnOldAddress() {
+    cluster.cachedHosts.put("server-0", "ip-2");
+    cluster.servers.get(2).isDown = true;
+    cluster.reportsResolvedAddresses = true;
+    leader.disconnect();
+    client.read(NAME, NO_TIMEOUT, handler);
+    cluster.advanceMillis(1000);
+    assertThat(leader.drain()).hasExactlyElementsOfTypes(ClientMessage.Read.class);
+  }
+
+  @Test
   void replacesASilentConnection() {
     client.read(NAME, NO_TIMEOUT, handler);
     cluster.advanceMillis(1500);

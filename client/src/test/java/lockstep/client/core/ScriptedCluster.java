@@ -3,7 +3,9 @@ package lockstep.client.core;
 import java.io.Closeable;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,11 @@ final class ScriptedCluster implements EventLoop, Network {
 
   final List<Server> servers = NODE_IDS.stream().map(Server::new).toList();
   final ClientCore client;
+
+  /** Outdated results of the client's name lookups. The host {@code ip-N} is always server N. */
+  final Map<String, String> cachedHosts = new HashMap<>();
+
+  boolean reportsResolvedAddresses;
 
   /** Node 0 leads every shard in term 1, and is the only seed. */
   ScriptedCluster(int shardCount) {
@@ -95,7 +102,8 @@ final class ScriptedCluster implements EventLoop, Network {
 
   @Override
   public void connect(Address address, int lane, EventLoop loop, ConnectionHandler handler) {
-    Server server = servers.get(Integer.parseInt(address.host().substring("server-".length())));
+    String host = cachedHosts.getOrDefault(address.host(), address.host());
+    Server server = servers.get(Integer.parseInt(host.substring(host.indexOf('-') + 1)));
     server.connectCount++;
     execute(() -> server.accept(handler));
   }
@@ -224,7 +232,14 @@ final class ScriptedCluster implements EventLoop, Network {
         deliver(HandshakeReply.CODEC.encode(reply));
         ServerMessage view =
             new ServerMessage.ClusterView(
-                NODE_IDS.stream().map(id -> new NodeAddress(id, getAddress(id))).toList(),
+                NODE_IDS.stream()
+                    .map(
+                        id ->
+                            new NodeAddress(
+                                id,
+                                getAddress(id),
+                                reportsResolvedAddresses ? new Address("ip-" + id, 7400) : null))
+                    .toList(),
                 IntStream.range(0, shardCount)
                     .mapToObj(shard -> new ShardRoute(shard, 1, 0, NODE_IDS))
                     .toList());
