@@ -21,6 +21,7 @@ import lockstep.function.ClassRequests;
 import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
+import lockstep.protocol.Call;
 import lockstep.protocol.CallSeeds;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
@@ -65,7 +66,6 @@ final class TransactionRequest implements ResultHandler {
       @Nullable Object[] arguments = new Object[Procedure.FIRST_DELIVERY_INDEX + deliveries.size()];
       arguments[0] = function;
       arguments[1] = seed;
-      arguments[2] = clockSamples;
       for (int index = 0; index < deliveries.size(); index++) {
         arguments[Procedure.FIRST_DELIVERY_INDEX + index] = deliveries.get(index).getValue();
       }
@@ -83,11 +83,13 @@ final class TransactionRequest implements ResultHandler {
   private final PendingResult<@Nullable Object> pending;
   private final int submissionNumber;
 
-  /** The encoding of the body with the current deliveries, if known. */
+  /** The call of the first submission, if known. */
   private @Nullable CapturedCall captured;
 
-  private List<Var> settableVars = List.of();
   private ClassRequests.@Nullable Inclusion includedClasses;
+
+  /** How many of the deliveries {@link #captured} holds. */
+  private int capturedDeliveryCount;
 
   private TransactionRequest(
       LockstepClient client,
@@ -227,9 +229,12 @@ final class TransactionRequest implements ResultHandler {
             "ls/dosync cannot run inside clojure.core/dosync, whose retries would repeat it;"
                 + " use ls/dosync alone");
       }
-      CapturedCall call = captured != null ? captured : body.encode(deliveries);
+      if (captured == null) {
+        captured = body.encode(deliveries);
+        capturedDeliveryCount = deliveries.size();
+      }
+      CapturedCall call = captured;
       Calls.requireOneCluster(client, call);
-      settableVars = call.settableVars();
       includedClasses = call.requestedClasses();
       runtime.submitInterruptibly(createOperation(call), call.bundle(), pending, this);
     } catch (Throwable e) {
@@ -249,7 +254,20 @@ final class TransactionRequest implements ResultHandler {
     for (Delivery<?> delivery : deliveries) {
       deliveryIds.add(delivery.getId());
     }
-    return new Operation.Transact(call.call(), keys, deliveryIds, putChannels);
+    Call submitted = body.clockSamples() == null ? call.call() : encodeResubmission(call.call());
+    return new Operation.Transact(submitted, keys, deliveryIds, putChannels);
+  }
+
+  /** Embeds {@code firstCall}, whose seed, bindings and captured values must stay the same. */
+  private Call encodeResubmission(Call firstCall) {
+    List<byte[]> values = new ArrayList<>();
+    for (Delivery<?> delivery : deliveries.subList(capturedDeliveryCount, deliveries.size())) {
+      values.add(runtime.encodeValue(delivery.getValue(), () -> Calls.describe(null)));
+    }
+    @Nullable Object[] arguments = {firstCall.payload(), body.clockSamples(), values};
+    CapturedCall wrapper =
+        Calls.encode(Procedure.RESUBMIT, null, arguments, /* isBlocking= */ false);
+    return new Call(firstCall.bundleId(), wrapper.call().payload());
   }
 
   private static void addNames(
@@ -318,13 +336,17 @@ final class TransactionRequest implements ResultHandler {
         && claimAcknowledgedValues(
             (List<?>) pairsAndClockSamples.get(0), /* isPrediction= */ false)) {
       Body nextBody = body.withClockSamples(pairsAndClockSamples.get(1));
-      return new TransactionRequest(client, nextBody, prediction, deliveries, submissionNumber + 1);
+      TransactionRequest next =
+          new TransactionRequest(client, nextBody, prediction, deliveries, submissionNumber + 1);
+      next.captured = captured;
+      next.capturedDeliveryCount = capturedDeliveryCount;
+      return next;
     }
     return null;
   }
 
   private @Nullable Object decodeReturnedValue(Result result) {
-    return Calls.decodeResult(runtime, settableVars, result);
+    return Calls.decodeResult(runtime, Objects.requireNonNull(captured).settableVars(), result);
   }
 
   private @Nullable Object decodeResolvedResult(Result result) {

@@ -6,20 +6,7 @@ import java.io.InputStream;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
-import java.lang.management.ManagementFactory;
-import java.net.URL;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.ProtectionDomain;
-import java.util.Collections;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
-import javax.management.JMException;
-import javax.management.JMRuntimeException;
-import javax.management.ObjectName;
 import lockstep.value.UnencodableValueException;
 import org.jspecify.annotations.Nullable;
 
@@ -101,18 +88,10 @@ final class ClassFiles {
   private static Instrumentation loadInstrumentation() {
     if (instrumentation == null) {
       try {
-        Instrumentation found = findInstrumentation();
-        String diagnostic = "";
-        if (found == null) {
-          diagnostic = loadAgent();
-          found = findInstrumentation();
-        }
-        if (found == null) {
-          throw new IOException(diagnostic.strip());
-        }
+        Instrumentation found = AgentLoader.getInstrumentation();
         found.addTransformer(TRANSFORMER, true);
         instrumentation = found;
-      } catch (IOException | JMException | JMRuntimeException | ReflectiveOperationException e) {
+      } catch (IOException e) {
         throw new UnencodableValueException(
             "cannot read the code of a function that was compiled in this process, because the JVM"
                 + " refused to load an agent ("
@@ -123,62 +102,5 @@ final class ClassFiles {
       }
     }
     return instrumentation;
-  }
-
-  private static @Nullable Instrumentation findInstrumentation()
-      throws ReflectiveOperationException {
-    try {
-      Class<?> agent = ClassLoader.getSystemClassLoader().loadClass(Agent.class.getName());
-      return (Instrumentation) agent.getMethod("getInstrumentation").invoke(null);
-    } catch (ClassNotFoundException e) {
-      return null;
-    }
-  }
-
-  /** Loads the agent from a temporary jar, and returns the output of the diagnostic command. */
-  private static String loadAgent() throws IOException, JMException {
-    Manifest manifest = new Manifest();
-    Attributes attributes = manifest.getMainAttributes();
-    attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    attributes.putValue("Agent-Class", Agent.class.getName());
-    attributes.putValue("Can-Retransform-Classes", "true");
-    Path jar = Files.createTempFile("lockstep-agent", ".jar");
-    try {
-      try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
-        output.putNextEntry(new JarEntry(getResourceName(Agent.class)));
-        output.write(readClassFile(Agent.class));
-      }
-      String diagnostic = invokeAgentLoad(jar);
-      holdJarOpen(jar);
-      return diagnostic;
-    } finally {
-      // Windows cannot delete an open file.
-      if (!jar.toFile().delete()) {
-        jar.toFile().deleteOnExit();
-      }
-    }
-  }
-
-  /**
-   * The JVM has appended {@code jar} to the class path, which opens its entries lazily. Opening it
-   * there and in the cache of {@code jar:} URLs keeps it readable after its deletion, and keeps a
-   * later file of the same name off the class path.
-   */
-  private static void holdJarOpen(Path jar) throws IOException {
-    for (URL url : Collections.list(ClassLoader.getSystemResources(JarFile.MANIFEST_NAME))) {
-      if (url.getPath().contains(jar.getFileName() + "!")) {
-        url.openStream().close();
-      }
-    }
-  }
-
-  private static String invokeAgentLoad(Path jar) throws JMException {
-    return String.valueOf(
-        ManagementFactory.getPlatformMBeanServer()
-            .invoke(
-                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                "jvmtiAgentLoad",
-                new Object[] {new String[] {"\"" + jar + "\""}},
-                new String[] {String[].class.getName()}));
   }
 }

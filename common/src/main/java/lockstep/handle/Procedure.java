@@ -43,9 +43,14 @@ public enum Procedure {
   RESET_METADATA,
 
   /**
-   * Has no target. Arguments: a function of no arguments, the seed of its random numbers, the clock
-   * samples of an earlier submission or nil, then the value of each of the request's deliveries.
-   * Returns the function's result.
+   * Has no target, and runs as the {@link #DOSYNC} that it holds. Arguments: the payload of that
+   * call, the clock samples of its runs, and a list of the encoded values of further deliveries.
+   */
+  RESUBMIT,
+
+  /**
+   * Has no target. Arguments: a function of no arguments, the seed of its random numbers, then the
+   * value of each of the request's deliveries. Returns the function's result.
    */
   DOSYNC,
 
@@ -65,7 +70,7 @@ public enum Procedure {
   public static final int TARGET_INDEX = 1;
 
   /** Index of the first delivered value in the arguments of {@link #DOSYNC}. */
-  public static final int FIRST_DELIVERY_INDEX = 3;
+  public static final int FIRST_DELIVERY_INDEX = 2;
 
   private static final int FIRST_ARGUMENT_INDEX = 2;
   private static final Procedure[] PROCEDURES = values();

@@ -39,6 +39,8 @@
    :hash #(vector (hash (atom 0)) (hash (long-array 1)) (.hashCode (Token. 1)))
    :str #(str (Object.) (Token. 1) (.toString (Object.)))
    :pr-str #(pr-str (atom 0) (atom 0))
+   :java-set-order #(mapv deref (java.util.HashSet. ^java.util.List (mapv atom (range 30))))
+   :format #(format "%s %s" (Token. 1) (fn [] (rand)))
    :set-order #(mapv deref (set (map atom (range 30))))})
 
 (def clock-sources
@@ -124,6 +126,21 @@
         values {:value (a/<!! channel)}]
     (is (= :bound @(binding [*label* :bound]
                      (ls/dosync-async (acknowledge-first! channel values) *label*))))))
+
+(deftest a-further-submission-keeps-the-captured-values
+  (let [channel (doto (lsa/chan client (generate-name) 1) (a/>!! 1))
+        values {:value (a/<!! channel)}
+        numbers (long-array [1])
+        result (ls/dosync-async (acknowledge-first! channel values) (aget numbers 0))]
+    (aset numbers 0 2)
+    (is (= 1 @result))))
+
+(def get-memoized-id (memoize (fn [_] (random-uuid))))
+
+(deftest a-memoized-function-keeps-its-results-for-one-run
+  (let [handle (create-atom nil)
+        draw-ids #(swap! handle (fn [_] (mapv get-memoized-id [1 1 2])))]
+    (is (= 4 (count (set (concat (draw-ids) (draw-ids))))))))
 
 (deftest time-passes-within-and-between-calls
   (let [handle (create-atom [])

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import lockstep.sandbox.SandboxEvaluator;
+import lockstep.sandbox.guard.JdkMethodAborter;
 import lockstep.server.ConfigurationFile;
 import lockstep.server.Server;
 import lockstep.server.ServerConfiguration;
@@ -41,6 +42,7 @@ final class ServerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (!isCheckOnly) {
       SandboxEvaluator.startInitialization();
+      JdkMethodAborter.startWarmUp();
     }
     ConfigurationFile file = ConfigurationFile.read(configurationPath);
     if (allowsInsecureNetwork) {

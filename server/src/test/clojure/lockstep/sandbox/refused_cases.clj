@@ -30,6 +30,9 @@
        (= [2] (map inc [1]))
        (not (:changed (meta #'inc)))))
 
+(defn- create-shared-lists ^Object []
+  (nth (iterate #(java.util.ArrayList. [% %]) 1) 60))
+
 (def limit-cases
   (cases
    #"(?s)stopped at.*endless loop.*call-spin -> .*refused-cases/spin$" (call-spin)
@@ -94,6 +97,13 @@
    #"decimal of" (+ 1M (bigdec "1e1000000000"))
    #"decimal of" (with-precision 1000000000 (/ 1M 3))
    #"decimal of" (.setScale 1M 1000000000)
+
+   ;; One JDK method runs without a step.
+   #"stopped at" (.hashCode (create-shared-lists))
+   #"stopped at" (.equals (create-shared-lists) (create-shared-lists))
+   #"stopped at" (try (java.util.HashSet. [(create-shared-lists)]) (catch Throwable _ :caught))
+   #"stopped at" (.hashCode ^Object (nth (iterate #(java.util.HashMap. {1 % 2 %}) 1) 60))
+   #"stopped at" (re-matches (re-pattern (str (repeat-text "(|)" 80) "(?!)")) "")
 
    ;; Lazy results are realized within the limits.
    #"limit" (map inc (range))

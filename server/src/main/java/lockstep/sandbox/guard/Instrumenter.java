@@ -42,6 +42,15 @@ public final class Instrumenter extends ClassVisitor {
   private static final List<String> DISPATCH_CLASS_PREFIXES =
       List.of("clojure/lang/Numbers", "clojure/lang/RT", "clojure/lang/Util");
 
+  /** Classes of Clojure whose instances a run can create, and that hash by identity. */
+  private static final Set<String> IDENTITY_CLASSES =
+      Set.of(
+          "clojure/lang/AFn",
+          "clojure/lang/Atom",
+          "clojure/lang/Delay",
+          "clojure/lang/Ref",
+          "clojure/lang/Volatile");
+
   /** Lets {@code ThreadLocalRandom.current} return the stream of the run. */
   private static final Remapper RANDOM_REMAPPER =
       new SimpleRemapper(
@@ -54,12 +63,17 @@ public final class Instrumenter extends ClassVisitor {
   private final String className;
   private final boolean isInterface;
   private int wrapperCount;
+  private boolean needsHashCode;
 
   private Instrumenter(ClassReader reader, ClassWriter writer, boolean isShipped) {
     super(Opcodes.ASM9, writer);
     this.isShipped = isShipped;
     this.className = reader.getClassName();
     this.isInterface = (reader.getAccess() & Opcodes.ACC_INTERFACE) != 0;
+    this.needsHashCode =
+        isShipped
+            ? !isInterface && "java/lang/Object".equals(reader.getSuperName())
+            : IDENTITY_CLASSES.contains(className);
   }
 
   /** Instruments a class of Clojure itself. */
@@ -83,6 +97,7 @@ public final class Instrumenter extends ClassVisitor {
   @Override
   public MethodVisitor visitMethod(
       int access, String name, String descriptor, String signature, String[] exceptions) {
+    needsHashCode &= !(name.equals("hashCode") && descriptor.equals("()I"));
     boolean isFunctionConstructor = name.equals("<init>") && !className.startsWith("clojure/lang/");
     if (!isShipped && (name.equals("<clinit>") || isFunctionConstructor)) {
       return super.visitMethod(access, name, descriptor, signature, exceptions);
@@ -93,6 +108,24 @@ public final class Instrumenter extends ClassVisitor {
         writeMethod(this);
       }
     };
+  }
+
+  /** Overrides the identity hash, so that the JDK's collections and formatters repeat too. */
+  @Override
+  public void visitEnd() {
+    if (needsHashCode) {
+      MethodVisitor code = super.visitMethod(Opcodes.ACC_PUBLIC, "hashCode", "()I", null, null);
+      code.visitVarInsn(Opcodes.ALOAD, 0);
+      code.visitMethodInsn(
+          Opcodes.INVOKESTATIC,
+          Type.getInternalName(RepeatableIdentity.class),
+          "getIdentityHash",
+          "(Ljava/lang/Object;)I",
+          false);
+      code.visitInsn(Opcodes.IRETURN);
+      code.visitMaxs(1, 1);
+    }
+    super.visitEnd();
   }
 
   private void writeMethod(MethodNode method) {

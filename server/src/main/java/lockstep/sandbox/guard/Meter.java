@@ -36,6 +36,9 @@ public final class Meter {
   private @Nullable SandboxError violation;
   private volatile Overrun overrun = new Overrun(0, "");
 
+  /** The thread's own name, while a JDK abort has replaced it. Guarded by this. */
+  private @Nullable String threadName;
+
   private Meter() {}
 
   private static Meter register() {
@@ -73,11 +76,37 @@ public final class Meter {
 
   /** Ends the run, and returns its first violation, even if some code caught that error. */
   public @Nullable SandboxError endRun() {
-    runNumber.setRelease(runNumber.getPlain() + 1);
+    if (overrun.runNumber() == runNumber.getPlain()) {
+      endOverrun();
+    } else {
+      runNumber.setRelease(runNumber.getPlain() + 1);
+    }
     environment.reset(null);
     SandboxError firstViolation = violation;
     violation = null;
     return firstViolation;
+  }
+
+  /** Ends the run under the lock, so that a JDK abort cannot reach the code that follows it. */
+  private synchronized void endOverrun() {
+    runNumber.setRelease(runNumber.getPlain() + 1);
+    if (threadName != null) {
+      thread.setName(threadName);
+      threadName = null;
+      if (violation == null) {
+        violation = new SandboxError(FailureKind.LIMIT_EXCEEDED, overrun.message());
+      }
+    }
+  }
+
+  /** Sets the flag of {@link JdkMethodAborter} if that run, which has an overrun, continues. */
+  synchronized void requestJdkAbort(long abortedRunNumber) {
+    if (getRunNumber() == abortedRunNumber) {
+      if (threadName == null) {
+        threadName = thread.getName();
+      }
+      thread.setName(JdkMethodAborter.ABORTING_THREAD_NAME);
+    }
   }
 
   boolean isRunning() {

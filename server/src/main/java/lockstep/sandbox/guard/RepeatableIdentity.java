@@ -16,11 +16,27 @@ public final class RepeatableIdentity {
 
   @Replacement(owners = "java.lang.System", method = "identityHashCode")
   public static int getIdentityHash(@Nullable Object object) {
-    // Classes and enum constants are the same objects in every run.
-    if (object == null || object instanceof Class || object instanceof Enum) {
+    if (object == null || isSharedByRuns(object)) {
       return System.identityHashCode(object);
     }
     return HASHES.computeIfAbsent(object, () -> RunEnvironment.getCurrent().generateIdentityHash());
+  }
+
+  /** Such objects are hashed often, in dispatch and dynamic binding, and need no lookup. */
+  private static boolean isSharedByRuns(Object object) {
+    return object instanceof Class
+        || object instanceof Enum
+        || object.getClass().getName().equals("clojure.lang.Var");
+  }
+
+  @Replacement(owners = "java.util.Objects", method = "hashCode")
+  public static int getNullableHash(@Nullable Object object) {
+    return object == null ? 0 : getHash(object);
+  }
+
+  @Replacement(owners = "java.lang.String", method = "valueOf")
+  public static String formatNullable(@Nullable Object object) {
+    return object == null ? "null" : formatObject(object);
   }
 
   @Replacement(owners = OBJECT, method = "hashCode")

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM's one thread that finds long runs, turns on step counting for them, and measures their
@@ -18,6 +19,17 @@ final class Watchdog {
   private static final long SHARED_ALLOCATION_BYTES = Runtime.getRuntime().maxMemory() / 3;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final List<Observation> OBSERVATIONS = new CopyOnWriteArrayList<>();
+
+  /**
+   * CPU time within which a run that is over a limit must end before each attempt to abort it in
+   * the JDK.
+   */
+  private static final long STEP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final JdkMethodAborter JDK_ABORTER = new JdkMethodAborter();
+
+  /** The first JDK abort takes long, and other runs must be sampled meanwhile. */
+  private static @Nullable Thread jdkAbortThread;
 
   static {
     Thread thread = new Thread(Watchdog::sampleForever, "lockstep-sandbox-watchdog");
@@ -70,6 +82,16 @@ final class Watchdog {
     Guard.setCountedMeters(longRuns.stream().map(run -> run.meter).toArray(Meter[]::new));
   }
 
+  /** Does nothing while another abort is in progress; a later sample tries again. */
+  private static void startJdkAbort(Meter meter, long runNumber) {
+    if (jdkAbortThread == null || !jdkAbortThread.isAlive()) {
+      jdkAbortThread =
+          new Thread(() -> JDK_ABORTER.abortRun(meter, runNumber), "lockstep-sandbox-jdk-abort");
+      jdkAbortThread.setDaemon(true);
+      jdkAbortThread.start();
+    }
+  }
+
   /** What the watchdog knows about the latest run of one meter. */
   private static final class Observation {
     private final Meter meter;
@@ -78,6 +100,8 @@ final class Watchdog {
     private long startAllocatedBytes;
     private long cpuNanos;
     private long allocatedBytes;
+    private long overrunNumber;
+    private long overrunCpuNanos;
 
     Observation(Meter meter) {
       this.meter = meter;
@@ -116,6 +140,13 @@ final class Watchdog {
 
     private void reportOverrun(long limit, String unit, String settingName) {
       meter.reportOverrun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, settingName)));
+      if (overrunNumber != runNumber) {
+        overrunNumber = runNumber;
+        overrunCpuNanos = cpuNanos;
+      } else if (cpuNanos - overrunCpuNanos > STEP_TIMEOUT_NANOS) {
+        overrunCpuNanos = cpuNanos;
+        startJdkAbort(meter, runNumber);
+      }
     }
   }
 }

@@ -97,11 +97,7 @@ final class Transaction {
   }
 
   private @Nullable Object runDosync(@Nullable Object[] arguments) throws Exception {
-    RunEnvironment environment = RunEnvironment.getCurrent();
-    environment.setClientSeed((UUID) arguments[1]);
-    if (arguments[2] instanceof long[] clockSamples) {
-      environment.adoptClockSamples(clockSamples);
-    }
+    RunEnvironment.getCurrent().setClientSeed((UUID) arguments[1]);
     @Nullable Object[] deliveryValues =
         Arrays.copyOfRange(arguments, Procedure.FIRST_DELIVERY_INDEX, arguments.length);
     ChannelEffects effects = new ChannelEffects(input, runtime, deliveryValues);
@@ -237,7 +233,8 @@ final class Transaction {
       }
       case REF_SET -> setRef(state, arguments[0]);
       case ENSURE -> {}
-      case DOSYNC -> throw new IllegalArgumentException("DOSYNC has no target, but got " + target);
+      case DOSYNC, RESUBMIT ->
+          throw new IllegalArgumentException(procedure + " has no target, but got " + target);
     }
     return null;
   }

@@ -1,13 +1,22 @@
 package lockstep.sandbox.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import clojure.lang.Var;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
+import lockstep.function.MemoizationScope;
 import lockstep.handle.LockstepException;
+import lockstep.handle.Procedure;
 import lockstep.handle.Transactions;
 import lockstep.protocol.Call;
+import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.HandleResolver;
+import org.jspecify.annotations.Nullable;
 
 /** Runs calls on atoms and refs. The caller applies the sandbox's limits. Thread-safe. */
 public final class TransactionRunner {
@@ -29,8 +38,10 @@ public final class TransactionRunner {
   public static Evaluation run(Call call, TransactionInput input, CallRuntime runtime) {
     Transaction transaction = new Transaction(input, runtime);
     STORE.setCurrentTransaction(transaction);
+    MemoizationScope memoizationScope = MemoizationScope.getCurrent();
+    memoizationScope.open();
     try {
-      DecodedCall decoded = runtime.decodeCall(call);
+      DecodedCall decoded = decodeCall(call, runtime);
       if (decoded.bindings() == null) {
         return transaction.run(decoded);
       }
@@ -43,8 +54,27 @@ public final class TransactionRunner {
     } catch (Throwable thrown) {
       return describeOutcome(thrown, transaction, runtime);
     } finally {
+      memoizationScope.close();
       STORE.setCurrentTransaction(null);
     }
+  }
+
+  /** Decodes a {@link Procedure#RESUBMIT} as its first submission with the further deliveries. */
+  private static DecodedCall decodeCall(Call call, CallRuntime runtime) {
+    DecodedCall decoded = runtime.decodeCall(call);
+    if (Procedure.fromCallValues(decoded.values()) != Procedure.RESUBMIT) {
+      return decoded;
+    }
+    @Nullable Object[] arguments = Procedure.getArguments(decoded.values());
+    RunEnvironment.getCurrent().adoptClockSamples((long[]) requireNonNull(arguments[1]));
+    DecodedCall first =
+        runtime.decodeCall(new Call(call.bundleId(), (byte[]) requireNonNull(arguments[0])));
+    List<@Nullable Object> values = new ArrayList<>(Arrays.asList(first.values()));
+    for (Object encodedValue : (List<?>) requireNonNull(arguments[2])) {
+      values.add(runtime.decodeValue((byte[]) encodedValue));
+    }
+    return new DecodedCall(
+        values.toArray(), first.bindings(), first.settableVars(), first.capturedData());
   }
 
   private static Evaluation describeOutcome(
