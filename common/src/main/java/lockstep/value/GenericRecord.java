@@ -1,21 +1,26 @@
 package lockstep.value;
 
 import clojure.lang.APersistentMap;
+import clojure.lang.IFn;
 import clojure.lang.IHashEq;
+import clojure.lang.IKeywordLookup;
+import clojure.lang.ILookupThunk;
 import clojure.lang.IMapEntry;
 import clojure.lang.IObj;
 import clojure.lang.IPersistentCollection;
 import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.ISeq;
+import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
+import clojure.lang.PersistentHashSet;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Util;
-import java.util.AbstractMap;
+import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,9 +32,19 @@ import org.jspecify.annotations.Nullable;
  * does, and throws {@link MissingClassError} where only the class knows the result. {@link
  * GenericRecordClasses} gives it a subclass with the record's name and interfaces.
  */
-@SuppressWarnings({"rawtypes", "unchecked"})
-public abstract class GenericRecord extends AbstractMap<Object, Object>
-    implements IRecord, IPersistentMap, IObj, IHashEq, Cloneable {
+@SuppressWarnings({"rawtypes", "unchecked", "serial"})
+public abstract class GenericRecord
+    implements IRecord,
+        IPersistentMap,
+        IObj,
+        IHashEq,
+        IKeywordLookup,
+        Map<Object, Object>,
+        Serializable,
+        Cloneable {
+  /** The function with which every record implements {@code conj}. */
+  private static final IFn CONJ_ENTRIES = RT.var("clojure.core", "imap-cons");
+
   private RecordDescriptor descriptor = new RecordDescriptor("", 0, List.of(), List.of());
   private IPersistentMap fields = PersistentArrayMap.EMPTY;
   private @Nullable IPersistentMap extensions;
@@ -123,16 +138,7 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   @Override
   public IPersistentCollection cons(Object entries) {
-    IPersistentMap result = this;
-    if (entries instanceof Map || entries instanceof ISeq) {
-      for (ISeq rest = RT.seq(entries); rest != null; rest = rest.next()) {
-        result = (IPersistentMap) result.cons(rest.first());
-      }
-    } else if (entries != null) {
-      IMapEntry entry = (IMapEntry) RT.first(PersistentArrayMap.EMPTY.cons(entries));
-      result = assoc(entry.key(), entry.val());
-    }
-    return result;
+    return (IPersistentCollection) CONJ_ENTRIES.invoke(this, entries);
   }
 
   @Override
@@ -189,7 +195,53 @@ public abstract class GenericRecord extends AbstractMap<Object, Object>
 
   @Override
   public Set<Map.Entry<Object, Object>> entrySet() {
-    return new LinkedHashSet<>(listEntries());
+    return PersistentHashSet.create(listEntries());
+  }
+
+  @Override
+  public Set<Object> keySet() {
+    return PersistentHashSet.create(RT.keys(this));
+  }
+
+  @Override
+  public Collection<Object> values() {
+    return (Collection<Object>) RT.vals(this);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return count() == 0;
+  }
+
+  @Override
+  public boolean containsValue(Object value) {
+    return listEntries().stream().anyMatch(entry -> Util.equiv(entry.getValue(), value));
+  }
+
+  @Override
+  public Object put(Object key, Object value) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Object remove(Object key) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void putAll(Map<?, ?> entries) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void clear() {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Returns null, which makes a keyword call site use {@link #valAt}. */
+  @Override
+  public @Nullable ILookupThunk getLookupThunk(Keyword key) {
+    return null;
   }
 
   @Override

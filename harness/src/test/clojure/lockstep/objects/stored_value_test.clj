@@ -47,6 +47,13 @@
     (is (= 1 (:version (swap! schedule assoc :version 1))))
     (is (= [(->Stop 2)] (seq (:stops (swap! schedule update :stops #(disj % (first %)))))))))
 
+(deftest records-are-immutable-java-maps
+  (are [f] (= (f (->Other 1)) (swap! (create-atom (->Other 1)) f))
+    #(mapv (fn [type] (instance? type %)) [java.io.Serializable java.util.AbstractMap])
+    (fn [^Map other] [(.keySet other) (.values other) (.entrySet other) (.containsValue other 1)])
+    (fn [^Map other] (try (.clear other) (catch UnsupportedOperationException _ :immutable)))
+    #(conj % [:a 1] {:b 2} nil (seq {:id 3}))))
+
 (deftest validators-see-the-behavior-of-records
   (let [route (create-atom [(->Stop 1)]
                            :validator #(and (not (instance? Other %)) (= % (sort %))))]
