@@ -5,6 +5,7 @@
   fails first, another taker gets it. consume and auto-ack acknowledge by themselves."
   (:require [clojure.core.async :as a]
             [lockstep.async.adapter :as adapter]
+            [lockstep.async.waiting]
             [lockstep.core.arguments :refer [check-argument check-client-and-name]]
             [lockstep.core.printing])
   (:import [clojure.lang Var]

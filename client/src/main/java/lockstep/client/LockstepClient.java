@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import lockstep.client.channel.Channels;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.MemoryBudget;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
@@ -74,7 +75,7 @@ public final class LockstepClient implements Store, Closeable {
     loop = SharedEventLoops.acquire();
     runtime =
         new ClientRuntime(
-            new ClientCore(loop, network, servers, new SecureRandom()),
+            new ClientCore(loop, network, servers, new SecureRandom(), MemoryBudget.PROCESS),
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
     channels = new Channels(runtime, this);
@@ -136,7 +137,8 @@ public final class LockstepClient implements Store, Closeable {
 
   /**
    * Waits up to two seconds for submitted operations, gives back unacknowledged deliveries, and
-   * ends the client's threads. Later operations throw {@link ErrorType#UNAVAILABLE}. Idempotent.
+   * ends the client's I/O thread. Waiting and later operations throw {@link ErrorType#UNAVAILABLE}.
+   * Idempotent.
    */
   @Override
   public void close() {
@@ -148,7 +150,6 @@ public final class LockstepClient implements Store, Closeable {
       runtime.getCore().close().join();
     } finally {
       SharedEventLoops.release(loop);
-      runtime.shutDown();
     }
   }
 

@@ -2,11 +2,10 @@ package lockstep.client;
 
 import clojure.lang.IFn;
 import java.util.ArrayDeque;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
+import lockstep.client.core.MemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.runtime.ClientRuntime;
@@ -18,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One watch. The event loop queues its events, and one callback thread at a time calls the
- * application. When the queue is full, its last event absorbs each further one.
+ * application. When the queue or the budget is full, its last event absorbs each further one.
  */
-final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
+final class Watch implements WatchHandler {
   private static final int MAX_QUEUED_EVENTS = 65_536;
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -28,6 +27,7 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
   final @Nullable Object key;
 
   private final ClientRuntime runtime;
+  private final MemoryBudget.Share memory;
   private final Consumer<Watch> endListener;
   private final PendingResult<Boolean> started;
   private volatile @Nullable Thread callbackThread;
@@ -40,7 +40,12 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
   private boolean isDraining;
   private boolean isStopped;
 
-  private record Event(IFn callback, byte[] oldValue, byte[] newValue) {}
+  private record Event(IFn callback, byte[] oldValue, byte[] newValue) {
+    /** The old value is the new one of the event before, except at the head of the queue. */
+    long countBytes() {
+      return MemoryBudget.OVERHEAD_BYTES + (long) newValue.length;
+    }
+  }
 
   Watch(
       ClientRuntime runtime,
@@ -49,6 +54,7 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
       IFn callback,
       Consumer<Watch> endListener) {
     this.runtime = runtime;
+    this.memory = runtime.getCore().getBudget().watches;
     this.target = target;
     this.key = key;
     this.callback = callback;
@@ -78,7 +84,9 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
       subscription.cancel();
     }
     if (isCallbackThread()) {
-      events.clear();
+      while (!events.isEmpty()) {
+        removeFirstEvent();
+      }
     }
   }
 
@@ -104,7 +112,7 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
   @Override
   public void handleChange(long version, byte[] oldValue, byte[] newValue) {
     if (enqueueEvent(oldValue, newValue)) {
-      runtime.getCallbackExecutor().execute(this::drainEvents);
+      runtime.getWatchExecutor().execute(this::drainEvents);
     }
   }
 
@@ -124,7 +132,7 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
     }
     // Removal hashes the application's key, so it runs off the event loop.
     runtime
-        .getCallbackExecutor()
+        .getPortExecutor()
         .execute(
             () -> {
               endListener.accept(this);
@@ -141,40 +149,43 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
       return false;
     }
     byte[] previousValue = oldValue;
-    if (events.size() >= MAX_QUEUED_EVENTS || queuedBytes >= MAX_QUEUED_BYTES) {
+    if (events.isEmpty()) {
+      memory.addUsage(oldValue.length);
+    } else if (events.size() >= MAX_QUEUED_EVENTS
+        || queuedBytes >= MAX_QUEUED_BYTES
+        || memory.isFull()) {
       Event last = events.removeLast();
       queuedBytes -= last.newValue.length;
+      memory.addUsage(-last.countBytes());
       previousValue = last.oldValue;
     }
-    events.addLast(new Event(callback, previousValue, newValue));
+    Event event = new Event(callback, previousValue, newValue);
+    events.addLast(event);
     queuedBytes += newValue.length;
+    memory.addUsage(event.countBytes());
     boolean wasDraining = isDraining;
     isDraining = true;
     return !wasDraining;
   }
 
-  private synchronized @Nullable Event pollEvent() {
-    Event event = events.pollFirst();
-    if (event == null) {
-      callbackThread = null;
-      isDraining = false;
-    } else {
-      queuedBytes -= event.newValue.length;
-    }
+  private Event removeFirstEvent() {
+    Event event = events.removeFirst();
+    queuedBytes -= event.newValue.length;
+    int nextOldBytes = events.isEmpty() ? 0 : events.getFirst().oldValue.length;
+    memory.addUsage(nextOldBytes - event.countBytes() - event.oldValue.length);
     return event;
   }
 
-  /** A callback may block, so the pool is told to keep its other work running. */
-  private void drainEvents() {
-    try {
-      ForkJoinPool.managedBlock(this);
-    } catch (InterruptedException | RejectedExecutionException stopping) {
-      block();
+  private synchronized @Nullable Event pollEvent() {
+    if (events.isEmpty()) {
+      callbackThread = null;
+      isDraining = false;
+      return null;
     }
+    return removeFirstEvent();
   }
 
-  @Override
-  public boolean block() {
+  private void drainEvents() {
     callbackThread = Thread.currentThread();
     for (Event event = pollEvent(); event != null; event = pollEvent()) {
       try {
@@ -184,11 +195,5 @@ final class Watch implements WatchHandler, ForkJoinPool.ManagedBlocker {
         UncaughtErrors.reportError(e);
       }
     }
-    return true;
-  }
-
-  @Override
-  public boolean isReleasable() {
-    return false;
   }
 }

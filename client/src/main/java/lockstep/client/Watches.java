@@ -32,6 +32,8 @@ final class Watches {
         return;
       }
     }
+    ClientRuntime.throwIfRefused(
+        runtime.getCore().getBudget().watches.findRefusal(), () -> "adding a watch to " + target);
     Watch watch = new Watch(runtime, target, key, callback, this::unregisterWatch);
     watchesByName.compute(
         target.getName(),

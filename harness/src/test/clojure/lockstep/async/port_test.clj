@@ -1,6 +1,6 @@
 (ns lockstep.async.port-test
   (:require [clojure.core.async :as a]
-            [clojure.test :refer [deftest is testing use-fixtures]]
+            [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
              :refer [*client* *other-client* await-value catch-type connect-client create-name
@@ -215,22 +215,12 @@
       (is (= :lockstep/delivery-revoked (catch-type (process false))))
       (is (= [5 5 nil] [@total (a/poll! output) (a/poll! output)])))))
 
-(deftest waiting-operations-end-with-the-channel-or-the-client
-  (testing "deletion"
-    (let [[channel other] (open-pair nil)
-          take (a/go [(a/<! other)])]
-      (lsa/delete! channel)
-      (is (= [nil] (take-value take)))
-      (is (false? (a/>!! other 1)))))
-  (testing "closing the client"
-    (let [client (connect-client)
-          channel (lsa/chan client (create-name))
-          take (a/go [(a/<! channel)])
-          clause (a/go (a/alts! [channel (a/chan)]))]
-      (.close client)
-      (is (= [nil] (take-value take)))
-      (is (= [nil channel] (take-value clause)))
-      (is (= :lockstep/unavailable (catch-type (a/poll! channel)))))))
+(deftest waiting-operations-end-with-the-deletion-of-the-channel
+  (let [[channel other] (open-pair nil)
+        take (a/go [(a/<! other)])]
+    (lsa/delete! channel)
+    (is (= [nil] (take-value take)))
+    (is (false? (a/>!! other 1)))))
 
 (deftest alts-over-many-channels-sees-every-completed-put-in-priority-order
   (let [names (repeatedly 12 create-name)

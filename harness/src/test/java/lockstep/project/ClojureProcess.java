@@ -17,10 +17,14 @@ final class ClojureProcess {
   /** Requires the exit status 0, and returns the standard output and error. */
   static String runMain(String classPath, String... arguments)
       throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                JavaExecutable.PATH, "-XX:TieredStopAtLevel=1", "-cp", classPath, "clojure.main"));
+    return runMain(List.of(), classPath, arguments);
+  }
+
+  static String runMain(List<String> jvmOptions, String classPath, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(JavaExecutable.PATH, "-XX:TieredStopAtLevel=1"));
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", classPath, "clojure.main"));
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {

@@ -1,57 +1,87 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
-import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
-/** The operations of a core.async port on a {@link RemoteChannel}. Called by lockstep.async. */
+/**
+ * The operations of a core.async port on a {@link RemoteChannel}. Called by lockstep.async. A
+ * failure is thrown or passed to {@link PortCallback#handleError}; it never becomes a result.
+ */
 public final class ChannelPort {
-  /**
-   * The wait before a refused take is repeated, or a value that cannot be decoded is given back.
-   */
-  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** The delay with which a value that cannot be decoded is given back. */
+  private static final Duration REDELIVERY_DELAY = Duration.ofSeconds(5);
 
   /** The result of an operation that completed without its callback. */
   public record Completed(@Nullable Object result) {}
 
   private ChannelPort() {}
 
-  /** Starts a take that nothing can withdraw; {@code callback} gets the value or null. */
-  public static void take(RemoteChannel<?> channel, Consumer<@Nullable Object> callback) {
-    Executor executor = channel.channels.getOrderedExecutor(channel.getName());
-    channel.startTake(outcome -> executor.execute(() -> finishTake(channel, outcome, callback)));
+  /** Starts a take that nothing can withdraw. */
+  public static void take(RemoteChannel<?> channel, PortCallback callback) {
+    channel.requireTakeAdmission();
+    startTake(channel, callback);
   }
 
-  /** Passes {@code outcome} to a callback that cannot be told of an error. */
-  static void finishTake(
-      RemoteChannel<?> channel, TakeOutcome outcome, Consumer<@Nullable Object> callback) {
-    if (outcome instanceof TakeOutcome.Taken taken) {
-      Object value;
-      try {
-        value = channel.decode(taken).getValue();
-      } catch (RuntimeException e) {
-        UncaughtErrors.reportError(e);
-        channel.submitUnanswered(
-            new Operation.DelayedNack(taken.delivered().id(), Duration.ofNanos(RETRY_DELAY_NANOS)));
-        take(channel, callback);
-        return;
-      }
-      callback.accept(value);
+  private static void startTake(RemoteChannel<?> channel, PortCallback callback) {
+    Channels channels = channel.channels;
+    channel.startTake(
+        outcome ->
+            channels.executeInOrder(
+                channel.getName(),
+                channels.core.getBudget().deliveries,
+                outcome.countPayloadBytes(),
+                () -> finishTake(channel, outcome, callback)));
+  }
+
+  private static void finishTake(
+      RemoteChannel<?> channel, TakeOutcome outcome, PortCallback callback) {
+    if (!(outcome instanceof TakeOutcome.Taken taken)) {
+      PortCallback.deliver(callback, () -> acceptValue(channel, outcome));
       return;
     }
-    if (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit()) {
-      // A nil would say that the channel has ended.
-      UncaughtErrors.reportError(
-          ClientRuntime.createException(failed.failure(), "a take from " + channel));
-      channel.channels.core.schedule(RETRY_DELAY_NANOS, () -> take(channel, callback));
+    Delivery<?> delivery = decodeOrSkip(channel, taken);
+    if (delivery == null) {
+      startTake(channel, callback);
     } else {
-      callback.accept(null);
+      callback.handleResult(delivery.getValue());
+    }
+  }
+
+  /** Waits for a value; returns null only at the end of a closed channel. */
+  public static @Nullable Object takeBlocking(RemoteChannel<?> channel)
+      throws InterruptedException {
+    while (true) {
+      TakeOutcome outcome = channel.awaitTake(Duration.ofNanos(Long.MAX_VALUE));
+      if (!(outcome instanceof TakeOutcome.Taken taken)) {
+        return acceptValue(channel, outcome);
+      }
+      Delivery<?> delivery = decodeOrSkip(channel, taken);
+      if (delivery != null) {
+        return delivery.getValue();
+      }
+    }
+  }
+
+  static @Nullable Object acceptValue(RemoteChannel<?> channel, TakeOutcome outcome) {
+    Delivery<?> delivery = channel.accept(outcome);
+    return delivery == null ? null : delivery.getValue();
+  }
+
+  /** Returns null, after reporting the error, for a value that this process cannot decode. */
+  private static @Nullable Delivery<?> decodeOrSkip(
+      RemoteChannel<?> channel, TakeOutcome.Taken taken) {
+    try {
+      return channel.decode(taken);
+    } catch (Throwable e) {
+      UncaughtErrors.reportError(e);
+      channel.submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), REDELIVERY_DELAY));
+      return null;
     }
   }
 
@@ -61,26 +91,54 @@ public final class ChannelPort {
     return delivery == null ? null : new Completed(delivery.getValue());
   }
 
-  /** Starts a put that nothing can withdraw, unless the channel is known to be closed. */
+  /**
+   * Starts a put that nothing can withdraw, unless the channel is known to be closed.
+   *
+   * @param callback null if the caller does not wait, so that a dropped value must be reported
+   * @param isCallerParked whether the caller starts nothing else until the put has ended
+   */
   public static @Nullable Completed put(
-      RemoteChannel<?> channel, Object value, Consumer<@Nullable Object> callback) {
+      RemoteChannel<?> channel,
+      Object value,
+      @Nullable PortCallback callback,
+      boolean isCallerParked) {
     ChannelWriter.requireValue(value);
-    if (channel.writer.wasClosed() && channel.writer.probeClosed()) {
+    ChannelWriter writer = channel.writer;
+    if (writer.wasClosed() && writer.probeClosed()) {
       return new Completed(false);
     }
-    Executor executor = channel.channels.getOrderedExecutor(channel.getName());
-    channel.writer.put(
-        value, outcome -> executor.execute(() -> callback.accept(getPutResult(outcome))));
+    writer.put(
+        value,
+        isCallerParked,
+        callback == null
+            ? writer::reportIfDropped
+            : outcome -> deliverInOrder(channel, callback, outcome));
     return null;
   }
 
-  /** Returns the result for a put's callback: null, after reporting the error, if it failed. */
-  static @Nullable Boolean getPutResult(Supplier<Boolean> outcome) {
+  static void deliverInOrder(
+      RemoteChannel<?> channel, PortCallback callback, Supplier<Boolean> outcome) {
+    Channels channels = channel.channels;
+    channels.executeInOrder(
+        channel.getName(),
+        channels.core.getBudget().puts,
+        0,
+        () -> PortCallback.deliver(callback, outcome));
+  }
+
+  /** Waits for room. As in core.async, the put stays pending after an interrupt. */
+  public static boolean putBlocking(RemoteChannel<?> channel, Object value)
+      throws InterruptedException {
+    LocalTransaction.checkClusterAccess(channel);
+    CompletableFuture<Supplier<Boolean>> outcome = new CompletableFuture<>();
+    channel.writer.put(value, /* isCallerWaiting= */ true, outcome::complete);
     try {
-      return outcome.get();
-    } catch (RuntimeException e) {
-      UncaughtErrors.reportError(e);
-      return null;
+      return outcome.get().get();
+    } catch (InterruptedException e) {
+      var unused = outcome.thenAccept(channel.writer::reportIfDropped);
+      throw e;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("a put outcome is never exceptional", e);
     }
   }
 
@@ -92,6 +150,7 @@ public final class ChannelPort {
 
   /** Runs a take clause of an {@code alts!}; returns null if it did not complete at once. */
   public static @Nullable Completed selectTake(RemoteChannel<?> channel, PortHandler handler) {
+    channel.requireTakeAdmission();
     return new TakeClause(channel, handler).start();
   }
 

@@ -1,17 +1,20 @@
 package lockstep.client.channel;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.MemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.Reservation;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
+import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
@@ -28,6 +31,9 @@ final class ChannelWriter {
   interface PutListener {
     void handleOutcome(Supplier<Boolean> outcome);
   }
+
+  /** A checked value of {@code encodedBytes}, and the step that puts it in reserved room. */
+  record ReservedPut(int encodedBytes, BiConsumer<Reservation, PutListener> action) {}
 
   private final Channels channels;
   private final ClientRuntime runtime;
@@ -70,36 +76,48 @@ final class ChannelWriter {
               + " bytes; the limit is "
               + Limits.MAX_VALUE_BYTES);
     }
-    RequestFailure overload = channels.core.checkCapacity(encoded.length);
-    if (overload != null) {
-      throw ClientRuntime.createException(overload, describePut());
-    }
     return encoded;
   }
 
-  void put(Object value, PutListener listener) {
+  /** Throws if the client is closed, or its pending puts have filled their share of the budget. */
+  private void requireAdmission(boolean isCallerWaiting) {
+    channels.requireOpen(this::describePut);
+    MemoryBudget.Share share = channels.core.getBudget().puts;
+    ClientRuntime.throwIfRefused(
+        isCallerWaiting ? share.findRefusalOfWaitingCaller() : share.findRefusal(),
+        this::describePut);
+  }
+
+  /** {@code isCallerWaiting} tells whether the caller starts nothing else until this has ended. */
+  void put(Object value, boolean isCallerWaiting, PutListener listener) {
+    requireValue(value);
+    requireAdmission(isCallerWaiting);
     channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
-      submitPut(encode(value), createHandler(listener));
+      submit(new Operation.Put(name, encode(value)), createHandler(listener));
     } else {
-      requireValue(value);
       putTransformed(transducer, value, null, listener);
     }
   }
 
-  private void submitPut(byte[] encoded, ResultHandler handler) {
-    channels.core.submit(new Operation.Put(name, encoded), null, ClientCore.NO_TIMEOUT, handler);
+  private void submit(Operation operation, ResultHandler handler) {
+    channels.core.submit(operation, null, ClientCore.NO_TIMEOUT, handler);
   }
 
-  /** Checks and encodes {@code value} now, and returns the step that puts it in reserved room. */
-  BiConsumer<Reservation, PutListener> prepareReservedPut(Object value) {
-    if (transducer != null) {
-      requireValue(value);
-      PutTransducer putTransducer = transducer;
-      return (reservation, listener) -> putTransformed(putTransducer, value, reservation, listener);
+  /** Checks and encodes {@code value} now, for a later put in reserved room. */
+  ReservedPut prepareReservedPut(Object value) {
+    requireValue(value);
+    requireAdmission(/* isCallerWaiting= */ true);
+    PutTransducer putTransducer = transducer;
+    if (putTransducer != null) {
+      return new ReservedPut(
+          0,
+          (reservation, listener) -> putTransformed(putTransducer, value, reservation, listener));
     }
     byte[] encoded = encode(value);
-    return (reservation, listener) -> reservation.put(encoded, createHandler(listener));
+    return new ReservedPut(
+        encoded.length,
+        (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
   }
 
   private void putTransformed(
@@ -108,49 +126,88 @@ final class ChannelWriter {
       @Nullable Reservation reservation,
       PutListener listener) {
     synchronized (putTransducer) {
+      boolean wasComplete = putTransducer.isComplete();
       try {
-        if (putTransducer.isComplete()) {
-          listener.handleOutcome(() -> false);
-          return;
-        }
-        List<byte[]> outputs = putTransducer.transform(value).stream().map(this::encode).toList();
-        if (!outputs.isEmpty()) {
-          putAll(outputs, reservation, listener);
-        } else if (reservation != null) {
-          listener.handleOutcome(() -> true);
+        if (wasComplete) {
+          putAll(List.of(), null, outcome -> listener.handleOutcome(() -> requireClosed(outcome)));
         } else {
-          reportWhetherOpen(listener);
-        }
-        if (putTransducer.isComplete()) {
-          submitClose(false);
+          putAll(encodeAll(putTransducer.transform(value)), reservation, listener);
         }
       } finally {
         if (reservation != null) {
           reservation.cancel();
         }
+        if (!wasComplete && putTransducer.isComplete()) {
+          wasClosed = true;
+          submit(new Operation.CloseChannel(name), createHandler(this::reportIfFailed));
+        }
       }
     }
   }
 
-  /** Puts {@code outputs} in order; the outcome is true once all of them are in the channel. */
+  private List<byte[]> encodeAll(List<Object> outputs) {
+    return outputs.stream().map(this::encode).toList();
+  }
+
+  private boolean requireClosed(Supplier<Boolean> isOpen) {
+    if (isOpen.get()) {
+      throw new IllegalStateException(
+          describePut()
+              + " failed with no effect: the channel is open, but the transducer of this handle has"
+              + " completed; get a new handle from lsa/chan");
+    }
+    return false;
+  }
+
+  /** Puts {@code outputs} in order, once there is room for one. Without any it does not wait. */
   private void putAll(
       List<byte[]> outputs, @Nullable Reservation reservation, PutListener listener) {
-    List<Supplier<Boolean>> outcomes = new ArrayList<>();
-    ResultHandler handler =
-        createHandler(
-            outcome -> {
-              outcomes.add(outcome);
-              if (outcomes.size() == outputs.size()) {
-                listener.handleOutcome(() -> outcomes.stream().allMatch(Supplier::get));
-              }
-            });
-    for (int index = 0; index < outputs.size(); index++) {
-      if (index == 0 && reservation != null) {
-        reservation.put(outputs.get(index), handler);
-      } else {
-        submitPut(outputs.get(index), handler);
-      }
+    List<List<byte[]>> batches = PutBatches.split(outputs);
+    ResultHandler handler = createHandler(combineOutcomes(batches.size(), listener));
+    if (reservation == null) {
+      submit(new Operation.PutAll(name, batches.get(0), 0, false), handler);
+    } else {
+      reservation.putAll(batches.get(0), handler);
     }
+    for (List<byte[]> batch : batches.subList(1, batches.size())) {
+      submit(new Operation.PutAll(name, batch, 0, true), handler);
+    }
+  }
+
+  /** Returns a listener that tells {@code listener} whether all of {@code count} puts succeeded. */
+  private static PutListener combineOutcomes(int count, PutListener listener) {
+    Queue<Supplier<Boolean>> outcomes = new ConcurrentLinkedQueue<>();
+    AtomicInteger remainingCount = new AtomicInteger(count);
+    return outcome -> {
+      outcomes.add(outcome);
+      if (remainingCount.decrementAndGet() == 0) {
+        listener.handleOutcome(() -> outcomes.stream().allMatch(Supplier::get));
+      }
+    };
+  }
+
+  /** Ends a put that has no caller to tell that its value is not in the channel. */
+  void reportIfDropped(Supplier<Boolean> outcome) {
+    if (Boolean.FALSE.equals(reportIfFailed(outcome))) {
+      reportError(
+          new IllegalStateException(
+              describePut()
+                  + " dropped its value after the call had returned, because the channel is closed"
+                  + " or deleted; use >!!, >! or a callback to get the result"));
+    }
+  }
+
+  private @Nullable Boolean reportIfFailed(Supplier<Boolean> outcome) {
+    try {
+      return outcome.get();
+    } catch (RuntimeException e) {
+      reportError(e);
+      return null;
+    }
+  }
+
+  private void reportError(Throwable error) {
+    runtime.getPortExecutor().execute(() -> UncaughtErrors.reportError(error));
   }
 
   private ResultHandler createHandler(PutListener listener) {
@@ -187,11 +244,11 @@ final class ChannelWriter {
       Result result = execute(new Operation.Offer(name, encode(value)), this::describePut).await();
       return result instanceof Result.WouldBlock ? null : isAccepted(result);
     }
-    BiConsumer<Reservation, PutListener> reservedPut = prepareReservedPut(value);
+    ReservedPut reservedPut = prepareReservedPut(value);
     ReserveOutcome outcome = reserveNow();
     if (outcome instanceof ReserveOutcome.Granted granted) {
       PendingResult<Boolean> pending = runtime.createPendingResult();
-      reservedPut.accept(granted.reservation(), pending::complete);
+      reservedPut.action().accept(granted.reservation(), pending::complete);
       return pending.await();
     }
     return outcome instanceof ReserveOutcome.Closed ? Boolean.FALSE : null;
@@ -241,30 +298,10 @@ final class ChannelWriter {
   }
 
   boolean probeClosed() {
-    PendingResult<Boolean> isOpen = runtime.createPendingResult();
-    reportWhetherOpen(isOpen::complete);
-    return !isOpen.await();
-  }
-
-  private void reportWhetherOpen(PutListener listener) {
-    var unused =
-        startReserving(runtime.getTimeoutNanos())
-            .thenAccept(
-                outcome -> {
-                  if (outcome instanceof ReserveOutcome.Granted granted) {
-                    granted.reservation().cancel();
-                  }
-                  listener.handleOutcome(() -> isOpen(outcome));
-                });
-  }
-
-  private boolean isOpen(ReserveOutcome outcome) {
-    if (outcome instanceof ReserveOutcome.Failed failed) {
-      throw ClientRuntime.createException(failed.failure(), describePut());
-    }
-    boolean isClosed = outcome instanceof ReserveOutcome.Closed;
+    Operation emptyPut = new Operation.PutAll(name, List.of(), 0, false);
+    boolean isClosed = RemoteChannel.isClosedResult(execute(emptyPut, this::describePut).await());
     wasClosed = isClosed;
-    return !isClosed;
+    return isClosed;
   }
 
   /** Puts the transducer's final outputs, and closes the channel. */
@@ -274,9 +311,10 @@ final class ChannelWriter {
       return submitClose(false);
     }
     synchronized (transducer) {
-      Executor executor = runtime.getCallbackExecutor();
-      List<byte[]> outputs = transducer.complete().stream().map(this::encode).toList();
-      putAll(outputs, null, outcome -> executor.execute(() -> ChannelPort.getPutResult(outcome)));
+      List<byte[]> outputs = encodeAll(transducer.complete());
+      if (!outputs.isEmpty()) {
+        putAll(outputs, null, this::reportIfDropped);
+      }
       return submitClose(!outputs.isEmpty());
     }
   }

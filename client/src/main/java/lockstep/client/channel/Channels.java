@@ -1,11 +1,11 @@
 package lockstep.client.channel;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.RequestFailure;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.Store;
 import lockstep.protocol.ChannelBuffer;
@@ -13,8 +13,6 @@ import lockstep.protocol.ObjectName;
 
 /** The channels of one client, and the state that all their handles share. Thread-safe. */
 public final class Channels {
-  private static final int ORDERED_EXECUTOR_COUNT = 16;
-
   final ClientRuntime runtime;
   final ClientCore core;
   final Store store;
@@ -22,18 +20,18 @@ public final class Channels {
   final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
   final Object token = new Object();
-  private final HeldDeliveries heldDeliveries = new HeldDeliveries();
-  private final List<Executor> orderedExecutors = new ArrayList<>();
+  private final HeldDeliveries heldDeliveries;
+  private final OrderedExecutor orderedExecutor;
+  private volatile boolean isClosed;
 
   public Channels(ClientRuntime runtime, Store store) {
     this.runtime = runtime;
     this.core = runtime.getCore();
     this.store = store;
+    this.heldDeliveries = new HeldDeliveries(core.getBudget().deliveries);
     this.probes = new ShardProbes(core);
     this.parkedClauses = new ParkedClauses(runtime);
-    for (int index = 0; index < ORDERED_EXECUTOR_COUNT; index++) {
-      orderedExecutors.add(new OrderedExecutor(runtime.getCallbackExecutor()));
-    }
+    this.orderedExecutor = new OrderedExecutor(runtime.getPortExecutor());
   }
 
   /** Returns a handle, with no I/O. A channel that does not exist behaves as a closed one. */
@@ -52,13 +50,34 @@ public final class Channels {
     return heldDeliveries;
   }
 
-  /** Returns the executor on which the callbacks of {@code channel} run one after another. */
-  Executor getOrderedExecutor(ObjectName channel) {
-    return orderedExecutors.get(Math.floorMod(channel.hashCode(), ORDERED_EXECUTOR_COUNT));
+  /**
+   * Runs {@code task} after the earlier ones of {@code channel}, charging {@code share} till then.
+   */
+  void executeInOrder(
+      ObjectName channel, MemoryBudget.Share share, int payloadBytes, Runnable task) {
+    long byteCount = MemoryBudget.OVERHEAD_BYTES + (long) payloadBytes;
+    share.addUsage(byteCount);
+    orderedExecutor.execute(
+        channel,
+        () -> {
+          share.addUsage(-byteCount);
+          task.run();
+        });
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Throws if the client is closed. */
+  void requireOpen(Supplier<String> subject) {
+    ClientRuntime.throwIfRefused(isClosed ? RequestFailure.CLIENT_CLOSED : null, subject);
   }
 
   /** Stops all consumers, without waiting for their handlers. */
   public void close() {
+    isClosed = true;
     consumers.forEach(ChannelConsumer::stop);
+    heldDeliveries.close();
   }
 }

@@ -27,6 +27,8 @@ public final class Delivery<T> {
   /** Acknowledgements and transactions in progress; guarded by {@link HeldDeliveries}. */
   int claimCount;
 
+  final int encodedBytes;
+
   // Set by DeliveryIndex.
   long arrivalNumber;
   int valueHash;
@@ -38,6 +40,7 @@ public final class Delivery<T> {
     this.channel = channel;
     this.id = delivered.id();
     this.deliveryCount = delivered.deliveryCount();
+    this.encodedBytes = delivered.value().length;
     this.epoch = epoch;
     this.value = value;
   }

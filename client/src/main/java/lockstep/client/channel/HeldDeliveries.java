@@ -2,6 +2,7 @@ package lockstep.client.channel;
 
 import java.util.HashMap;
 import java.util.Map;
+import lockstep.client.core.MemoryBudget;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * delivery while it runs, so that a concurrent one for an equal value gets another. Thread-safe.
  *
  * <p>A revoked delivery stays until it is acknowledged, so that the late acknowledgement is refused
- * instead of matching a redelivery. Revoked ones are dropped whenever the count has doubled.
+ * instead of matching a redelivery. Revoked ones are dropped whenever the count has doubled or the
+ * budget has filled.
  */
 public final class HeldDeliveries {
   private static final int MIN_PURGE_COUNT = 65_536;
@@ -22,13 +24,36 @@ public final class HeldDeliveries {
   private int count;
   private int purgeCount = MIN_PURGE_COUNT;
 
-  HeldDeliveries() {}
+  private final MemoryBudget.Share memory;
+  private long chargedBytes;
+  private boolean isClosed;
+
+  HeldDeliveries(MemoryBudget.Share memory) {
+    this.memory = memory;
+  }
+
+  private void addUsage(Delivery<?> delivery, int sign) {
+    if (!isClosed) {
+      long byteCount = sign * (MemoryBudget.OVERHEAD_BYTES + (long) delivery.encodedBytes);
+      chargedBytes += byteCount;
+      memory.addUsage(byteCount);
+    }
+  }
+
+  /** Stops charging the budget, which outlives the client. */
+  synchronized void close() {
+    isClosed = true;
+    memory.addUsage(-chargedBytes);
+    chargedBytes = 0;
+  }
 
   synchronized void add(Delivery<?> delivery) {
     deliveriesByChannel
         .computeIfAbsent(delivery.getId().channel(), name -> new DeliveryIndex())
         .add(delivery);
-    if (++count >= purgeCount) {
+    boolean wasFull = memory.isFull();
+    addUsage(delivery, 1);
+    if (++count >= purgeCount || (!wasFull && memory.isFull())) {
       deliveriesByChannel.values().stream()
           .flatMap(index -> index.deliveries.stream())
           .filter(Delivery::isRevoked)
@@ -99,6 +124,7 @@ public final class HeldDeliveries {
     DeliveryIndex index = deliveriesByChannel.get(channel);
     if (index != null && index.remove(delivery)) {
       count--;
+      addUsage(delivery, -1);
       if (index.deliveries.isEmpty()) {
         deliveriesByChannel.remove(channel);
       }

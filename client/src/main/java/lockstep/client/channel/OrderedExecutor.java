@@ -1,36 +1,57 @@
 package lockstep.client.channel;
 
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
 
-/** Runs tasks one at a time, in order, on another executor. A burst costs one thread wake-up. */
-final class OrderedExecutor implements Executor {
+/**
+ * Runs the tasks of each channel one at a time, in order, on another executor. A burst costs one
+ * thread wake-up, and a task that blocks delays no other channel.
+ */
+final class OrderedExecutor {
   private final Executor executor;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger pendingCount = new AtomicInteger();
+
+  /** Has an entry while a thread runs, or is about to run, the tasks of that channel. */
+  private final Map<ObjectName, Queue<Runnable>> tasksByChannel = new HashMap<>();
 
   OrderedExecutor(Executor executor) {
     this.executor = executor;
   }
 
-  @Override
-  public void execute(Runnable task) {
-    tasks.add(task);
-    if (pendingCount.getAndIncrement() == 0) {
-      executor.execute(this::runTasks);
+  void execute(ObjectName channel, Runnable task) {
+    if (addTask(channel, task)) {
+      executor.execute(() -> runTasks(channel));
     }
   }
 
-  private void runTasks() {
-    do {
+  /** Returns whether {@code channel} was idle. */
+  private synchronized boolean addTask(ObjectName channel, Runnable task) {
+    boolean wasIdle = !tasksByChannel.containsKey(channel);
+    tasksByChannel.computeIfAbsent(channel, name -> new ArrayDeque<>(2)).add(task);
+    return wasIdle;
+  }
+
+  private synchronized @Nullable Runnable pollTask(ObjectName channel) {
+    Runnable task = Objects.requireNonNull(tasksByChannel.get(channel)).poll();
+    if (task == null) {
+      tasksByChannel.remove(channel);
+    }
+    return task;
+  }
+
+  private void runTasks(ObjectName channel) {
+    for (Runnable task = pollTask(channel); task != null; task = pollTask(channel)) {
       try {
-        tasks.remove().run();
+        task.run();
       } catch (Throwable e) {
         UncaughtErrors.reportError(e);
       }
-    } while (pendingCount.decrementAndGet() > 0);
+    }
   }
 }

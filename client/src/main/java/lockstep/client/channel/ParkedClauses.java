@@ -39,7 +39,7 @@ final class ParkedClauses {
 
   ParkedClauses(ClientRuntime runtime) {
     this.core = runtime.getCore();
-    this.executor = runtime.getCallbackExecutor();
+    this.executor = runtime.getPortExecutor();
   }
 
   synchronized void addTake(ObjectName channel, TakeClause clause) {
@@ -121,6 +121,7 @@ final class ParkedClauses {
         Map.Entry<PutClause, Cancellable> put = iterator.next();
         if (!put.getKey().handler.isActive()) {
           put.getValue().cancel();
+          core.getBudget().puts.addUsage(-put.getKey().getEncodedBytes());
           iterator.remove();
         }
       }
@@ -132,6 +133,7 @@ final class ParkedClauses {
     void reserve(PutClause clause) {
       CompletableFuture<ReserveOutcome> outcome = new CompletableFuture<>();
       Reservation.Handler handler = ReserveOutcome.createHandler(outcome::complete);
+      core.getBudget().puts.addUsage(clause.getEncodedBytes());
       puts.put(clause, core.reserve(channel, true, ClientCore.NO_TIMEOUT, handler));
       var unused = outcome.thenAcceptAsync(reserved -> resumePut(clause, reserved), executor);
     }
@@ -142,6 +144,7 @@ final class ParkedClauses {
           return;
         }
       }
+      core.getBudget().puts.addUsage(-clause.getEncodedBytes());
       clause.resume(outcome);
     }
 

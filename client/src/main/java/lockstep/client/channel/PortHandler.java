@@ -1,8 +1,6 @@
 package lockstep.client.channel;
 
 import java.util.concurrent.locks.Lock;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One pending operation of core.async: a put, a take, or one clause of an {@code alts!}. */
 public interface PortHandler {
@@ -16,5 +14,5 @@ public interface PortHandler {
   boolean isActive();
 
   /** Selects this clause, under the lock, and returns the callback for its result. */
-  Consumer<@Nullable Object> commit();
+  PortCallback commit();
 }

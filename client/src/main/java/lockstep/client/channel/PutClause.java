@@ -1,11 +1,8 @@
 package lockstep.client.channel;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import lockstep.client.core.Reservation;
+import lockstep.client.core.RequestFailure;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class PutClause {
   private final Channels channels;
   private final RemoteChannel<?> channel;
-  private final BiConsumer<Reservation, ChannelWriter.PutListener> reservedPut;
+  private final ChannelWriter.ReservedPut reservedPut;
   final PortHandler handler;
 
   PutClause(RemoteChannel<?> channel, Object value, PortHandler handler) {
@@ -25,6 +22,10 @@ final class PutClause {
     this.channel = channel;
     this.reservedPut = channel.writer.prepareReservedPut(value);
     this.handler = handler;
+  }
+
+  int getEncodedBytes() {
+    return reservedPut.encodedBytes();
   }
 
   ChannelPort.@Nullable Completed start() {
@@ -46,7 +47,7 @@ final class PutClause {
   }
 
   private ChannelPort.@Nullable Completed completeNow(ReserveOutcome outcome) {
-    Consumer<@Nullable Object> callback = commit(outcome);
+    PortCallback callback = commit(outcome);
     if (callback == null) {
       return null;
     }
@@ -61,14 +62,21 @@ final class PutClause {
 
   /** Ends a parked clause with the outcome of its reservation. */
   void resume(ReserveOutcome outcome) {
-    Consumer<@Nullable Object> callback = commit(outcome);
+    if (outcome instanceof ReserveOutcome.Failed failed
+        && failed.failure().kind() == RequestFailure.Kind.UNAVAILABLE
+        && !channels.isClosed()) {
+      // The session has expired, so the clause waits on the next one.
+      channels.parkedClauses.addPut(channel.getName(), this);
+      return;
+    }
+    PortCallback callback = commit(outcome);
     if (callback != null) {
       callBack(send(outcome), callback);
     }
   }
 
-  private @Nullable Consumer<@Nullable Object> commit(ReserveOutcome outcome) {
-    Consumer<@Nullable Object> callback = ShardProbes.commitIfActive(handler);
+  private @Nullable PortCallback commit(ReserveOutcome outcome) {
+    PortCallback callback = ShardProbes.commitIfActive(handler);
     if (callback == null && outcome instanceof ReserveOutcome.Granted granted) {
       granted.reservation().cancel();
     }
@@ -87,13 +95,13 @@ final class PutClause {
     CompletableFuture<Supplier<Boolean>> result = new CompletableFuture<>();
     try {
       if (outcome instanceof ReserveOutcome.Granted granted) {
-        reservedPut.accept(granted.reservation(), result::complete);
+        reservedPut.action().accept(granted.reservation(), result::complete);
       } else if (outcome instanceof ReserveOutcome.Failed failed) {
         throw ClientRuntime.createException(failed.failure(), channel.writer.describePut());
       } else {
         result.complete(() -> false);
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       result.complete(
           () -> {
             throw e;
@@ -102,11 +110,9 @@ final class PutClause {
     return result;
   }
 
-  private void callBack(
-      CompletableFuture<Supplier<Boolean>> result, Consumer<@Nullable Object> callback) {
-    Executor executor = channels.getOrderedExecutor(channel.getName());
+  private void callBack(CompletableFuture<Supplier<Boolean>> result, PortCallback callback) {
     var unused =
-        result.thenAccept(
-            outcome -> executor.execute(() -> callback.accept(ChannelPort.getPutResult(outcome))));
+        result.thenAcceptAsync(
+            outcome -> PortCallback.deliver(callback, outcome), channels.runtime.getPortExecutor());
   }
 }

@@ -4,7 +4,6 @@ import clojure.lang.IFn;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -12,10 +11,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.MemoryBudget;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
+import lockstep.client.runtime.ResultFuture;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
@@ -128,18 +129,18 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. */
   public boolean put(T value) {
-    return startPut(value).await();
+    return startPut(value, /* isCallerWaiting= */ true).await();
   }
 
   /** Like {@link #put}. Puts from one thread reach the channel in order. */
   public CompletableFuture<Boolean> putAsync(T value) {
-    return startPut(value).toFuture();
+    return startPut(value, /* isCallerWaiting= */ false).toFuture();
   }
 
-  private PendingResult<Boolean> startPut(Object value) {
+  private PendingResult<Boolean> startPut(Object value, boolean isCallerWaiting) {
     LocalTransaction.checkClusterAccess(this);
     PendingResult<Boolean> pending = channels.runtime.createPendingResult();
-    writer.put(value, pending::complete);
+    writer.put(value, isCallerWaiting, pending::complete);
     return pending;
   }
 
@@ -151,7 +152,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   @Override
   public boolean putInTransaction(Object value) {
-    return startPut(value).await();
+    return startPut(value, /* isCallerWaiting= */ true).await();
   }
 
   /** Waits for a value. Returns null once the channel is closed and has none left. */
@@ -161,13 +162,30 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Like {@link #take()}, but also returns null after {@code timeout}. */
   public @Nullable Delivery<T> take(Duration timeout) throws InterruptedException {
+    return accept(awaitTake(timeout));
+  }
+
+  /** Throws if the client is closed, or has no memory for a further take. */
+  void requireTakeAdmission() {
+    channels.requireOpen(this::describeTake);
+    MemoryBudget budget = channels.core.getBudget();
+    ClientRuntime.throwIfRefused(budget.requests.findRefusal(), this::describeTake);
+    ClientRuntime.throwIfRefused(budget.deliveries.findRefusal(), this::describeTake);
+  }
+
+  private String describeTake() {
+    return "a take from " + this;
+  }
+
+  /** Takes a value. The timeout or an interrupt withdraws the take. */
+  TakeOutcome awaitTake(Duration timeout) throws InterruptedException {
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
     Cancellable take = startTake(outcome::complete);
     try {
-      return accept(outcome.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
+      return outcome.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
       take.cancel();
-      return accept(outcome.join());
+      return outcome.join();
     } catch (InterruptedException e) {
       take.cancel();
       var unused = outcome.thenAccept(this::giveBack);
@@ -179,9 +197,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take. */
   public CompletableFuture<@Nullable Delivery<T>> takeAsync() {
-    CompletableFuture<@Nullable Delivery<T>> future = new CompletableFuture<>();
-    Executor executor = channels.runtime.getCallbackExecutor();
-    Cancellable take = startTake(outcome -> executor.execute(() -> complete(future, outcome)));
+    ResultFuture<@Nullable Delivery<T>> future = channels.runtime.createTakeFuture();
+    Cancellable take =
+        startTake(
+            outcome ->
+                future.scheduleCompletion(
+                    () -> complete(future, outcome), outcome.countPayloadBytes()));
     var unused =
         future.whenComplete(
             (delivery, error) -> {
@@ -193,16 +214,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   private void complete(CompletableFuture<@Nullable Delivery<T>> future, TakeOutcome outcome) {
-    try {
-      Delivery<T> delivery = future.isDone() ? null : accept(outcome);
-      if (!future.complete(delivery)) {
-        if (delivery != null) {
-          channels.getHeldDeliveries().markAcknowledged(delivery);
-        }
-        giveBack(outcome);
+    Delivery<T> delivery = future.isDone() ? null : accept(outcome);
+    if (!future.complete(delivery)) {
+      if (delivery != null) {
+        channels.getHeldDeliveries().markAcknowledged(delivery);
       }
-    } catch (RuntimeException e) {
-      future.completeExceptionally(e);
+      giveBack(outcome);
     }
   }
 
@@ -228,14 +245,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Hands what a take got to the application. A value that cannot be decoded is given back. */
   @Nullable Delivery<T> accept(TakeOutcome outcome) {
     if (outcome instanceof TakeOutcome.Failed failed) {
-      throw ClientRuntime.createException(failed.failure(), "a take from " + this);
+      throw ClientRuntime.createException(failed.failure(), describeTake());
     }
     if (!(outcome instanceof TakeOutcome.Taken taken)) {
       return null;
     }
     try {
       return decode(taken);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       submitUnanswered(new Operation.Nack(taken.delivered().id(), true));
       throw e;
     }

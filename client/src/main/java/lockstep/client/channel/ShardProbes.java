@@ -7,7 +7,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Consumer;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ResultHandler;
 import lockstep.protocol.ObjectName;
@@ -78,7 +77,7 @@ final class ShardProbes {
   }
 
   /** Commits {@code handler} and returns its callback, or returns null if another clause won. */
-  static @Nullable Consumer<@Nullable Object> commitIfActive(PortHandler handler) {
+  static @Nullable PortCallback commitIfActive(PortHandler handler) {
     Lock lock = handler.getLock();
     lock.lock();
     try {

@@ -3,7 +3,6 @@ package lockstep.client.channel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ final class TakeClause {
   final PortHandler handler;
 
   /** The clause won with {@code outcome}. */
-  private record Selection(TakeOutcome outcome, Consumer<@Nullable Object> callback) {}
+  private record Selection(TakeOutcome outcome, PortCallback callback) {}
 
   TakeClause(RemoteChannel<?> channel, PortHandler handler) {
     this.channel = channel;
@@ -42,8 +41,7 @@ final class TakeClause {
       }
       return null;
     }
-    Delivery<?> delivery = channel.accept(selection.outcome());
-    return new ChannelPort.Completed(delivery == null ? null : delivery.getValue());
+    return new ChannelPort.Completed(ChannelPort.acceptValue(channel, selection.outcome()));
   }
 
   /** Polls for a parked clause. Returns whether the clause has ended, by winning or losing. */
@@ -57,17 +55,15 @@ final class TakeClause {
 
   /** Ends a parked clause with an outcome that has no value. */
   void end(TakeOutcome outcome) {
-    Consumer<@Nullable Object> callback = ShardProbes.commitIfActive(handler);
+    PortCallback callback = ShardProbes.commitIfActive(handler);
     if (callback != null) {
       finish(new Selection(outcome, callback));
     }
   }
 
   private void finish(Selection selection) {
-    channel
-        .channels
-        .getOrderedExecutor(channel.getName())
-        .execute(() -> ChannelPort.finishTake(channel, selection.outcome(), selection.callback()));
+    PortCallback.deliver(
+        selection.callback(), () -> ChannelPort.acceptValue(channel, selection.outcome()));
   }
 
   private @Nullable Selection poll() {
@@ -93,7 +89,7 @@ final class TakeClause {
   private @Nullable Selection finishSlowPoll(CompletableFuture<TakeOutcome> future) {
     TakeOutcome outcome = ShardProbes.awaitWhileActive(future, handler);
     if (outcome != null && isReady(outcome)) {
-      Consumer<@Nullable Object> callback = ShardProbes.commitIfActive(handler);
+      PortCallback callback = ShardProbes.commitIfActive(handler);
       if (callback != null) {
         return new Selection(outcome, callback);
       }

@@ -20,6 +20,10 @@ sealed interface TakeOutcome {
     }
   }
 
+  default int countPayloadBytes() {
+    return this instanceof Taken taken ? taken.delivered().value().length : 0;
+  }
+
   /** Returns a handler that passes the outcome to {@code receiver}, on the event loop. */
   static TakeHandler createHandler(Consumer<TakeOutcome> receiver) {
     return new TakeHandler() {

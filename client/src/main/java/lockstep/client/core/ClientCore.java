@@ -30,11 +30,10 @@ public final class ClientCore {
   static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Covers what other threads submit between {@link #checkCapacity} and the caller's request. */
-  private static final int CAPACITY_MARGIN_BYTES = 16 << 20;
+  private static final RequestFailure CLOSED = RequestFailure.CLIENT_CLOSED;
 
-  private static final RequestFailure CLOSED =
-      RequestFailure.createUnavailable("the client is closed");
+  /** The heap that a client with a budget of its own assumes, on any machine. */
+  private static final long NOMINAL_HEAP_BYTES = 6L << 30;
 
   private final EventLoop loop;
   private final Scheduler scheduler;
@@ -50,11 +49,21 @@ public final class ClientCore {
   private boolean isClosing;
   private boolean isClosed;
 
-  /** Creates a client; {@code random} supplies session nonces, the lane and jitter. */
+  /** Creates a client with a memory budget of its own, as a simulation needs. */
   public ClientCore(EventLoop loop, Network network, List<Address> seeds, RandomGenerator random) {
+    this(loop, network, seeds, random, new MemoryBudget(NOMINAL_HEAP_BYTES));
+  }
+
+  /** Creates a client; {@code random} supplies session nonces, the lane and jitter. */
+  public ClientCore(
+      EventLoop loop,
+      Network network,
+      List<Address> seeds,
+      RandomGenerator random,
+      MemoryBudget budget) {
     this.loop = loop;
     this.scheduler = new Scheduler(loop, this::scanDeadlines);
-    this.commands = new CommandQueue(scheduler, this::startCommand);
+    this.commands = new CommandQueue(scheduler, budget, this::startCommand);
     this.router = new Router(commands, network, seeds, random, this::handleProgress);
   }
 
@@ -85,7 +94,8 @@ public final class ClientCore {
 
   /**
    * Runs {@code operation} exactly once. Cancelling it acts as an early timeout. Takes, polls,
-   * reservations and watches have their own methods.
+   * reservations and watches have their own methods. The caller of a put checks {@link
+   * MemoryBudget#puts}; a put waits while its shard refuses it.
    *
    * @param bundle the encoded bundle that the operation's call refers to, if any
    */
@@ -98,6 +108,8 @@ public final class ClientCore {
     } else if (operation instanceof Operation.Settlement) {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
+    } else if (operation.isPut() || operation instanceof Operation.PutAll) {
+      commands.addPut(request, request.encodedBytes);
     } else {
       commands.addBounded(request, request.encodedBytes);
     }
@@ -120,11 +132,8 @@ public final class ClientCore {
     return "the encoded " + subject + " has " + byteCount + " bytes; the limit is " + maxBytes;
   }
 
-  /** Returns the failure that a request with {@code payloadBytes} would get now, or null. */
-  public @Nullable RequestFailure checkCapacity(int payloadBytes) {
-    return commands.hasCapacity(payloadBytes + CAPACITY_MARGIN_BYTES)
-        ? null
-        : CommandQueue.OVERLOADED;
+  public MemoryBudget getBudget() {
+    return commands.budget;
   }
 
   /** Reads an atom or a ref, linearizably. */
@@ -135,7 +144,7 @@ public final class ClientCore {
   /** Takes one value, waiting without a timeout. Takes on one channel are served in order. */
   public Cancellable take(ObjectName channel, TakeHandler handler) {
     Take take = new Take(commands, channel, handler);
-    commands.addBounded(take, 0);
+    commands.addTake(take);
     return take;
   }
 
@@ -150,7 +159,7 @@ public final class ClientCore {
    */
   public void poll(
       ObjectName channel, long timeoutNanos, BooleanSupplier isWaiting, TakeHandler handler) {
-    commands.addBounded(new Poll(commands, channel, timeoutNanos, isWaiting, handler), 0);
+    commands.addTake(new Poll(commands, channel, timeoutNanos, isWaiting, handler));
   }
 
   /** Reserves room for one value; waits for room only if {@code canPark}. */

@@ -8,8 +8,11 @@ abstract class Command {
   /** The neighbour in the {@link CommandQueue}. */
   @Nullable Command next;
 
-  /** The share of the queue's capacity that this command uses until it completes. */
+  /** What this command uses of the {@link MemoryBudget} until it completes. */
   int reservedBytes;
+
+  /** Whether that is part of the share of puts, and not of requests. */
+  boolean usesPutShare;
 
   final long timeoutNanos;
 

@@ -1,62 +1,72 @@
 package lockstep.client.core;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries commands from any thread to the event loop, in order. A producer pays one
- * compare-and-set, and wakes the loop only if the queue was empty. The queue also bounds the memory
- * of all commands that have not completed.
+ * compare-and-set, and wakes the loop only if the queue was empty. The queue also charges the
+ * budget for all commands that have not completed.
  */
 final class CommandQueue {
-  static final long MAX_PENDING_BYTES = 512L << 20;
-
-  static final RequestFailure OVERLOADED =
-      RequestFailure.createLimitExceeded(
-          "the pending operations of this client exceed "
-              + (MAX_PENDING_BYTES >> 20)
-              + " MiB; wait for some to complete before starting more");
-
-  /** Estimated heap use of a command, its handler and its future, apart from the payload. */
-  private static final int COMMAND_OVERHEAD_BYTES = 256;
-
   /**
    * Capacity returns in batches, so that the loop rarely writes the counter that producers write.
    */
-  private static final int RELEASE_BATCH_BYTES = 64 << 10;
+  private static final int RELEASE_BATCH_BYTES = 8 << 10;
 
+  final MemoryBudget budget;
   final Scheduler scheduler;
   private final Consumer<Command> consumer;
   private final AtomicReference<@Nullable Command> newest = new AtomicReference<>();
-  private final AtomicLong pendingBytes = new AtomicLong();
   private final Runnable drainTask = this::drain;
   private volatile @Nullable RequestFailure shutdownFailure;
-  private long releasedBytes;
+  private long releasedRequestBytes;
+  private long releasedPutBytes;
 
   /** The bounded commands that have started and not completed. */
   private int runningCount;
 
-  CommandQueue(Scheduler scheduler, Consumer<Command> consumer) {
+  CommandQueue(Scheduler scheduler, MemoryBudget budget, Consumer<Command> consumer) {
+    this.budget = budget;
     this.scheduler = scheduler;
     this.consumer = consumer;
   }
 
-  /** Adds {@code command}, or fails it if the pending commands have reached their bound. */
+  /** Adds {@code command}, or fails it if the budget's share of requests is full. */
   void addBounded(Command command, int payloadBytes) {
-    int byteCount = COMMAND_OVERHEAD_BYTES + payloadBytes;
-    if (pendingBytes.addAndGet(byteCount) <= MAX_PENDING_BYTES) {
-      command.reservedBytes = byteCount;
-      add(command);
+    RequestFailure refusal = budget.requests.findRefusal();
+    if (refusal == null) {
+      addCharged(command, payloadBytes);
     } else {
-      pendingBytes.addAndGet(-byteCount);
-      refuse(command, OVERLOADED.message());
+      refuse(command, refusal.message());
     }
   }
 
-  boolean hasCapacity(int payloadBytes) {
-    return pendingBytes.get() + COMMAND_OVERHEAD_BYTES + payloadBytes <= MAX_PENDING_BYTES;
+  /** Adds a take or a poll, or fails it if the application holds too many values. */
+  void addTake(Command command) {
+    RequestFailure refusal = budget.deliveries.findRefusal();
+    if (refusal == null) {
+      addBounded(command, 0);
+    } else {
+      refuse(command, refusal.message());
+    }
+  }
+
+  /** Adds a put. Its caller has checked the budget, because a refusal must not be overtaken. */
+  void addPut(Command command, int payloadBytes) {
+    command.usesPutShare = true;
+    addCharged(command, payloadBytes);
+  }
+
+  private void addCharged(Command command, int payloadBytes) {
+    command.reservedBytes = MemoryBudget.OVERHEAD_BYTES + payloadBytes;
+    getShare(command).addUsage(command.reservedBytes);
+    add(command);
+  }
+
+  private MemoryBudget.Share getShare(Command command) {
+    return command.usesPutShare ? budget.puts : budget.requests;
   }
 
   /** Fails {@code command}, on the loop, for exceeding the limit that {@code message} describes. */
@@ -92,6 +102,7 @@ final class CommandQueue {
 
   /** Makes later commands fail on the thread that adds them, since the loop may stop. */
   void shutDown(RequestFailure failure) {
+    flushReleasedBytes();
     shutdownFailure = failure;
     failAll(failure);
   }
@@ -118,13 +129,29 @@ final class CommandQueue {
 
   /** Returns the capacity that {@code command} used. Idempotent. */
   void release(Command command) {
-    runningCount -= command.reservedBytes > 0 ? 1 : 0;
-    releasedBytes += command.reservedBytes;
+    int byteCount = command.reservedBytes;
     command.reservedBytes = 0;
-    if (releasedBytes >= RELEASE_BATCH_BYTES) {
-      pendingBytes.addAndGet(-releasedBytes);
-      releasedBytes = 0;
+    if (shutdownFailure != null) {
+      // Any thread can get here now.
+      getShare(command).addUsage(-byteCount);
+      return;
     }
+    runningCount -= byteCount > 0 ? 1 : 0;
+    if (command.usesPutShare) {
+      releasedPutBytes += byteCount;
+    } else {
+      releasedRequestBytes += byteCount;
+    }
+    if (releasedPutBytes + releasedRequestBytes >= RELEASE_BATCH_BYTES) {
+      flushReleasedBytes();
+    }
+  }
+
+  private void flushReleasedBytes() {
+    budget.puts.addUsage(-releasedPutBytes);
+    budget.requests.addUsage(-releasedRequestBytes);
+    releasedPutBytes = 0;
+    releasedRequestBytes = 0;
   }
 
   /** Releases {@code command} and makes the last call to its handler. */

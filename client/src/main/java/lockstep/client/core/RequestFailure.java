@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record RequestFailure(
     Kind kind, String message, @Nullable CompletableFuture<Result> resolution) {
+  public static final RequestFailure CLIENT_CLOSED = createUnavailable("the client is closed");
+
   /** Whether the request may have taken effect. */
   public enum Kind {
     /** Definitely not applied: timed out, cancelled, or the client is closed. */

@@ -67,7 +67,7 @@ final class Session {
     this.random = random;
     this.nonce = createNonce(random);
     this.takers = new Takers(this, scheduler);
-    this.watches = new Watches(this, scheduler);
+    this.watches = new Watches(this, scheduler, commands.budget.watches);
   }
 
   private static ClientMessage.SessionNonce createNonce(RandomGenerator random) {
@@ -90,7 +90,7 @@ final class Session {
   void submit(Request request) {
     if (isClosing && (isCloseSent || !isInUse())) {
       // Only follow-up requests of the client's own arrive now, and closing makes them redundant.
-      request.fail(RequestFailure.createUnavailable("the client is closed"));
+      request.fail(RequestFailure.CLIENT_CLOSED);
       return;
     }
     takers.sendDemandBefore(request.operation);

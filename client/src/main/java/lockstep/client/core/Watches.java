@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -22,11 +23,15 @@ import org.jspecify.annotations.Nullable;
  * the client could not tell which result they follow.
  */
 final class Watches {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Session session;
+  private final MemoryBudget.Share memory;
   private final Scheduler scheduler;
   private final Map<ObjectName, Subscription> subscriptions = new LinkedHashMap<>();
 
-  Watches(Session session, Scheduler scheduler) {
+  Watches(Session session, Scheduler scheduler, MemoryBudget.Share memory) {
+    this.memory = memory;
     this.session = session;
     this.scheduler = scheduler;
   }
@@ -87,6 +92,7 @@ final class Watches {
       subscription.unconfirmedWatches.forEach(watch -> watch.fail(failure));
       subscription.unconfirmedWatches.clear();
       subscription.confirmedWatches.clear();
+      subscription.setValue(null);
     }
     subscriptions.clear();
   }
@@ -113,6 +119,12 @@ final class Watches {
       this.name = name;
     }
 
+    void setValue(byte @Nullable [] newValue) {
+      memory.addUsage(
+          (newValue == null ? 0L : newValue.length) - (value == null ? 0 : value.length));
+      value = newValue;
+    }
+
     void sendNextRequest() {
       if (requestingWatches != null || !equals(subscriptions.get(name))) {
         return;
@@ -122,7 +134,7 @@ final class Watches {
         session.submitInternal(new Operation.Watch(name), Scheduler.NEVER, this);
       } else if (confirmedWatches.isEmpty() && value != null) {
         requestingWatches = List.of();
-        value = null;
+        setValue(null);
         session.submitInternal(new Operation.Unwatch(name), Scheduler.NEVER, this);
       } else if (confirmedWatches.isEmpty()) {
         subscriptions.remove(name);
@@ -131,7 +143,7 @@ final class Watches {
 
     /** Accounts for the end of the shard's subscription. */
     void restart() {
-      value = null;
+      setValue(null);
       unconfirmedWatches.addAll(confirmedWatches);
       confirmedWatches.clear();
       sendNextRequest();
@@ -147,24 +159,34 @@ final class Watches {
         restart();
       } else if (newVersion > version) {
         version = newVersion;
-        value = newValue;
+        setValue(newValue);
         confirmedWatches.forEach(watch -> watch.advance(newVersion, newValue));
       }
     }
 
     @Override
     public void handleResult(Result result) {
-      if (result instanceof Result.Watching watching && value == null) {
+      if (result instanceof Result.Watching watching
+          && value == null
+          && equals(subscriptions.get(name))) {
         version = watching.version();
-        value = watching.value();
+        setValue(watching.value());
       }
+      boolean needsRetry = false;
       for (Watch watch : requestingWatches == null ? List.<Watch>of() : requestingWatches) {
-        if (unconfirmedWatches.remove(watch)) {
+        if (result.isRefusal() && watch.hasStarted()) {
+          // Its caller has returned, so the watch waits for the shard to accept it again.
+          needsRetry = true;
+        } else if (unconfirmedWatches.remove(watch)) {
           reportResult(watch, result);
         }
       }
       requestingWatches = null;
-      sendNextRequest();
+      if (needsRetry) {
+        scheduler.loop.schedule(RETRY_DELAY_NANOS, this::sendNextRequest);
+      } else {
+        sendNextRequest();
+      }
     }
 
     private void reportResult(Watch watch, Result result) {

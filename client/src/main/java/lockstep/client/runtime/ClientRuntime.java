@@ -34,7 +34,9 @@ public final class ClientRuntime {
   private final ClientCore core;
   private final ValueCodec codec;
   private final long timeoutNanos;
-  private final CallbackExecutor callbackExecutor = new CallbackExecutor();
+  private final Executor callbackExecutor = CallbackPool.FUTURES.createExecutor();
+  private final Executor portExecutor = CallbackPool.PORTS.createExecutor();
+  private final Executor watchExecutor = CallbackPool.WATCHES.createExecutor();
 
   public ClientRuntime(ClientCore core, ValueCodec codec, long timeoutNanos) {
     this.core = core;
@@ -50,8 +52,18 @@ public final class ClientRuntime {
     return timeoutNanos;
   }
 
+  /** Returns the executor that completes the application's futures. */
   public Executor getCallbackExecutor() {
     return callbackExecutor;
+  }
+
+  /** Returns the executor for core.async's callbacks and the client's own work. */
+  public Executor getPortExecutor() {
+    return portExecutor;
+  }
+
+  public Executor getWatchExecutor() {
+    return watchExecutor;
   }
 
   /** Encodes {@code value}, or throws {@link LockstepException}. */
@@ -67,8 +79,13 @@ public final class ClientRuntime {
     return codec.decode(bytes);
   }
 
+  /** Returns a future for a take, whose value is charged to the budget until it completes. */
+  public <T extends @Nullable Object> ResultFuture<T> createTakeFuture() {
+    return new ResultFuture<>(callbackExecutor, core.getBudget().deliveries);
+  }
+
   public <T extends @Nullable Object> PendingResult<T> createPendingResult() {
-    return new PendingResult<>(callbackExecutor);
+    return new PendingResult<>(callbackExecutor, core.getBudget().requests);
   }
 
   /**
@@ -106,7 +123,8 @@ public final class ClientRuntime {
                   return resubmission != null
                       ? resubmission.await()
                       : decoder.apply(requireSuccess(result));
-                });
+                },
+                result.countPayloadBytes());
           }
 
           @Override
@@ -151,7 +169,7 @@ public final class ClientRuntime {
         new ReadHandler() {
           @Override
           public void handleObject(@Nullable StoredObject object) {
-            pending.complete(() -> decoder.apply(object));
+            pending.complete(() -> decoder.apply(object), object == null ? 0 : object.countBytes());
           }
 
           @Override
@@ -208,6 +226,13 @@ public final class ClientRuntime {
     return new LockstepException(type, subject + " failed with no effect: " + failure.message());
   }
 
+  /** Throws the exception for {@code refusal}, unless that is null. */
+  public static void throwIfRefused(@Nullable RequestFailure refusal, Supplier<String> subject) {
+    if (refusal != null) {
+      throw createException(refusal, subject.get());
+    }
+  }
+
   /** Returns the exception for a value or a function that the encoder refused. */
   public static LockstepException createEncodingException(RuntimeException cause, String subject) {
     ErrorType type =
@@ -215,10 +240,5 @@ public final class ClientRuntime {
             ? ErrorType.LIMIT_EXCEEDED
             : ErrorType.FUNCTION_REJECTED;
     return new LockstepException(type, subject + " was refused: " + cause.getMessage(), cause);
-  }
-
-  /** Lets the callback threads end. Call it after the core has closed. */
-  public void shutDown() {
-    callbackExecutor.shutDown();
   }
 }

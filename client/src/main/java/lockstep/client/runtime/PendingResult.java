@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import lockstep.client.core.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,17 +14,28 @@ import org.jspecify.annotations.Nullable;
 public final class PendingResult<T extends @Nullable Object> {
   private final CompletableFuture<Supplier<T>> completion = new CompletableFuture<>();
   private final Executor callbackExecutor;
+  private final MemoryBudget.Share memory;
+
+  /** The size of the encoded result. Written before {@link #completion} completes. */
+  private long payloadBytes;
 
   /** Completes this result at once. Only the thread that started the operation uses it. */
   @Nullable Runnable onInterrupt;
 
-  PendingResult(Executor callbackExecutor) {
+  PendingResult(Executor callbackExecutor, MemoryBudget.Share memory) {
+    this.memory = memory;
     this.callbackExecutor = callbackExecutor;
   }
 
   /** Ends the operation with what {@code outcome} returns or throws. */
   public void complete(Supplier<T> outcome) {
     completion.complete(outcome);
+  }
+
+  /** Like {@link #complete(Supplier)}, for an {@code outcome} that retains {@code byteCount}. */
+  public void complete(Supplier<T> outcome, long byteCount) {
+    payloadBytes = byteCount;
+    complete(outcome);
   }
 
   /**
@@ -47,17 +59,11 @@ public final class PendingResult<T extends @Nullable Object> {
 
   /** Returns a future that completes off the event loop. Cancelling it does not undo anything. */
   public CompletableFuture<T> toFuture() {
-    CompletableFuture<T> future = new CompletableFuture<>();
+    ResultFuture<T> future = new ResultFuture<>(callbackExecutor, memory);
     var unused =
-        completion.thenAcceptAsync(
-            outcome -> {
-              try {
-                future.complete(outcome.get());
-              } catch (Throwable e) {
-                future.completeExceptionally(e);
-              }
-            },
-            callbackExecutor);
+        completion.thenAccept(
+            outcome ->
+                future.scheduleCompletion(() -> future.complete(outcome.get()), payloadBytes));
     return future;
   }
 }

@@ -7,6 +7,10 @@ public final class UncaughtErrors {
   /** Passes {@code error} to the current thread's handler of uncaught exceptions. */
   public static void reportError(Throwable error) {
     Thread thread = Thread.currentThread();
-    thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+    try {
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+    } catch (RuntimeException | Error ignored) {
+      // The JVM also ignores what a handler throws. The caller has further callbacks to run.
+    }
   }
 }

@@ -270,12 +270,11 @@ class SessionTest {
     assertThat(leader.drain()).isEmpty();
     assertThat(handler.events).containsExactly(LIMIT_EXCEEDED);
 
-    int count = (int) (CommandQueue.MAX_PENDING_BYTES / Limits.MAX_VALUE_BYTES);
-    Operation largePut = new Operation.Put(CHANNEL, new byte[Limits.MAX_VALUE_BYTES]);
-    submit(largePut, count);
+    Operation largeOffer = new Operation.Offer(CHANNEL, new byte[Limits.MAX_VALUE_BYTES]);
+    submit(largeOffer, (512 << 20) / Limits.MAX_VALUE_BYTES + 1);
     leader.acceptAttach();
     leader.reply(1, DONE);
-    submit(largePut, 1);
+    submit(largeOffer, 1);
     cluster.advanceMillis(0);
     assertThat(handler.events).containsExactly(LIMIT_EXCEEDED, LIMIT_EXCEEDED, DONE);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -64,6 +65,19 @@ class WatchesTest {
     assertThat(leader.drainOperations()).containsExactly(new Operation.Unwatch(NAME));
     assertThat(handler.events).containsExactly("start 1", "1 to 2");
     assertThat(secondHandler.events).containsExactly("start 2", "2 to 3");
+  }
+
+  @Test
+  void subscribesAgainUntilTheNextSessionAcceptsTheWatch() {
+    startWatch();
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    leader.acceptAttach();
+    leader.drain();
+    leader.reply(1, new Result.Failed(FailureKind.LIMIT_EXCEEDED, "no heap"));
+    cluster.advanceMillis(1000);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Watch(NAME));
+    leader.reply(2, createWatching(9));
+    assertThat(handler.events).containsExactly("start 1", "1 to 9");
   }
 
   @Test

@@ -1,0 +1,104 @@
+(ns ^:no-doc lockstep.async.waiting
+  "Lets the waiting operations of core.async throw when they fail on a Lockstep channel.
+
+  A port can only give core.async a value, and is not told when its caller stops waiting. So this
+  wraps <!!, >!! and alts!!, and the functions behind <!, >! and alts!. Calls without a Lockstep
+  channel go to the original functions."
+  (:require [clojure.core.async :as a]
+            [clojure.core.async.impl.dispatch :as dispatch]
+            [clojure.core.async.impl.ioc-macros :as ioc]
+            [clojure.core.async.impl.protocols :as impl]
+            [lockstep.async.adapter :as adapter])
+  (:import [java.util.concurrent CompletableFuture]
+           [lockstep.client.channel ChannelPort RemoteChannel]))
+
+(set! *warn-on-reflection* true)
+
+(defn- remote? [port]
+  (instance? RemoteChannel port))
+
+(defn- any-remote? [clauses]
+  (some #(remote? (if (vector? %) (nth % 0 nil) %)) clauses))
+
+(defn- take-blocking [original port]
+  (if (remote? port)
+    (do (dispatch/check-blocking-in-dispatch)
+        (ChannelPort/takeBlocking port))
+    (original port)))
+
+(defn- put-blocking [original port value]
+  (if (remote? port)
+    (do (dispatch/check-blocking-in-dispatch)
+        (ChannelPort/putBlocking port value))
+    (original port value)))
+
+(defn- await-selection
+  "Returns the value of selection. An interrupt withdraws the clauses, unless one has already won."
+  [^CompletableFuture selection parked-clause]
+  (try
+    (.get selection)
+    (catch InterruptedException e
+      (when (or (nil? parked-clause) (adapter/withdraw-clauses! parked-clause))
+        (throw e))
+      (.interrupt (Thread/currentThread))
+      (.join selection))))
+
+(defn- select-blocking [original clauses & options]
+  (if (any-remote? clauses)
+    (let [_ (dispatch/check-blocking-in-dispatch)
+          selection (CompletableFuture.)
+          finish #(.complete selection %)
+          callback (with-meta finish {:on-caller? true ::adapter/on-error finish})
+          [box parked-clause] (adapter/start-alts callback clauses (apply hash-map options))
+          result (if box @box (await-selection selection parked-clause))]
+      (if (instance? Throwable result)
+        (throw result)
+        result))
+    (apply original clauses options)))
+
+(defn- resume-go-block [state block value]
+  (ioc/aset-all! state ioc/VALUE-IDX value ioc/STATE-IDX block)
+  (ioc/run-state-machine-wrapped state))
+
+(defn- throw-in-go-block
+  "Continues the parked go block as its state machine does after an exception."
+  [state error]
+  (if-let [catch-block (first (ioc/aget-object state ioc/EXCEPTION-FRAMES))]
+    (resume-go-block state catch-block error)
+    (do (impl/close! (ioc/aget-object state ioc/USER-START-IDX))
+        (throw error))))
+
+(defn- park-go-block
+  "Calls start with a callback that resumes the go block. start returns a box if it has a result."
+  [state block start]
+  (when-let [box (start (with-meta #(resume-go-block state block %)
+                          {::adapter/on-error #(throw-in-go-block state %)}))]
+    (ioc/aset-all! state ioc/VALUE-IDX @box ioc/STATE-IDX block)
+    :recur))
+
+(defn- take-parking [original state block port]
+  (if (remote? port)
+    (park-go-block state block #(impl/take! port (a/fn-handler %)))
+    (original state block port)))
+
+(defn- put-parking [original state block port value]
+  (if (remote? port)
+    (park-go-block state block #(impl/put! port value (a/fn-handler %)))
+    (original state block port value)))
+
+(defn- select-parking [original state block clauses & options]
+  (if (any-remote? clauses)
+    (let [{:as option-map} options]
+      (park-go-block state block #(first (adapter/start-alts % clauses option-map))))
+    (apply original state block clauses options)))
+
+(defonce ^:private installation
+  (delay
+    (alter-var-root #'a/<!! (fn [original] #(take-blocking original %)))
+    (alter-var-root #'a/>!! (fn [original] #(put-blocking original %1 %2)))
+    (alter-var-root #'a/alts!! #(partial select-blocking %))
+    (alter-var-root #'ioc/take! (fn [original] #(take-parking original %1 %2 %3)))
+    (alter-var-root #'ioc/put! (fn [original] #(put-parking original %1 %2 %3 %4)))
+    (alter-var-root #'a/ioc-alts! #(partial select-parking %))))
+
+@installation

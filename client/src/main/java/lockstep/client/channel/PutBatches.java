@@ -1,0 +1,28 @@
+package lockstep.client.channel;
+
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.protocol.Limits;
+import lockstep.protocol.Operation;
+
+/** Splits the outputs of a transducer into the values of {@link Operation.PutAll}s. */
+final class PutBatches {
+  private PutBatches() {}
+
+  /** Returns at least one batch. Requires each value to be within the limit of one. */
+  static List<List<byte[]>> split(List<byte[]> values) {
+    List<List<byte[]>> batches = new ArrayList<>();
+    int start = 0;
+    long byteCount = 0;
+    for (int index = 0; index < values.size(); index++) {
+      if (byteCount + values.get(index).length > Limits.MAX_VALUE_BYTES) {
+        batches.add(List.copyOf(values.subList(start, index)));
+        start = index;
+        byteCount = 0;
+      }
+      byteCount += values.get(index).length + Operation.PutAll.FURTHER_VALUE_BYTES;
+    }
+    batches.add(List.copyOf(values.subList(start, values.size())));
+    return batches;
+  }
+}

@@ -1,0 +1,70 @@
+package lockstep.client.core;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that clients may use for work in progress. Each kind of use has its own share, so that
+ * puts on a full channel cannot starve the takes and transactions that drain it. Thread-safe.
+ */
+public final class MemoryBudget {
+  /** The estimated heap use of an operation or an event, apart from its payload. */
+  public static final int OVERHEAD_BYTES = 256;
+
+  /** The shares add up to a third of the heap; a large array can take twice its size in G1. */
+  private static final int SHARES_PER_HEAP = 12;
+
+  /** The budget of all clients in this JVM. */
+  public static final MemoryBudget PROCESS = new MemoryBudget(Runtime.getRuntime().maxMemory());
+
+  public final Share puts;
+  public final Share requests;
+  public final Share deliveries;
+  public final Share watches;
+
+  public MemoryBudget(long heapBytes) {
+    long shareBytes = heapBytes / SHARES_PER_HEAP;
+    puts = new Share(shareBytes, "pending puts", "wait for them to complete, as >!! and >! do");
+    requests = new Share(shareBytes, "pending operations and results", "wait for some to complete");
+    deliveries = new Share(shareBytes, "unacknowledged values", "acknowledge some");
+    watches = new Share(shareBytes, "watched values and their events", "remove some watches");
+  }
+
+  /** One kind of use. Work is admitted while the share is not full, whatever its size. */
+  public static final class Share {
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final long limitBytes;
+    private final RequestFailure refusal;
+
+    private Share(long limitBytes, String content, String remedy) {
+      this.limitBytes = limitBytes;
+      this.refusal =
+          RequestFailure.createLimitExceeded(
+              "the %s of this process exceed %d KiB, 1/%d of its maximum heap; %s, or raise -Xmx"
+                  .formatted(content, limitBytes >> 10, SHARES_PER_HEAP, remedy));
+    }
+
+    /** Adds {@code byteCount}, which is negative to release memory. */
+    public void addUsage(long byteCount) {
+      usedBytes.addAndGet(byteCount);
+    }
+
+    public long getUsedBytes() {
+      return usedBytes.get();
+    }
+
+    public boolean isFull() {
+      return usedBytes.get() >= limitBytes;
+    }
+
+    /** Returns the failure for further work, or null if the share is not full. */
+    public @Nullable RequestFailure findRefusal() {
+      return isFull() ? refusal : null;
+    }
+
+    /** Like {@link #findRefusal} with twice the limit, for a caller that waits for its result. */
+    public @Nullable RequestFailure findRefusalOfWaitingCaller() {
+      return usedBytes.get() / 2 >= limitBytes ? refusal : null;
+    }
+  }
+}

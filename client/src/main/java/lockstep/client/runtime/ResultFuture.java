@@ -1,0 +1,110 @@
+package lockstep.client.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import lockstep.client.core.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The future of an operation, or a stage that depends on it. A callback that waits for it completes
+ * it itself, because every other callback thread may be waiting too.
+ */
+public final class ResultFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+  /** Gets the task that completes the operation's future. The task is idempotent. */
+  private final CompletableFuture<Runnable> source;
+
+  private final Executor executor;
+  private final MemoryBudget.Share memory;
+
+  ResultFuture(Executor executor, MemoryBudget.Share memory) {
+    this(new CompletableFuture<>(), executor, memory);
+  }
+
+  private ResultFuture(
+      CompletableFuture<Runnable> source, Executor executor, MemoryBudget.Share memory) {
+    this.source = source;
+    this.executor = executor;
+    this.memory = memory;
+  }
+
+  @Override
+  public <U extends @Nullable Object> CompletableFuture<U> newIncompleteFuture() {
+    return new ResultFuture<>(source, executor, memory);
+  }
+
+  /**
+   * Runs {@code completer}, which completes this future, once and on a callback thread. The {@code
+   * payloadBytes} that it retains are charged to the budget until then.
+   */
+  public void scheduleCompletion(Runnable completer, long payloadBytes) {
+    long byteCount = MemoryBudget.OVERHEAD_BYTES + payloadBytes;
+    memory.addUsage(byteCount);
+    AtomicReference<@Nullable Runnable> pendingCompleter = new AtomicReference<>(completer);
+    Runnable task =
+        () -> {
+          Runnable claimed = pendingCompleter.getAndSet(null);
+          if (claimed != null) {
+            memory.addUsage(-byteCount);
+            try {
+              claimed.run();
+            } catch (Throwable e) {
+              completeExceptionally(e);
+            }
+          }
+        };
+    source.complete(task);
+    executor.execute(task);
+  }
+
+  /** Returns a future that is done once this one is or can be completed. */
+  private CompletableFuture<?> observeReadiness() {
+    CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+    var unused = source.thenRun(() -> readiness.complete(true));
+    var alsoUnused = handle((value, error) -> readiness.complete(true));
+    return readiness;
+  }
+
+  private boolean needsCompletionByCaller() {
+    return !isDone() && CallbackPool.FUTURES.ownsCurrentThread();
+  }
+
+  private void completeFromSource() {
+    if (source.isDone()) {
+      source.join().run();
+    }
+  }
+
+  @Override
+  public T join() {
+    if (needsCompletionByCaller()) {
+      observeReadiness().join();
+      completeFromSource();
+    }
+    return super.join();
+  }
+
+  @Override
+  public T get() throws InterruptedException, ExecutionException {
+    if (needsCompletionByCaller()) {
+      observeReadiness().get();
+      completeFromSource();
+    }
+    return super.get();
+  }
+
+  @Override
+  public T get(long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    long startNanos = System.nanoTime();
+    if (needsCompletionByCaller()) {
+      observeReadiness().get(timeout, unit);
+      completeFromSource();
+    }
+    long remainingNanos = unit.toNanos(Math.max(0, timeout)) - (System.nanoTime() - startNanos);
+    return super.get(remainingNanos, TimeUnit.NANOSECONDS);
+  }
+}

@@ -1,0 +1,190 @@
+(ns lockstep.async.failure-test
+  "No failure of a put or a take looks like a closed channel, or consumes a value."
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is testing use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.async.fixtures
+             :refer [*client* *other-client* await-value catch-type connect-client create-name
+                     run-with-cluster take-value wait-until]]
+            [lockstep.core :as ls])
+  (:import [java.util.concurrent CompletableFuture CountDownLatch]
+           [java.util.function Consumer]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once run-with-cluster)
+
+(defn- open-auto-ack [& arguments]
+  (lsa/auto-ack (apply lsa/chan *client* (create-name) arguments)))
+
+(defn- record-uncaught-errors
+  "Calls f with an atom that collects the messages of uncaught exceptions."
+  [f]
+  (let [messages (atom [])
+        previous (Thread/getDefaultUncaughtExceptionHandler)]
+    (Thread/setDefaultUncaughtExceptionHandler
+     (reify Thread$UncaughtExceptionHandler
+       (uncaughtException [_ _ error] (swap! messages conj (str (ex-message error))))))
+    (try (f messages)
+         (finally (Thread/setDefaultUncaughtExceptionHandler previous)))))
+
+(defn- start-blocked-thread
+  "Returns a thread that waits in f without a timeout, or for a take, and a promise of its outcome."
+  [f]
+  (let [outcome (promise)
+        thread (doto (Thread. ^Runnable #(deliver outcome (try (f) (catch Throwable e e)))) .start)
+        waiting? (fn [^StackTraceElement frame] (= "awaitTake" (.getMethodName frame)))]
+    (wait-until #(or (= Thread$State/WAITING (.getState thread))
+                     (and (= Thread$State/TIMED_WAITING (.getState thread))
+                          (some waiting? (.getStackTrace thread)))))
+    [thread outcome]))
+
+(defn- check-next-values-arrive
+  "A clause that is still active would get one of the values, though it may need several rounds."
+  [channel]
+  (dotimes [index 20]
+    (a/>!! channel index)
+    (a/offer! (open-auto-ack 1) :round-trip)
+    (is (= index (a/poll! channel)))))
+
+(deftest an-alts-that-throws-leaves-no-clause-active
+  (let [results (open-auto-ack 1)
+        closed-results (with-open [client (connect-client)] (lsa/chan client (create-name) 1))
+        crowded (doto (a/chan) (as-> channel (dotimes [_ 1024] (a/take! channel identity))))]
+    (doseq [[description clause] {"a value that cannot be encoded" [results (Object.)]
+                                  "a value over the limit" [results (byte-array (* 5 1024 1024))]
+                                  "a put of a closed client" [closed-results 1]
+                                  "a take of a closed client" closed-results
+                                  "no port" nil
+                                  "a local channel with too many takes" crowded}]
+      (testing description
+        (let [tasks (open-auto-ack 1)]
+          (is (thrown? Throwable (a/alts!! [tasks clause] :priority true)))
+          (is (= :thrown (take-value (a/go (try (a/alts! [tasks clause] :priority true)
+                                                (catch Throwable _ :thrown))))))
+          (check-next-values-arrive tasks))))
+    (testing "a local clause before the one that throws"
+      (let [local (a/chan 1)]
+        (is (thrown? Throwable (a/alts!! [local [results (Object.)]] :priority true)))
+        (a/>!! local :kept)
+        (is (= :kept (a/poll! local)))))))
+
+(deftest an-interrupted-take-consumes-nothing
+  (doseq [take-from [a/<!! #(a/alts!! [% (a/chan)])]]
+    (let [tasks (open-auto-ack 1)
+          [^Thread thread outcome] (start-blocked-thread #(take-from tasks))]
+      (.interrupt thread)
+      (is (instance? InterruptedException (await-value outcome)))
+      (check-next-values-arrive tasks))))
+
+(deftest closing-the-client-makes-its-waiting-operations-throw
+  (record-uncaught-errors
+   (fn [messages]
+     (let [client (connect-client)
+           source (lsa/auto-ack (lsa/chan client (create-name)))
+           sink (lsa/chan client (create-name))
+           target (open-auto-ack 1)
+           callback-results (atom [])
+           threads (mapv start-blocked-thread [#(a/<!! source) #(a/>!! sink 1)
+                                               #(a/alts!! [source]) #(a/alts!! [[sink 1]])])
+           go-blocks [(a/go (catch-type (a/<! source)))
+                      (a/go (catch-type (a/>! sink 1)))
+                      (a/go (catch-type (a/alts! [source])))
+                      (a/go (catch-type (a/alts! [[sink 1]])))]]
+       (a/pipe source target)
+       (a/take! source #(swap! callback-results conj %))
+       (a/put! sink 1 #(swap! callback-results conj %))
+       (a/poll! source)
+       (.close client)
+       (is (= (repeat 4 :lockstep/unavailable) (map #(:type (ex-data (await-value (second %)))) threads)))
+       (is (= (repeat 4 :lockstep/unavailable) (map take-value go-blocks)))
+       (wait-until #(= 3 (count (filter (partial re-find #"client (is|was) closed") @messages))))
+       (is (empty? @callback-results))
+       (is (true? (a/offer! target :still-open)))
+       (is (= :lockstep/unavailable
+              (catch-type (a/<!! source))
+              (catch-type (a/poll! source))
+              (catch-type (a/put! sink 1))
+              (catch-type (a/take! source identity))
+              (catch-type (a/alts!! [source] :default :none))))))))
+
+(deftest a-value-that-put-drops-after-returning-is-reported
+  (record-uncaught-errors
+   (fn [messages]
+     (let [name (create-name)
+           channel (lsa/chan *client* name 1)]
+       (a/close! (lsa/chan *other-client* name))
+       (is (true? (a/put! channel :dropped)))
+       (wait-until #(some (partial re-find #"dropped its value") @messages))
+       (is (false? (a/put! channel :refused)))))))
+
+(deftest a-completed-transducer-does-not-make-an-open-channel-look-closed
+  (let [name (create-name)
+        channel (lsa/chan *client* name 4 (take 1))]
+    (is (= [true false] [(a/>!! channel 1) (a/>!! channel 2)]))
+    (lsa/delete! channel)
+    (lsa/chan *client* name 4)
+    (is (thrown-with-msg? IllegalStateException #"transducer of this handle" (a/>!! channel 3)))))
+
+(deftest all-outputs-of-a-transducer-enter-a-buffer-with-room-for-one
+  (doseq [put [a/offer! a/>!! #(first (a/alts!! [[%1 %2]] :default :full))]
+          values [[1 2 3] (mapv #(str % (String. (char-array 1500000 \x))) (range 5))]]
+    (let [name (create-name)]
+      (with-open [producer (connect-client)]
+        (let [channel (lsa/chan producer name 2 cat)]
+          (is (true? (await-value (future (put channel values)))))
+          (is (nil? (a/offer! channel [4])))
+          (a/close! channel)))
+      (is (true? (= values (take-value (a/into [] (lsa/auto-ack (lsa/chan *client* name))))))))))
+
+(deftest a-shipped-function-cannot-wait-on-a-channel
+  (let [channel (lsa/chan *client* (create-name) 1)
+        total (ls/atom *client* (create-name) 0)]
+    (doseq [update-fn [#(do (a/>!! channel %) %) #(do (a/<!! channel) %) #(do (a/alts!! [channel]) %)]]
+      (is (thrown-with-msg? Exception #"core.async operations run only in a client"
+                            (swap! total update-fn))))))
+
+(defn- then-accept [^CompletableFuture future f]
+  (.thenAccept future (reify Consumer (accept [_ value] (f value)))))
+
+(defn- count-threads [name]
+  (count (filter #(= name (.getName ^Thread %)) (keys (Thread/getAllStackTraces)))))
+
+(deftest callbacks-may-block-on-further-operations
+  (let [counter (ls/atom *client* (create-name) 0)
+        channel (open-auto-ack 2000)
+        local (a/chan 2000)]
+    (doseq [block [#(a/>!! channel %)
+                   #(a/alts!! [[channel %]])
+                   #(a/>!! local [% @(ls/swap-async! counter inc)])]]
+      (->> (repeatedly 600 #(then-accept (ls/swap-async! counter inc) block))
+           doall
+           (run! await-value)))
+    (is (= 2400 @counter))))
+
+(deftest a-blocked-callback-delays-no-other-channel
+  (let [release (promise)
+        channels (doall (repeatedly 40 #(doto (open-auto-ack 1) (a/>!! :value))))
+        started-count (atom 0)]
+    (doseq [channel channels]
+      (a/take! channel (fn [_] (swap! started-count inc) @release)))
+    (try (wait-until #(= 40 @started-count))
+         (finally (deliver release true)))))
+
+(deftest blocked-watches-use-a-bounded-number-of-threads
+  (let [atoms (mapv await-value (mapv (fn [_] (ls/atom-async *client* (create-name) 0)) (range 400)))
+        release (CountDownLatch. 1)
+        started-count (atom 0)]
+    (run! deref (mapv #(future (run! (fn [handle]
+                                       (add-watch handle :key (fn [& _]
+                                                                (swap! started-count inc)
+                                                                (.await release))))
+                                     %))
+                      (partition 50 atoms)))
+    (try
+      (run! await-value (mapv #(ls/swap-async! % inc) atoms))
+      (wait-until #(<= 256 @started-count))
+      (run! await-value (mapv ls/deref-async atoms))
+      (is (= 256 @started-count (count-threads "lockstep-watch")))
+      (finally (.countDown release)))
+    (wait-until #(= 400 @started-count))))

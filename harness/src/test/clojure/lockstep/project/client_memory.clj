@@ -1,0 +1,67 @@
+(ns lockstep.project.client-memory
+  "The script of ClientHeapTest: overloads a client with a small heap, and prints what happens."
+  (:require [clojure.core.async :as a]
+            [lockstep.async :as lsa]
+            [lockstep.core :as ls])
+  (:import [java.io Closeable]
+           [lockstep.client.core MemoryBudget MemoryBudget$Share]))
+
+(set! *warn-on-reflection* true)
+
+(def ^:private servers (first *command-line-args*))
+(def ^:private large-value (String. (char-array 100000 \x)))
+
+(Thread/setDefaultUncaughtExceptionHandler
+ (reify Thread$UncaughtExceptionHandler
+   (uncaughtException [_ _ error]
+     (when-not (:type (ex-data error))
+       (println "unexpected:" error)))))
+
+(defn- repeat-until-refused
+  "Calls f with increasing indexes until it throws. Prints the error type, and returns the count."
+  [subject f]
+  (loop [index 0]
+    (if-let [error (try (f index) nil (catch Exception e e))]
+      (do (println subject (:type (ex-data error))) index)
+      (recur (inc index)))))
+
+(defn- overload-puts [client]
+  (let [channel (lsa/auto-ack (lsa/chan client "puts" 1))
+        put-count (repeat-until-refused "large puts:" #(a/put! channel [% large-value]))]
+    (println "waiting put:" (a/>!! (lsa/chan client "other" 1) :value))
+    (println "puts in order:"
+             (= (range put-count) (repeatedly put-count #(first (a/<!! channel)))))
+    (repeat-until-refused "small puts:" #(a/put! channel %))))
+
+(defn- overload-takes [client]
+  (let [channel (lsa/chan client "takes")]
+    (repeat-until-refused "takes:" (fn [_] (a/take! channel identity)))))
+
+(defn- overload-deliveries [client]
+  (let [channel (lsa/chan client "deliveries" 1)]
+    (repeat-until-refused "deliveries:" (fn [_] (a/>!! channel large-value) (a/<!! channel)))))
+
+(defn- overload-watches [client]
+  (let [release (promise)
+        last-index (promise)
+        busy (ls/atom client "busy" [0 large-value])]
+    (doseq [key (range 4)]
+      (add-watch busy key (fn [_ _ _ [index]] @release (when (= 1500 index) (deliver last-index index)))))
+    (dotimes [_ 1500] (swap! busy update 0 inc))
+    (deliver release true)
+    (println "last event:" @last-index)
+    (repeat-until-refused "watches:" #(add-watch (ls/atom client (str %) large-value) :key (fn [& _])))))
+
+(defn- list-used-bytes []
+  (let [budget MemoryBudget/PROCESS]
+    (mapv #(.getUsedBytes ^MemoryBudget$Share %)
+          [(.puts budget) (.requests budget) (.deliveries budget) (.watches budget)])))
+
+(doseq [overload [overload-puts overload-takes overload-deliveries overload-watches]]
+  (with-open [^Closeable client (ls/connect servers)]
+    (overload client))
+  (let [deadline (+ (System/nanoTime) (* 30 1000000000))]
+    (while (and (not-every? zero? (list-used-bytes)) (< (System/nanoTime) deadline))
+      (Thread/sleep 10))))
+
+(println "used after closing:" (list-used-bytes))

@@ -1,0 +1,35 @@
+package lockstep.project;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(300)
+class ClientHeapTest {
+  @Test
+  void aClientWithASmallHeapRefusesWorkThatDoesNotFit() throws Exception {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1))) {
+      String output =
+          ClojureProcess.runMain(
+              List.of("-Xmx96m", "-XX:+ExitOnOutOfMemoryError"),
+              ClojureProcess.TEST_CLASS_PATH,
+              "@lockstep/project/client_memory.clj",
+              cluster.getServerList());
+      assertThat(output).doesNotContain("unexpected:");
+      assertThat(output.lines())
+          .contains(
+              "large puts: :lockstep/limit-exceeded",
+              "waiting put: true",
+              "puts in order: true",
+              "small puts: :lockstep/limit-exceeded",
+              "takes: :lockstep/limit-exceeded",
+              "deliveries: :lockstep/limit-exceeded",
+              "last event: 1500",
+              "watches: :lockstep/limit-exceeded",
+              "used after closing: [0 0 0 0]");
+    }
+  }
+}
