@@ -64,7 +64,7 @@ public final class ResultFuture<T extends @Nullable Object> extends CompletableF
   private CompletableFuture<?> observeReadiness() {
     CompletableFuture<Boolean> readiness = new CompletableFuture<>();
     var unused = source.thenRun(() -> readiness.complete(true));
-    var alsoUnused = handle((value, error) -> readiness.complete(true));
+    var unusedHandle = handle((value, error) -> readiness.complete(true));
     return readiness;
   }
 
