@@ -4,15 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.Limits;
-import lockstep.protocol.ObjectName;
-import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +23,10 @@ final class RequestWindow {
 
   static final int MAX_UNANSWERED_COUNT = Limits.MAX_UNRELEASED_REQUESTS - RELEASE_THRESHOLD_COUNT;
 
-  /** Leaves room for the demand and the acknowledgements that unpark requests. */
-  private static final int MAX_PARKED_BYTES = Limits.MAX_UNANSWERED_REQUEST_BYTES / 2;
-
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
-  /** Requests over the parked limit, and those that must not overtake them. Older than waiting. */
-  private final ArrayDeque<Request> held = new ArrayDeque<>();
-
-  private final Map<ObjectName, Integer> heldCountByChannel = new HashMap<>();
+  /** Its requests are older than those of {@link #waiting}. */
+  private final ParkingQueue parkingQueue = new ParkingQueue();
 
   private final DeferredWrites deferredWrites = new DeferredWrites(waiting);
 
@@ -46,8 +38,6 @@ final class RequestWindow {
   private long lowestUnanswered = 1;
   private long highestAnswered;
   private long unansweredBytes;
-  private int parkedCount;
-  private long parkedBytes;
   private int retainedCount;
   private long retainedBytes;
 
@@ -62,38 +52,16 @@ final class RequestWindow {
         || unansweredBytes >= Limits.MAX_UNANSWERED_REQUEST_BYTES) {
       return null;
     }
-    boolean hasParkingCapacity =
-        parkedCount < Limits.MAX_PARKED_REQUESTS && parkedBytes < MAX_PARKED_BYTES;
-    Request request = held.peek();
-    if (request != null && (hasParkingCapacity || !request.canPark)) {
-      held.remove();
-      countHeld(request, -1);
+    Request request = parkingQueue.poll();
+    if (request != null) {
       return assignSequence(request);
     }
     while ((request = waiting.poll()) != null) {
-      if (deferredWrites.tryDefer(request)) {
-        continue;
-      }
-      if (request.canPark ? hasParkingCapacity : !mustFollowHeldRequests(request.operation)) {
+      if (!deferredWrites.tryDefer(request) && !parkingQueue.tryAdd(request)) {
         return assignSequence(request);
       }
-      held.add(request);
-      countHeld(request, 1);
     }
     return null;
-  }
-
-  private boolean mustFollowHeldRequests(Operation operation) {
-    return !held.isEmpty()
-        && DeferredWrites.isWrite(operation)
-        && !operation.isPut()
-        && heldCountByChannel.containsKey(((Operation.ChannelOperation) operation).channel());
-  }
-
-  private void countHeld(Request request, int change) {
-    ObjectName channel = ((Operation.ChannelOperation) request.operation).channel();
-    heldCountByChannel.merge(
-        channel, change, (old, added) -> old + added == 0 ? null : old + added);
   }
 
   private Request assignSequence(Request request) {
@@ -101,10 +69,7 @@ final class RequestWindow {
     unanswered.put(request.sequence, request);
     deferredWrites.recordSent(request);
     unansweredBytes += request.encodedBytes;
-    if (request.canPark) {
-      parkedCount++;
-      parkedBytes += request.encodedBytes;
-    }
+    parkingQueue.countUnanswered(request, 1);
     return request;
   }
 
@@ -120,10 +85,7 @@ final class RequestWindow {
     }
     highestAnswered = Math.max(highestAnswered, sequence);
     unansweredBytes -= request.encodedBytes;
-    if (request.canPark) {
-      parkedCount--;
-      parkedBytes -= request.encodedBytes;
-    }
+    parkingQueue.countUnanswered(request, -1);
     retainedCount++;
     retainedBytes += result.countPayloadBytes();
     return request;
@@ -134,14 +96,7 @@ final class RequestWindow {
     if (!deferredWrites.handleResult(request, result, scheduler)) {
       return false;
     }
-    for (int count = held.size(); count > 0; count--) {
-      Request later = held.remove();
-      if (deferredWrites.tryDefer(later)) {
-        countHeld(later, -1);
-      } else {
-        held.add(later);
-      }
-    }
+    parkingQueue.removeSiblingsIf(request, deferredWrites::tryDefer);
     return true;
   }
 
@@ -182,7 +137,7 @@ final class RequestWindow {
   }
 
   boolean hasUnsent() {
-    return !waiting.isEmpty() || !held.isEmpty() || deferredWrites.hasSuspendedChannels();
+    return !waiting.isEmpty() || !parkingQueue.isEmpty() || deferredWrites.hasSuspendedChannels();
   }
 
   /** Returns a view, in sequence order. */
@@ -192,7 +147,7 @@ final class RequestWindow {
 
   /** Returns a copy of the requests that have no sequence number, oldest first. */
   List<Request> listUnsent() {
-    List<Request> unsent = new ArrayList<>(held);
+    List<Request> unsent = new ArrayList<>(parkingQueue.listRequests());
     unsent.addAll(waiting);
     unsent.addAll(deferredWrites.listRequests());
     unsent.sort(Comparator.comparingLong(request -> request.submissionNumber));
@@ -200,9 +155,7 @@ final class RequestWindow {
   }
 
   void removeUnsent(Request request) {
-    if (held.remove(request)) {
-      countHeld(request, -1);
-    } else if (!deferredWrites.remove(request)) {
+    if (!parkingQueue.remove(request) && !deferredWrites.remove(request)) {
       waiting.remove(request);
     }
   }
@@ -220,8 +173,7 @@ final class RequestWindow {
   /** Removes and returns the unsent requests whose deadline has passed. */
   List<Request> removeExpiredUnsent(Scheduler scheduler, long now) {
     List<Request> expired = new ArrayList<>();
-    scheduler.removeExpired(held, now, expired);
-    expired.forEach(request -> countHeld(request, -1));
+    parkingQueue.removeExpired(scheduler, now, expired);
     scheduler.removeExpired(waiting, now, expired);
     deferredWrites.scanDeadlines(scheduler, now, expired);
     return expired;

@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
-import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -104,7 +103,7 @@ class DeferredWritesTest {
 
   @Test
   void keepsPutsBeyondTheParkedLimitBehindARefusedOne() {
-    submitPuts(0, Limits.MAX_PARKED_REQUESTS + 1);
+    submitPuts(0, ParkingQueue.SHARED_REQUEST_COUNT + 1);
     leader.acceptAttach();
     leader.drain();
     leader.reply(1, SHORTAGE);

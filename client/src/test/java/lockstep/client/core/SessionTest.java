@@ -219,15 +219,28 @@ class SessionTest {
 
   @Test
   void letsAnAcknowledgementButNotACloseOvertakeHeldPuts() {
-    submit(PUT, Limits.MAX_PARKED_REQUESTS + 1);
+    submit(PUT, ParkingQueue.SHARED_REQUEST_COUNT + 1);
     leader.acceptAttach();
-    assertThat(leader.drain()).hasSize(Limits.MAX_PARKED_REQUESTS);
+    assertThat(leader.drain()).hasSize(ParkingQueue.SHARED_REQUEST_COUNT);
     submit(CLOSE, 1);
     submit(ACK, 1);
     assertThat(leader.drainOperations()).containsExactly(ACK);
     leader.reply(1, DONE);
     assertThat(leader.drainOperations())
         .hasExactlyElementsOfTypes(Operation.Put.class, Operation.CloseChannel.class);
+  }
+
+  @Test
+  void sendsPutsOnAnotherChannelWhileAFullOneUsesTheSharedCapacity() {
+    submit(PUT, Limits.MAX_PARKED_REQUESTS + 1);
+    leader.acceptAttach();
+    int sentCount = leader.drain().size();
+    submit(new Operation.Put(ObjectName.of("other"), new byte[1]), 2);
+    assertThat(leader.drain()).hasSize(1);
+    leader.reply(sentCount + 1, DONE);
+    assertThat(leader.drainOperations())
+        .extracting(operation -> ((Operation.Put) operation).channel())
+        .containsExactly(ObjectName.of("other"));
   }
 
   @Test
