@@ -60,20 +60,24 @@ final class ParkingQueue {
 
   /** Removes and returns a request that may be sent now, or returns null. Channels take turns. */
   @Nullable Request poll() {
-    if (needsScan) {
-      for (ArrayDeque<Request> queue : queuesByChannel.values()) {
-        if (hasCapacity(queue.element())) {
-          Request request = queue.remove();
-          queuesByChannel.remove(getChannel(request));
-          if (!queue.isEmpty()) {
-            queuesByChannel.put(getChannel(request), queue);
-          }
-          return request;
-        }
-      }
-      needsScan = false;
+    ArrayDeque<Request> queue = needsScan ? findSendableQueue() : null;
+    needsScan = queue != null;
+    if (queue == null) {
+      return null;
     }
-    return null;
+    Request request = queue.remove();
+    queuesByChannel.remove(getChannel(request));
+    if (!queue.isEmpty()) {
+      queuesByChannel.put(getChannel(request), queue);
+    }
+    return request;
+  }
+
+  private @Nullable ArrayDeque<Request> findSendableQueue() {
+    return queuesByChannel.values().stream()
+        .filter(queue -> hasCapacity(queue.element()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Counts {@code request} as sent if {@code change} is 1, or as answered if it is -1. */
