@@ -2,13 +2,20 @@ package lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lockstep.cluster.Shortage;
+import lockstep.evaluation.Evaluator;
+import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
@@ -31,7 +38,9 @@ class ArbitraryMessagesTest {
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 100);
   private static final int STEP_COUNT = 1000;
   private static final byte[] VALUE = {'v'};
-  private static final List<byte[]> BUNDLES = List.of(new byte[0], new byte[] {1});
+  private static final List<byte[]> BUNDLES =
+      List.of(new byte[0], new byte[] {1}, new byte[Evaluator.LARGE_BUNDLE_BYTES]);
+  private static final String LARGE_TEXT = "x".repeat(100_000);
 
   @Test
   void noMessageStopsAShard() {
@@ -62,9 +71,16 @@ class ArbitraryMessagesTest {
     private final List<ObjectName> names = new ArrayList<>();
     private final List<Sender> senders = new ArrayList<>();
     private final List<TestClient> allClients = new ArrayList<>();
+    private final MemoryBudget memory;
 
     Run(int seed) {
       random = new Random(seed);
+      // In every other run the pools are so small that all of them fill up.
+      memory = new MemoryBudget(seed % 2 == 0 ? 8L << 30 : 2 << 20, 1 << 30);
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        fixture.shards.get(shard).memory = memory;
+        fixture.failOver(shard);
+      }
       for (int index = 0; index < 2 * SHARD_COUNT; index++) {
         names.add(fixture.createName("name" + index, index % SHARD_COUNT));
         senders.add(openSession(index % SHARD_COUNT));
@@ -78,6 +94,7 @@ class ArbitraryMessagesTest {
       }
       fixture.settle();
       fixture.checkReplicas();
+      checkMemoryIsReleased();
       return allClients.stream()
           .flatMap(client -> client.messages.stream())
           .filter(
@@ -85,6 +102,16 @@ class ArbitraryMessagesTest {
                   message instanceof ServerMessage.Reply reply
                       && reply.result() instanceof Result.Returned)
           .count();
+    }
+
+    private void checkMemoryIsReleased() {
+      for (TestClient client : allClients) {
+        client.attach();
+        client.sendMessage(new ClientMessage.CloseSession(client.shard));
+      }
+      fixture.advanceTime(Duration.ofSeconds(2));
+      assertThat(List.of(MemoryBudget.Use.REQUESTS, MemoryBudget.Use.WATCH_EVENTS))
+          .allSatisfy(use -> assertThat(memory.getPool(use).getUsedBytes()).isZero());
     }
 
     private Sender openSession(int shard) {
@@ -100,7 +127,7 @@ class ArbitraryMessagesTest {
       Sender sender = senders.get(index);
       TestClient client = sender.client;
       int shard = client.shard;
-      switch (random.nextInt(60)) {
+      switch (random.nextInt(72)) {
         case 0 -> {
           client.sendMessage(new ClientMessage.CloseSession(shard));
           senders.set(index, openSession(shard));
@@ -132,6 +159,28 @@ class ArbitraryMessagesTest {
             fixture.deliverMessage(fixture.messagesInFlight.removeFirst());
           }
         }
+        case 24 -> client.connection.isCongested = random.nextInt(3) == 0;
+        case 25 ->
+            fixture.shortages.compute(
+                shard,
+                (unused, shortage) ->
+                    random.nextInt(4) == 0
+                        ? new Shortage(0, choose(List.of(Shortage.Resource.values())))
+                        : null);
+        case 26 -> {
+          client.sendMessage(generateValue(ClientMessage.ShardMessage.class, shard));
+          fixture.settle();
+          client.attach();
+        }
+        case 27 -> client.release(1, sender.nextSequence);
+        case 28, 29, 30, 31 ->
+            client.sendMessage(
+                new ClientMessage.Request(
+                    shard,
+                    sender.nextSequence++,
+                    0,
+                    random.nextInt(3) == 0 ? generateOldSequence(sender) : 0,
+                    generateValue(Operation.class, shard)));
         default -> sendRequest(client, sender.nextSequence++);
       }
     }
@@ -171,6 +220,59 @@ class ArbitraryMessagesTest {
       };
     }
 
+    /** Builds any value of a protocol type from its declaration, so no message is left out. */
+    private <T> T generateValue(Class<T> type, int shard) {
+      return type.cast(generateComponent(type, shard));
+    }
+
+    private Object generateComponent(Type type, int shard) {
+      if (type instanceof ParameterizedType list) {
+        return generateList(() -> generateComponent(list.getActualTypeArguments()[0], shard));
+      }
+      Class<?> raw = (Class<?>) type;
+      Supplier<?> generator =
+          Map.<Class<?>, Supplier<?>>of(
+                  long.class, this::generateNumber,
+                  int.class, () -> choose(List.of(Integer.MIN_VALUE, -1, 0, 1, Integer.MAX_VALUE)),
+                  boolean.class, random::nextBoolean,
+                  byte[].class, () -> new byte[choose(List.of(0, 1, 5000))],
+                  ObjectName.class, () -> names.get(shard + SHARD_COUNT * random.nextInt(2)),
+                  DeliveryId.class, this::generateDelivery,
+                  ChannelBuffer.class, this::generateBuffer,
+                  Operation.Transact.class, this::generateTransaction)
+              .get(raw);
+      if (generator != null) {
+        return generator.get();
+      } else if (raw.isEnum()) {
+        return choose(List.of(raw.getEnumConstants()));
+      } else if (raw.isSealed()) {
+        return generateComponent(choose(List.of(raw.getPermittedSubclasses())), shard);
+      }
+      return generateRecord(raw, shard);
+    }
+
+    private Object generateRecord(Class<?> type, int shard) {
+      RecordComponent[] components = type.getRecordComponents();
+      Class<?>[] types =
+          Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+      while (true) {
+        Object[] arguments =
+            Stream.of(components)
+                .map(
+                    component ->
+                        component.getName().equals("shard")
+                            ? shard
+                            : generateComponent(component.getGenericType(), shard))
+                .toArray();
+        try {
+          return type.getConstructor(types).newInstance(arguments);
+        } catch (ReflectiveOperationException failure) {
+          // The codec refuses what a constructor refuses, so such a value never reaches a shard.
+          assertThat(failure).hasCauseInstanceOf(IllegalArgumentException.class);
+        }
+      }
+    }
+
     private Operation generateTransaction() {
       List<DeliveryId> deliveries = generateList(this::generateDelivery);
       ObjectName key = choose(names);
@@ -188,6 +290,7 @@ class ArbitraryMessagesTest {
             return switch (actions >> 2) {
               case 0 -> run.delete(key);
               case 1 -> run.setValidator(key);
+              case 2 -> run.write(key, LARGE_TEXT);
               default -> run.write(key, "w");
             };
           };

@@ -20,6 +20,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
 
 /** Runs Java lambdas in place of shipped functions. Values are UTF-8 text. */
 final class ScriptedEvaluator implements Evaluator {
@@ -87,7 +88,7 @@ final class ScriptedEvaluator implements Evaluator {
     Run run = new Run(call, input);
     try {
       run.requireBundle(call.bundleId());
-      String result = bodies.get(INDEX_CODEC.decode(call.payload())).run(run);
+      String result = bodies.get(INDEX_CODEC.read(new WireReader(call.payload()))).run(run);
       return new Evaluation.Completed(
           List.copyOf(run.writes.values()), run.acknowledgements, run.puts, result.getBytes(UTF_8));
     } catch (Abort abort) {

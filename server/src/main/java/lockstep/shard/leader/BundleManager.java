@@ -147,7 +147,7 @@ public final class BundleManager {
     }
   }
 
-  private boolean hasShortage() {
+  boolean hasShortage() {
     return log.context.getShortages().containsKey(log.state.shard);
   }
 

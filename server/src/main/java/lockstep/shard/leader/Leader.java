@@ -158,6 +158,7 @@ public final class Leader implements ShardLeader {
     expiry.handleTick();
     delayTimer.handleTick();
     gateway.handleTick();
+    admission.handleTick();
     watches.handleTick();
     reads.handleTick();
     bundles.handleTick();

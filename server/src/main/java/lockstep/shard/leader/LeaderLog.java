@@ -36,6 +36,19 @@ final class LeaderLog {
     Command.CODEC.write(entry, limited);
     limited.applyTo(state);
     memory.measureState();
+    if (memory.isWatchHistoryFull()) {
+      scheduleHistoryTrim();
+    }
+  }
+
+  /** Halves the writes that watches resume from, if they are still over their share by then. */
+  void scheduleHistoryTrim() {
+    scheduleUrgently(
+        () -> {
+          if (memory.isWatchHistoryFull()) {
+            appendCommand(new Command.TrimWatchHistory(state.watches.estimateHistoryBytes() / 2));
+          }
+        });
   }
 
   /** A failure can carry a large exception, which is retained like any other result. */

@@ -55,19 +55,26 @@ final class LeaderMemory {
     return statePool.getFreeBytes() < statePool.getLimitBytes() / 4;
   }
 
+  /** Returns whether the writes that watches resume from have more than their share. */
   boolean isWatchHistoryFull() {
     return watchHistory.isFull();
+  }
+
+  /** Returns whether a session whose running transactions take {@code bytes} may start no more. */
+  boolean hasRunningShare(long bytes) {
+    return requests.isOverShare(bytes);
+  }
+
+  boolean hasRoomForRequest(int bytes) {
+    return bytes < MemoryAccount.GRANULE_BYTES || !requests.getPool().isExhausted();
   }
 
   /** Returns whether {@code operation} must wait until results have been released. */
   boolean mustAwaitRelease(Session session, Operation operation) {
     long retainedBytes = session.getRetainedBytes();
-    if (retainedBytes > MIN_THROTTLED_BYTES || isOvercommitted()) {
-      if (results.isOverShare(retainedBytes)) {
-        return true;
-      }
-    }
-    return results.getPool().isExhausted() && usesLargeObject(operation);
+    return ((retainedBytes > MIN_THROTTLED_BYTES || isOvercommitted())
+            && results.isOverShare(retainedBytes))
+        || (results.getPool().isExhausted() && usesLargeObject(operation));
   }
 
   /** The result of a swap or a watch is about as large as its object. */

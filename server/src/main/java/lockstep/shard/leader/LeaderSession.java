@@ -1,12 +1,12 @@
 package lockstep.shard.leader;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
-import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.session.PendingRequest;
@@ -35,7 +35,7 @@ final class LeaderSession {
   long silenceLoggedNanos;
 
   /** The requests and abandons that wait, in order, for capacity or a bundle. */
-  final ArrayDeque<ClientMessage.ShardMessage> waitingMessages = new ArrayDeque<>(0);
+  final WaitingMessages waitingMessages;
 
   /** The sequence numbers of the abandons in {@link #waitingMessages}. */
   final LongOpenHashSet abandonedSequences = new LongOpenHashSet(0);
@@ -43,9 +43,11 @@ final class LeaderSession {
   /** The version of the list of busiest keys that a reply last carried. */
   long keyListVersion;
 
-  long waitingBytes;
   boolean isRetryScheduled;
   @Nullable BundleId awaitedBundle;
+
+  /** The last bundle that was not installed because of a shortage. */
+  @Nullable BundleId refusedBundle;
 
   /** The last bundle that was over the size limit. */
   @Nullable BundleId oversizedBundle;
@@ -57,7 +59,18 @@ final class LeaderSession {
       new Long2ObjectLinkedOpenHashMap<>(0);
   private long runningBytes;
 
-  LeaderSession(Session session, long nowNanos) {
+  /** The estimated memory of each running transaction, which {@link #account} counts. */
+  private final Long2IntOpenHashMap heapBytesBySequence = new Long2IntOpenHashMap(0);
+
+  private final MemoryAccount account;
+  private long runningHeapBytes;
+
+  /** When one of its running requests last ended, or the first of them started. */
+  long lastProgressNanos;
+
+  LeaderSession(Session session, MemoryAccount account, long nowNanos) {
+    this.account = account;
+    this.waitingMessages = new WaitingMessages(account);
     this.session = session;
     this.lastActivityNanos = nowNanos;
     this.silenceLoggedNanos = nowNanos;
@@ -95,11 +108,33 @@ final class LeaderSession {
     runningBytes += request.getBytes();
   }
 
+  long getRunningHeapBytes() {
+    return runningHeapBytes;
+  }
+
+  /** Counts {@code heapBytes} until request {@code sequence} stops, unless it has already. */
+  void countRunningRequest(long sequence, int heapBytes, long nowNanos) {
+    if (runningRequests.containsKey(sequence)) {
+      if (runningHeapBytes == 0) {
+        lastProgressNanos = nowNanos;
+      }
+      addRunningHeapBytes(heapBytes - heapBytesBySequence.put(sequence, heapBytes));
+    }
+  }
+
+  private void addRunningHeapBytes(int bytes) {
+    runningHeapBytes += bytes;
+    account.addBytes(bytes);
+  }
+
   /** Stops and returns request {@code sequence}, if it is running. */
   @Nullable RunningRequest stopRequest(long sequence) {
     RunningRequest request = runningRequests.isEmpty() ? null : runningRequests.remove(sequence);
     if (request != null) {
       runningBytes -= request.getBytes();
+      if (runningHeapBytes > 0) {
+        addRunningHeapBytes(-heapBytesBySequence.remove(sequence));
+      }
       request.stop();
     }
     return request;
@@ -116,7 +151,6 @@ final class LeaderSession {
     isAttached = false;
     waitingMessages.clear();
     abandonedSequences.clear();
-    waitingBytes = 0;
     watchVersions.clear();
   }
 }

@@ -16,6 +16,7 @@ import lockstep.shard.ClientEndpoint;
 public final class ReadResponder {
   static final int MAX_WAITING_READS = 262_144;
   public static final int MAX_WAITING_READS_PER_CLIENT = 16_384;
+  private static final int READ_OVERHEAD_BYTES = 192;
 
   private final LeaderLog log;
   private final ReleaseWaiters releaseWaiters;
@@ -60,7 +61,7 @@ public final class ReadResponder {
   private boolean resumeReads(ClientEndpoint client, ArrayDeque<ClientMessage.Read> queue) {
     while (!queue.isEmpty() && !(client.isOpen() && client.isCongested())) {
       ClientMessage.Read read = queue.remove();
-      endWaiting(client);
+      endWaiting(client, read);
       if (client.isOpen()) {
         startRead(client, read);
       }
@@ -75,7 +76,7 @@ public final class ReadResponder {
       releaseWaiters.addWaiter(
           read.name(),
           () -> {
-            endWaiting(client);
+            endWaiting(client, read);
             if (client.isCongested()) {
               delayRead(client, read);
             } else {
@@ -91,7 +92,9 @@ public final class ReadResponder {
     int divisor = isKeyStuck ? 2 : 1;
     int clientCount = waitingCounts.getOrDefault(client, 0);
     boolean isShardFull = waitingCount >= MAX_WAITING_READS / divisor;
-    if (isShardFull || clientCount >= MAX_WAITING_READS_PER_CLIENT / divisor) {
+    if (isShardFull
+        || clientCount >= MAX_WAITING_READS_PER_CLIENT / divisor
+        || log.memory.requests.isOverShare((long) divisor * clientCount * estimateBytes(read))) {
       String reason =
           (isShardFull ? waitingCount + " reads" : clientCount + " reads of this client")
               + " already wait on shard "
@@ -101,6 +104,7 @@ public final class ReadResponder {
       return false;
     }
     waitingCount++;
+    log.memory.requests.addBytes(estimateBytes(read));
     waitingCounts.merge(client, 1, Integer::sum);
     return true;
   }
@@ -110,7 +114,12 @@ public final class ReadResponder {
         client, new ServerMessage.ReadRefused(log.state.shard, read.readId(), reason));
   }
 
-  private void endWaiting(ClientEndpoint client) {
+  private static int estimateBytes(ClientMessage.Read read) {
+    return READ_OVERHEAD_BYTES + read.name().getBytes().length;
+  }
+
+  private void endWaiting(ClientEndpoint client, ClientMessage.Read read) {
+    log.memory.requests.addBytes(-estimateBytes(read));
     waitingCount--;
     waitingCounts.computeIfPresent(client, (unused, count) -> count == 1 ? null : count - 1);
   }

@@ -1,8 +1,12 @@
 package lockstep.shard.leader;
 
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SequenceRange;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -15,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits the requests of each session in sequence order, and starts them. */
 final class RequestAdmission {
-  /** Twice what a client may have in flight, because an abandon can follow each request. */
-  private static final int MAX_WAITING_MESSAGES = 2 * Limits.MAX_UNRELEASED_REQUESTS;
+  /** How long a transaction waits for memory while none of its session's transactions ends. */
+  private static final long MAX_STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long MAX_WAITING_BYTES = 2L * Limits.MAX_UNANSWERED_REQUEST_BYTES;
   private static final Result NOT_APPLIED = new Result.NotApplied();
+
+  /** The sessions to retry on each tick, because other sessions may have freed memory. */
+  private final Set<LeaderSession> waitingSessions = new LinkedHashSet<>();
 
   private final LeaderLog log;
   private final SessionGateway gateway;
@@ -67,6 +73,12 @@ final class RequestAdmission {
     scheduleWaitingMessage(session);
   }
 
+  void handleTick() {
+    waitingSessions.removeIf(
+        session -> session.waitingMessages.isEmpty() && !session.waitingMessages.hasDropped());
+    waitingSessions.forEach(this::scheduleWaitingMessage);
+  }
+
   private void releaseBelow(Session session, long sequence) {
     long end = Math.min(sequence, session.getNextSequence());
     if (end > session.getReleasedBelow()) {
@@ -86,8 +98,10 @@ final class RequestAdmission {
     BundleId id = BundleId.compute(content);
     if (content.length > Limits.MAX_BUNDLE_BYTES) {
       session.oversizedBundle = id;
-    } else {
+    } else if (bundles.canInstall(id, content)) {
       bundles.installBundle(id, content);
+    } else {
+      session.refusedBundle = id;
     }
   }
 
@@ -96,26 +110,29 @@ final class RequestAdmission {
       tryAbandon(session, abandon.sequence());
       return;
     }
-    if (!session.waitingMessages.isEmpty()) {
+    // A dropped abandon comes again, and a queued request that it names is still cancelled.
+    if (!session.waitingMessages.isEmpty()
+        && session.abandonedSequences.size() < Limits.MAX_UNRELEASED_REQUESTS) {
       session.abandonedSequences.add(abandon.sequence());
     }
     submitMessage(session, abandon);
   }
 
   private void submitMessage(LeaderSession session, ClientMessage.ShardMessage message) {
-    if (session.waitingMessages.isEmpty() && tryHandle(session, message)) {
+    WaitingMessages waiting = session.waitingMessages;
+    if (waiting.isEmpty() && !waiting.hasDropped() && tryHandle(session, message)) {
       return;
     }
-    session.waitingMessages.addLast(message);
-    session.waitingBytes += estimateBytes(message);
-    if (session.waitingMessages.size() > MAX_WAITING_MESSAGES
-        || session.waitingBytes > MAX_WAITING_BYTES) {
+    waiting.addOrDrop(message);
+    waitingSessions.add(session);
+    if (waiting.isOverLimit()) {
       gateway.detachSession(session, null);
     }
   }
 
   private void scheduleWaitingMessage(LeaderSession session) {
-    if (!session.waitingMessages.isEmpty() && !session.isRetryScheduled) {
+    WaitingMessages waiting = session.waitingMessages;
+    if ((!waiting.isEmpty() || waiting.hasDropped()) && !session.isRetryScheduled) {
       session.isRetryScheduled = true;
       log.scheduleTask(() -> retryWaitingMessage(session));
     }
@@ -123,18 +140,16 @@ final class RequestAdmission {
 
   private void retryWaitingMessage(LeaderSession session) {
     session.isRetryScheduled = false;
-    ClientMessage.ShardMessage message = session.waitingMessages.peekFirst();
-    if (message != null && tryHandle(session, message) && session.isAttached) {
-      session.waitingMessages.removeFirst();
-      session.waitingBytes -= estimateBytes(message);
+    WaitingMessages waiting = session.waitingMessages;
+    ClientMessage.ShardMessage message = waiting.peekFirst();
+    if (message == null) {
+      if (waiting.hasDropped() && !log.memory.requests.getPool().isExhausted()) {
+        gateway.detachSession(session, null);
+      }
+    } else if (tryHandle(session, message) && session.isAttached) {
+      waiting.removeFirst();
       scheduleWaitingMessage(session);
     }
-  }
-
-  private static int estimateBytes(ClientMessage.ShardMessage message) {
-    return message instanceof ClientMessage.Request request
-        ? OperationChecks.estimateBytes(request.operation())
-        : 0;
   }
 
   /** Handles a request or an abandon, or returns false if it has to wait. */
@@ -191,7 +206,8 @@ final class RequestAdmission {
       return true;
     } else if (sequence == state.getNextSequence()) {
       if (state.getUnreleasedCount() >= Limits.MAX_UNRELEASED_REQUESTS
-          || state.getRetainedBytes() > Limits.MAX_RETAINED_RESULT_BYTES) {
+          || state.getRetainedBytes() > Limits.MAX_RETAINED_RESULT_BYTES
+          || log.memory.mustAwaitRelease(state, operation)) {
         return false;
       } else if (request.precedingPut() != 0 && !wasAdmitted(state, request.precedingPut())) {
         log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
@@ -211,17 +227,22 @@ final class RequestAdmission {
     if (violation != null) {
       log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
     } else if (operation instanceof Operation.Transact transact) {
-      return tryTransact(session, sequence, transact);
+      return tryTransact(session, sequence, transact, WaitingMessages.estimateHeapBytes(request));
     } else {
       runOperation(session, sequence, operation, findReleasedKey(operation));
     }
     return true;
   }
 
-  private boolean tryTransact(LeaderSession session, long sequence, Operation.Transact transact) {
+  private boolean tryTransact(
+      LeaderSession session, long sequence, Operation.Transact transact, int heapBytes) {
     BundleId bundleId = transact.call().bundleId();
-    if (bundleId != null && !bundles.markUsed(bundleId)) {
-      gateway.detachSession(session, bundleId);
+    if (log.memory.hasRunningShare(session.getRunningHeapBytes())) {
+      return tryRefuseStalled(session, sequence);
+    } else if (session.waitingMessages.isEmpty() && !log.memory.hasRoomForRequest(heapBytes)) {
+      return false;
+    } else if (bundleId != null && !bundles.markUsed(bundleId)) {
+      handleMissingBundle(session, sequence, bundleId);
       return true;
     } else if (bundleId != null && !bundles.isLoaded(bundleId)) {
       if (!bundleId.equals(session.awaitedBundle)) {
@@ -236,7 +257,46 @@ final class RequestAdmission {
       return false;
     }
     coordinator.startTransaction(session, sequence, transact);
+    session.countRunningRequest(sequence, heapBytes, log.context.nanoTime());
     return true;
+  }
+
+  /**
+   * Refuses a transaction that has no memory, unless the session's others are about to free some.
+   * They may be waiting for a request that is queued behind this one.
+   */
+  private boolean tryRefuseStalled(LeaderSession session, long sequence) {
+    if (log.context.nanoTime() - session.lastProgressNanos < MAX_STALL_NANOS) {
+      return false;
+    }
+    refuseRequest(
+        session,
+        sequence,
+        "the waiting transactions of this client take "
+            + session.getRunningHeapBytes()
+            + " bytes on shard "
+            + log.state.shard
+            + ", which is their share of its leader's heap; have fewer calls in flight");
+    return true;
+  }
+
+  private void handleMissingBundle(LeaderSession session, long sequence, BundleId id) {
+    if (id.equals(session.refusedBundle) && bundles.hasShortage()) {
+      refuseRequest(
+          session,
+          sequence,
+          "a server of shard "
+              + log.state.shard
+              + " is short of disk or heap, and has no room for the constants of the function;"
+              + " use a function that refers to less data, or add capacity");
+    } else {
+      gateway.detachSession(session, id);
+    }
+  }
+
+  private void refuseRequest(LeaderSession session, long sequence, String message) {
+    Result refusal = new Result.Failed(FailureKind.LIMIT_EXCEEDED, message);
+    log.appendCommand(new Command.Reject(session.getId(), sequence, refusal));
   }
 
   /** Returns the key of {@code operation} if another shard may have changed it, or else null. */

@@ -48,7 +48,8 @@ final class SessionGateway {
     this.log = log;
 
     for (Session session : log.state.sessions.getSessions()) {
-      sessions.put(session.getId(), new LeaderSession(session, log.context.nanoTime()));
+      sessions.put(
+          session.getId(), new LeaderSession(session, log.memory.requests, log.context.nanoTime()));
     }
   }
 
@@ -155,7 +156,7 @@ final class SessionGateway {
   private LeaderSession openSession(SessionNonce nonce, String host) {
     log.appendCommand(new Command.OpenSession(nonce));
     Session session = requireNonNull(log.state.sessions.findSession(nonce));
-    LeaderSession opened = new LeaderSession(session, log.context.nanoTime());
+    LeaderSession opened = new LeaderSession(session, log.memory.requests, log.context.nanoTime());
     sessions.put(session.getId(), opened);
     opened.host = host;
     sessionCountsByHost.merge(host, 1, Integer::sum);
@@ -195,6 +196,9 @@ final class SessionGateway {
     LeaderSession target = sessions.get(session.getId());
     if (target != null) {
       RunningRequest request = target.stopRequest(sequence);
+      if (request != null && !(result instanceof Result.Failed)) {
+        target.lastProgressNanos = log.context.nanoTime();
+      }
       List<KeyLoad> busyKeys =
           request == null ? List.of() : loads.addBusiestKeys(target, request.getBusyKeys());
       sendMessage(

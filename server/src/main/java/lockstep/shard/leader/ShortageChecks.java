@@ -64,8 +64,9 @@ final class ShortageChecks {
   static Result.@Nullable Failed findViolation(
       LeaderLog log, Evaluation.Completed completed, TransactionView view) {
     Map<Integer, Shortage> shortages = log.context.getShortages();
-    if (shortages.isEmpty()) {
-      return null;
+    Result.Failed resultRefusal = log.memory.findResultRefusal(completed.result().length);
+    if (shortages.isEmpty() || resultRefusal != null) {
+      return resultRefusal;
     }
     long growthBytes = 0;
     for (int index : completed.acknowledgedDeliveries()) {

@@ -81,6 +81,7 @@ final class WatchStreams {
   void handleTick() {
     backlogs.entrySet().removeIf(entry -> sendBacklog(entry.getKey(), entry.getValue()));
     limitBacklogs();
+    log.scheduleHistoryTrim();
   }
 
   private WatchBacklog getBacklog(LeaderSession session) {

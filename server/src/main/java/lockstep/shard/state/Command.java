@@ -143,6 +143,15 @@ public sealed interface Command {
     }
   }
 
+  /** Drops the oldest writes that watches resume from, until {@code maxBytes} remain. */
+  @Tag(16)
+  record TrimWatchHistory(long maxBytes) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.watches.trimHistory(maxBytes);
+    }
+  }
+
   /** Runs a channel operation. */
   @Tag(10)
   record UseChannel(long sessionId, long sequence, Operation.ChannelOperation operation)

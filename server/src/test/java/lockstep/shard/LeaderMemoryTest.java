@@ -1,0 +1,157 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lockstep.cluster.Shortage;
+import lockstep.memory.MemoryBudget;
+import lockstep.memory.MemoryBudget.Use;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A leader with a heap of 100 MiB, which leaves 4 MiB for results and as much for requests. */
+class LeaderMemoryTest {
+  private static final String LARGE_VALUE = "x".repeat(500_000);
+  private static final long POOL_BYTES = 4L << 20;
+
+  private final ShardFixture fixture = new ShardFixture(2);
+  private final MemoryBudget memory = new MemoryBudget(100L << 20, 40L << 20);
+  private final ObjectName key = fixture.createName("key", 0);
+
+  @BeforeEach
+  void useSmallBudget() {
+    fixture.shards.get(0).memory = memory;
+    fixture.failOver(0);
+  }
+
+  @AfterEach
+  void checkReplicas() {
+    fixture.checkReplicas();
+  }
+
+  private long getStateBytes() {
+    return fixture.shards.get(0).getStatistics().stateBytes();
+  }
+
+  private long writeLargeValue(TestClient client) {
+    return client.transact(List.of(key), run -> run.write(key, LARGE_VALUE));
+  }
+
+  /** The scripted evaluator ignores the padding of a call. */
+  private long sendLargeCall(TestClient client, List<ObjectName> keys) {
+    Call call = fixture.evaluator.createCall(null, run -> run.append(keys.get(0), "a"));
+    Call padded = new Call(null, Arrays.copyOf(call.payload(), 500_000));
+    return client.send(new Operation.Transact(padded, keys, List.of(), List.of()));
+  }
+
+  @Test
+  void resultsOfExitedClientsAreBoundedAndReclaimed() {
+    for (int clientIndex = 0; clientIndex < 12; clientIndex++) {
+      TestClient client = fixture.connect(0);
+      IntStream.range(0, 15).forEach(index -> writeLargeValue(client));
+      fixture.settle();
+      client.connection.close();
+    }
+    assertThat(getStateBytes()).isLessThan(POOL_BYTES + 2 * LARGE_VALUE.length());
+
+    TestClient live = fixture.connect(0);
+    long small = live.append("a", fixture.createName("small", 0));
+    long large = writeLargeValue(live);
+    fixture.settle();
+    assertThat(live.results).containsKey(small).doesNotContainKey(large);
+    fixture.advanceTime(Duration.ofSeconds(8));
+    assertThat(live.results.get(large)).isInstanceOf(Result.Returned.class);
+  }
+
+  @Test
+  void silentSessionKeepsItsResultsWhileMemoryIsPlentiful() {
+    TestClient client = fixture.connect(0);
+    long sequence = writeLargeValue(client);
+    client.connection.close();
+    fixture.advanceTime(Duration.ofSeconds(60));
+    client.reconnect();
+    fixture.settle();
+    assertThat(client.results.get(sequence)).isInstanceOf(Result.Returned.class);
+  }
+
+  @Test
+  void unexpectedlyLargeResultsAreRefused() {
+    List<TestClient> clients = Stream.generate(() -> fixture.connect(0)).limit(40).toList();
+    clients.forEach(client -> client.transact(List.of(), run -> LARGE_VALUE));
+    fixture.settle();
+    assertThat(getStateBytes()).isLessThan(2 * POOL_BYTES + LARGE_VALUE.length());
+    assertThat(clients.get(39).getFailure(1)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void requestsWithoutMemoryAreDroppedAndRunOnceWhenResent() {
+    TestClient client = fixture.connect(0);
+    ObjectName counter = fixture.createName("counter", 0);
+    IntStream.range(0, 6).forEach(index -> writeLargeValue(client));
+    IntStream.range(0, 30).forEach(index -> sendLargeCall(client, List.of(counter)));
+    fixture.settle();
+    assertThat(memory.getPool(Use.REQUESTS).getUsedBytes()).isBetween(1L, POOL_BYTES);
+    assertThat(client.findMessages(ServerMessage.Detached.class)).isEmpty();
+
+    client.release(1, client.unanswered.firstKey());
+    fixture.settle();
+    assertThat(client.findMessages(ServerMessage.Detached.class)).hasSize(1);
+    client.reconnect();
+    assertThat(fixture.readValue(counter)).isEqualTo("a".repeat(30));
+    assertThat(memory.getPool(Use.REQUESTS).getUsedBytes()).isZero();
+  }
+
+  @Test
+  void stalledTransactionsAreLimitedToTheirShare() {
+    TestClient client = fixture.connect(0);
+    fixture.shards.get(1).isDown = true;
+    List<ObjectName> keys = List.of(key, fixture.createName("remote", 1));
+    long lastSequence =
+        IntStream.range(0, 6).mapToLong(index -> sendLargeCall(client, keys)).max().orElseThrow();
+    fixture.advanceTime(Duration.ofMillis(1500));
+    assertThat(client.getFailure(lastSequence)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(memory.getPool(Use.REQUESTS).isExhausted()).isFalse();
+  }
+
+  @Test
+  void watchHistoryStaysWithinItsPool() {
+    TestClient client = fixture.connect(0);
+    writeLargeValue(client);
+    client.call(new Operation.Watch(key));
+    for (int count = 0; count < 20; count++) {
+      client.release(1, writeLargeValue(client) + 1);
+    }
+    fixture.settle();
+    assertThat(client.findMessages(ServerMessage.WatchEvent.class).size()).isEqualTo(20);
+    assertThat(getStateBytes()).isLessThan(memory.getPool(Use.WATCH_HISTORY).getLimitBytes());
+  }
+
+  @Test
+  void shortageEvictsIdleBundlesAndRefusesLargeOnes() {
+    TestClient client = fixture.connect(0);
+    for (int size = 1; size <= 5; size++) {
+      client.sendMessage(new ClientMessage.InstallBundle(0, new byte[size << 20]));
+    }
+    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP));
+    fixture.advanceTime(Duration.ofSeconds(5));
+    byte[] bundle = new byte[1 << 20];
+    client.sendMessage(new ClientMessage.InstallBundle(0, bundle));
+    Call call = fixture.evaluator.createCall(BundleId.compute(bundle), run -> "result");
+    client.call(new Operation.Transact(call, List.of(), List.of(), List.of()));
+    assertThat(client.getFailure(1)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(fixture.shards.get(0).getStatistics().bundleCount()).isZero();
+  }
+}
