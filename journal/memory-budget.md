@@ -45,7 +45,10 @@ An account updates its pool in steps of 4 KiB, so small messages do not contend 
 - **A slow watcher gets a queue on the leader**, whose events share their values. Slowing the writers instead would let one frozen client stop them.
 - **A log index beyond the leader's log refuses only that client.** It used to halt the replica, as evidence of a rollback, but it is only a client's claim.
 
-## A wrong guess
+## Wrong guesses
+
+Counting the calls of running transactions seemed enough. But 960 small calls that each changed two refs of 1 MB, on different shards, killed
+all three servers with heaps of 512 MiB: the memory was in the values that the shards exchanged. Admission now estimates those too.
 
 The first version paused a client's inputs only once the whole output pool was full. One client that sent reads without reading then
 filled the pool with refusals, and was disconnected. Its inputs now wait at its own share.

@@ -20,6 +20,8 @@ public final class MemoryBudget {
     INPUTS(5),
     /** Requests that a leader has queued or is running. */
     REQUESTS(4),
+    /** The copies of values that running transactions exchange with other shards. */
+    TRANSACTION_VALUES(4),
     /** Messages for clients that wait for a commit or for room in a socket. */
     OUTPUTS(5),
     /** Direct buffers that sockets have not accepted yet. They are outside the heap. */

@@ -127,6 +127,20 @@ class LeaderMemoryTest {
   }
 
   @Test
+  void transactionsOnLargeObjectsOfSeveralShardsRunAFewAtATime() {
+    TestClient client = fixture.connect(0);
+    client.release(1, writeLargeValue(client) + 1);
+    ObjectName remoteKey = fixture.createName("remote", 1);
+    fixture.holdMessages(envelope -> true);
+    IntStream.range(0, 20).forEach(index -> client.append("a", key, remoteKey));
+    fixture.settle();
+    assertThat(fixture.shards.get(0).getStatistics().pendingTransactionCount()).isBetween(1, 4);
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(fixture.readValue(remoteKey)).isEqualTo("a".repeat(20));
+  }
+
+  @Test
   void watchHistoryStaysWithinItsPool() {
     TestClient client = fixture.connect(0);
     writeLargeValue(client);

@@ -7,6 +7,7 @@ import lockstep.memory.MemoryBudget.Use;
 import lockstep.memory.MemoryPool;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.session.Session;
@@ -25,6 +26,7 @@ final class LeaderMemory {
   private static final int MIN_THROTTLED_BYTES = 3 * Limits.RELEASE_THRESHOLD_BYTES;
 
   final MemoryAccount requests;
+  final MemoryAccount transactionValues;
   final MemoryAccount watchEvents;
   private final MemoryAccount results;
   private final MemoryAccount watchHistory;
@@ -34,6 +36,7 @@ final class LeaderMemory {
   LeaderMemory(MemoryBudget budget, ShardState state) {
     this.state = state;
     requests = budget.openAccount(Use.REQUESTS);
+    transactionValues = budget.openAccount(Use.TRANSACTION_VALUES);
     watchEvents = budget.openAccount(Use.WATCH_EVENTS);
     results = budget.openAccount(Use.RESULTS);
     watchHistory = budget.openAccount(Use.WATCH_HISTORY);
@@ -47,7 +50,8 @@ final class LeaderMemory {
   }
 
   void close() {
-    List.of(requests, watchEvents, results, watchHistory).forEach(MemoryAccount::close);
+    List.of(requests, transactionValues, watchEvents, results, watchHistory)
+        .forEach(MemoryAccount::close);
   }
 
   /** Returns whether the state is so near its limit that caches in it should shrink. */
@@ -63,6 +67,29 @@ final class LeaderMemory {
   /** Returns whether a session whose running transactions take {@code bytes} may start no more. */
   boolean hasRunningShare(long bytes) {
     return requests.isOverShare(bytes);
+  }
+
+  /**
+   * Estimates the values that {@code transact} will exchange with other shards. Their sizes are not
+   * known yet, so each of its objects is assumed to be as large as the largest one here.
+   */
+  long estimateExchangedBytes(Operation.Transact transact) {
+    if (transact.keys().size() < 2) {
+      return 0;
+    }
+    int largestBytes = 0;
+    boolean hasRemoteKey = false;
+    for (ObjectName key : transact.keys()) {
+      if (state.isLocal(key)) {
+        largestBytes = Math.max(largestBytes, state.objects.getRecordBytes(key));
+      } else {
+        hasRemoteKey = true;
+      }
+    }
+    // A value is held both as it was read and as it is written.
+    return hasRemoteKey && largestBytes >= MemoryAccount.GRANULE_BYTES
+        ? 2 * Math.min((long) largestBytes * transact.keys().size(), Limits.MAX_TRANSACTION_BYTES)
+        : 0;
   }
 
   boolean hasRoomForRequest(int bytes) {

@@ -1,11 +1,11 @@
 package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
@@ -59,18 +59,21 @@ final class LeaderSession {
       new Long2ObjectLinkedOpenHashMap<>(0);
   private long runningBytes;
 
-  /** The estimated memory of each running transaction, which {@link #account} counts. */
+  /** The estimated memory of each running transaction. */
   private final Long2IntOpenHashMap heapBytesBySequence = new Long2IntOpenHashMap(0);
 
-  private final MemoryAccount account;
+  /** The same for the values that they exchange with other shards. */
+  private final Long2LongOpenHashMap exchangedBytesBySequence = new Long2LongOpenHashMap(0);
+
+  private final LeaderMemory memory;
   private long runningHeapBytes;
 
   /** When one of its running requests last ended, or the first of them started. */
   long lastProgressNanos;
 
-  LeaderSession(Session session, MemoryAccount account, long nowNanos) {
-    this.account = account;
-    this.waitingMessages = new WaitingMessages(account);
+  LeaderSession(Session session, LeaderMemory memory, long nowNanos) {
+    this.memory = memory;
+    this.waitingMessages = new WaitingMessages(memory.requests);
     this.session = session;
     this.lastActivityNanos = nowNanos;
     this.silenceLoggedNanos = nowNanos;
@@ -112,19 +115,23 @@ final class LeaderSession {
     return runningHeapBytes;
   }
 
-  /** Counts {@code heapBytes} until request {@code sequence} stops, unless it has already. */
-  void countRunningRequest(long sequence, int heapBytes, long nowNanos) {
+  /** Counts both sizes until request {@code sequence} stops, unless it has already. */
+  void countRunningRequest(long sequence, int heapBytes, long exchangedBytes, long nowNanos) {
     if (runningRequests.containsKey(sequence)) {
       if (runningHeapBytes == 0) {
         lastProgressNanos = nowNanos;
       }
       addRunningHeapBytes(heapBytes - heapBytesBySequence.put(sequence, heapBytes));
+      if (exchangedBytes > 0) {
+        memory.transactionValues.addBytes(
+            exchangedBytes - exchangedBytesBySequence.put(sequence, exchangedBytes));
+      }
     }
   }
 
   private void addRunningHeapBytes(int bytes) {
     runningHeapBytes += bytes;
-    account.addBytes(bytes);
+    memory.requests.addBytes(bytes);
   }
 
   /** Stops and returns request {@code sequence}, if it is running. */
@@ -134,6 +141,9 @@ final class LeaderSession {
       runningBytes -= request.getBytes();
       if (runningHeapBytes > 0) {
         addRunningHeapBytes(-heapBytesBySequence.remove(sequence));
+      }
+      if (!exchangedBytesBySequence.isEmpty()) {
+        memory.transactionValues.addBytes(-exchangedBytesBySequence.remove(sequence));
       }
       request.stop();
     }

@@ -237,8 +237,11 @@ final class RequestAdmission {
   private boolean tryTransact(
       LeaderSession session, long sequence, Operation.Transact transact, int heapBytes) {
     BundleId bundleId = transact.call().bundleId();
+    long exchangedBytes = log.memory.estimateExchangedBytes(transact);
     if (log.memory.hasRunningShare(session.getRunningHeapBytes())) {
       return tryRefuseStalled(session, sequence);
+    } else if (exchangedBytes > 0 && !log.memory.transactionValues.canAdd(exchangedBytes)) {
+      return session.getRunningHeapBytes() > 0 && tryRefuseStalled(session, sequence);
     } else if (session.waitingMessages.isEmpty() && !log.memory.hasRoomForRequest(heapBytes)) {
       return false;
     } else if (bundleId != null && !bundles.markUsed(bundleId)) {
@@ -257,7 +260,7 @@ final class RequestAdmission {
       return false;
     }
     coordinator.startTransaction(session, sequence, transact);
-    session.countRunningRequest(sequence, heapBytes, log.context.nanoTime());
+    session.countRunningRequest(sequence, heapBytes, exchangedBytes, log.context.nanoTime());
     return true;
   }
 
@@ -272,11 +275,9 @@ final class RequestAdmission {
     refuseRequest(
         session,
         sequence,
-        "the waiting transactions of this client take "
-            + session.getRunningHeapBytes()
-            + " bytes on shard "
+        "the waiting transactions of this client on shard "
             + log.state.shard
-            + ", which is their share of its leader's heap; have fewer calls in flight");
+            + " take their share of its leader's heap; have fewer calls in flight");
     return true;
   }
 

@@ -48,8 +48,7 @@ final class SessionGateway {
     this.log = log;
 
     for (Session session : log.state.sessions.getSessions()) {
-      sessions.put(
-          session.getId(), new LeaderSession(session, log.memory.requests, log.context.nanoTime()));
+      sessions.put(session.getId(), new LeaderSession(session, log.memory, log.context.nanoTime()));
     }
   }
 
@@ -156,7 +155,7 @@ final class SessionGateway {
   private LeaderSession openSession(SessionNonce nonce, String host) {
     log.appendCommand(new Command.OpenSession(nonce));
     Session session = requireNonNull(log.state.sessions.findSession(nonce));
-    LeaderSession opened = new LeaderSession(session, log.memory.requests, log.context.nanoTime());
+    LeaderSession opened = new LeaderSession(session, log.memory, log.context.nanoTime());
     sessions.put(session.getId(), opened);
     opened.host = host;
     sessionCountsByHost.merge(host, 1, Integer::sum);
