@@ -49,6 +49,7 @@ An account updates its pool in steps of 4 KiB, so small messages do not contend 
 
 Counting the calls of running transactions seemed enough. But 960 small calls that each changed two refs of 1 MB, on different shards, killed
 all three servers with heaps of 512 MiB: the memory was in the values that the shards exchanged. Admission now estimates those too.
+The first estimate used only the coordinator's own keys, and missed every transaction that was redirected to a shard with none of them.
 
 The first version paused a client's inputs only once the whole output pool was full. One client that sent reads without reading then
 filled the pool with refusals, and was disconnected. Its inputs now wait at its own share.

@@ -65,7 +65,7 @@ class LeaderMemoryTest {
       fixture.settle();
       client.connection.close();
     }
-    assertThat(getStateBytes()).isLessThan(POOL_BYTES + 2 * LARGE_VALUE.length());
+    assertThat(getStateBytes()).isLessThan(POOL_BYTES + 2L * LARGE_VALUE.length());
 
     TestClient live = fixture.connect(0);
     long small = live.append("a", fixture.createName("small", 0));

@@ -71,13 +71,14 @@ final class LeaderMemory {
 
   /**
    * Estimates the values that {@code transact} will exchange with other shards. Their sizes are not
-   * known yet, so each of its objects is assumed to be as large as the largest one here.
+   * known yet, so each of its objects is assumed to be as large as the largest of them here, and at
+   * least as large as the mean of this shard, which may own none of them.
    */
   long estimateExchangedBytes(Operation.Transact transact) {
     if (transact.keys().size() < 2) {
       return 0;
     }
-    int largestBytes = 0;
+    long largestBytes = state.objects.getByteCount() / Math.max(1, state.objects.getObjectCount());
     boolean hasRemoteKey = false;
     for (ObjectName key : transact.keys()) {
       if (state.isLocal(key)) {
@@ -88,7 +89,7 @@ final class LeaderMemory {
     }
     // A value is held both as it was read and as it is written.
     return hasRemoteKey && largestBytes >= MemoryAccount.GRANULE_BYTES
-        ? 2 * Math.min((long) largestBytes * transact.keys().size(), Limits.MAX_TRANSACTION_BYTES)
+        ? 2 * Math.min(largestBytes * transact.keys().size(), Limits.MAX_TRANSACTION_BYTES)
         : 0;
   }
 
