@@ -3,8 +3,8 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *cluster* await-value create-name run-with-cluster take-value
-                     wait-until]]
+             :refer [*client* *cluster* await-value connect-client create-name run-with-cluster
+                     take-value wait-until]]
             [lockstep.core :as ls]
             [lockstep.testing :as testing])
   (:import [java.util.concurrent CompletableFuture CountDownLatch]))
@@ -124,6 +124,31 @@
                                              (deliver message (ex-message %)))})]
       (is (re-find (re-pattern (str dead-letter-name "\\S* is closed")) (await-value message))))
     (is (= :task (take-value channel)))))
+
+(deftest reports-a-value-that-it-discards
+  (let [messages (atom [])]
+    (consume-all (open-filled [:task])
+                 (fn [_] (throw (ex-info "failed" {})))
+                 {:max-attempts 2 :retry-delay-ms 1 :on-error #(swap! messages conj (ex-message %))})
+    (is (= ["failed" "failed"] (pop @messages)))
+    (is (re-find #"discarded" (peek @messages)))))
+
+(deftest reports-the-outcome-of-a-handler-whose-delivery-was-revoked
+  (doseq [[finish-handler pattern] [[#(throw (ex-info "late failure" {})) #"late failure"]
+                                    [(constantly nil) #"may be delivered again"]]]
+    (let [channel-name (create-name)
+          channel (doto (lsa/chan *client* channel-name 1) (a/>!! :task))
+          started (promise)
+          proceed (promise)
+          message (promise)]
+      (with-open [client (connect-client)]
+        (lsa/consume (lsa/chan client channel-name)
+                     (fn [_] (deliver started true) @proceed (finish-handler))
+                     {:on-error #(deliver message (ex-message %))})
+        (await-value started))
+      (is (= :task (take-value channel)))
+      (deliver proceed true)
+      (is (re-find pattern (await-value message))))))
 
 (deftest a-timeout-names-the-full-channel
   (let [channel-name (create-name)]

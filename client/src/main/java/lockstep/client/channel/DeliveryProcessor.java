@@ -82,6 +82,10 @@ final class DeliveryProcessor<T> {
       Delivery<T> delivery, Executor executor, Progress progress, Consumer<Boolean> receiver) {
     DeliveryHandler<Object> deadLetter = options.deadLetter();
     if (deadLetter == null) {
+      reportError(
+          new IllegalStateException(
+              delivery
+                  + " has used up max-attempts, so the value is discarded; set a dead-letter channel to keep such values"));
       receiver.accept(true);
       return;
     }
