@@ -70,15 +70,22 @@
   (.acknowledgeAsync channel value))
 
 (defn nack!
-  "Gives back the delivery that ack! would finish. The value returns to its position in the channel,
-  and its delivery count rises. Not available inside ls/dosync."
-  [^RemoteChannel channel value]
+  "Gives back the delivery that ack! would finish, and raises its delivery count. The value returns
+  to its position in the channel. Not available inside ls/dosync.
+
+  With the option :delay-ms, no taker gets the value for at least that long, while later values are
+  delivered. The cluster keeps the delay, so it outlasts this client. The limit is 365 days."
+  [^RemoteChannel channel value & {:keys [delay-ms] :as options}]
   (check-channel channel)
-  (.reject channel value))
+  (check-argument (every? #{:delay-ms} (keys options)) "no option other than :delay-ms" options)
+  (if (nil? delay-ms)
+    (.reject channel value)
+    (.reject channel value (convert-delay delay-ms))))
 
 (defn put!
   "Inside ls/dosync, puts value when the transaction commits. Elsewhere it puts at once, blocking
-  while the buffer is full. Returns true, or false if the channel is closed."
+  while the buffer is full. Returns true, or false if the channel is closed. Unlike >!!, it throws
+  :lockstep/limit-exceeded if a server is short of disk or heap."
   [^ChannelHandle channel value]
   (check-channel channel)
   (.putInTransaction channel value))

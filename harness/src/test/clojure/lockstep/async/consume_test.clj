@@ -82,6 +82,20 @@
       (is (= (repeat 3 "failed") @errors))
       (is (= [poison nil] [(a/poll! dead-letters) (a/poll! dead-letters)])))))
 
+(deftest nack-with-a-delay-outlasts-its-client
+  (let [channel-name (create-name)
+        channel (doto (lsa/chan *client* channel-name 2) (a/>!! :task))
+        start-nanos (System/nanoTime)]
+    (with-open [client (connect-client)]
+      (let [handle (lsa/chan client channel-name)]
+        (take-value handle)
+        (doseq [options [{:delay-ms -1} {:delay-ms "1"} {:delay-ms 1e12} {:delay 1}]]
+          (is (thrown? IllegalArgumentException (lsa/nack! handle :task options))))
+        (lsa/nack! handle :task {:delay-ms 1500})))
+    (is (= :task (take-value channel)))
+    (is (>= (- (System/nanoTime) start-nanos) 1.5e9))
+    (is (= 2 (lsa/delivery-count channel :task)))))
+
 (deftest failing-values-do-not-block-later-ones
   (let [channel (lsa/chan *client* (create-name) 64)
         handled (promise)]

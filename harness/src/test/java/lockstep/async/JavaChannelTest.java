@@ -43,6 +43,17 @@ class JavaChannelTest {
   }
 
   @Test
+  void withholdsValueForItsDelay() throws Exception {
+    RemoteChannel<String> channel = client.getChannels().openChannel("delays", BUFFER);
+    channel.put("late");
+    channel.put("soon");
+    channel.take().nack(Duration.ofDays(1));
+    channel.take().nackAsync(Duration.ofMillis(1)).get();
+    assertThat(channel.take().getValue()).isEqualTo("soon");
+    assertThat(channel.poll()).isNull();
+  }
+
+  @Test
   void deliversUntilAcknowledged() throws Exception {
     RemoteChannel<String> channel = client.getChannels().openChannel("deliveries", BUFFER);
     assertThat(channel.put("first")).isTrue();

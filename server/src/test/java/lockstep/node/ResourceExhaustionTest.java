@@ -168,6 +168,7 @@ class ResourceExhaustionTest {
       assertThat(atoms).hasSizeGreaterThan(10);
       assertThat(findRefusal(() -> client.atom("small").create(1L))).contains(expectedMessage);
       assertThat(findRefusal(() -> tasks.offer(3L))).contains(expectedMessage);
+      assertThat(findRefusal(() -> laterTasks.putInTransaction(0L))).contains(expectedMessage);
       List<CompletableFuture<Boolean>> puts =
           LongStream.range(3, 200).mapToObj(laterTasks::putAsync).toList();
       assertThat(findRefusal(() -> atoms.get(0).reset(LARGE_VALUE + "y")))

@@ -35,6 +35,14 @@ final class ChannelWriter {
   /** A checked value of {@code encodedBytes}, and the step that puts it in reserved room. */
   record ReservedPut(int encodedBytes, BiConsumer<Reservation, PutListener> action) {}
 
+  /** Marks a put that fails during a shortage of disk or heap, where others wait. */
+  record RefusalListener(PutListener delegate) implements PutListener {
+    @Override
+    public void handleOutcome(Supplier<Boolean> outcome) {
+      delegate.handleOutcome(outcome);
+    }
+  }
+
   private final Channels channels;
   private final ClientRuntime runtime;
   private final ObjectName name;
@@ -212,6 +220,12 @@ final class ChannelWriter {
 
   private ResultHandler createHandler(PutListener listener) {
     return new ResultHandler() {
+      @Override
+      public boolean acceptsRefusal() {
+        // A transducer's outputs must not be put in part.
+        return listener instanceof RefusalListener && transducer == null;
+      }
+
       @Override
       public void handleResult(Result result) {
         listener.handleOutcome(() -> isAccepted(result));

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
@@ -83,6 +84,15 @@ public final class Delivery<T> {
   /** Returns the value to its position in the channel. Throws as {@link #ack} does. */
   public void nack() {
     claimAndSettle(new Operation.Nack(id, true)).await();
+  }
+
+  /** Gives the value back. No taker gets it for at least {@code delay}, of at most 365 days. */
+  public void nack(Duration delay) {
+    claimAndSettle(new Operation.DelayedNack(id, delay)).await();
+  }
+
+  public CompletableFuture<@Nullable Void> nackAsync(Duration delay) {
+    return claimAndSettle(new Operation.DelayedNack(id, delay)).toFuture();
   }
 
   public CompletableFuture<@Nullable Void> nackAsync() {

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * The other operations have the client's timeout, and throw {@link LockstepException}.
  */
 public final class RemoteChannel<T> implements ChannelHandle {
+  /** Keeps a value that this client cannot decode from blocking the values behind it. */
+  private static final Duration UNDECODABLE_VALUE_DELAY = Duration.ofSeconds(5);
+
   final Channels channels;
   final ChannelWriter writer;
   volatile ClauseLookahead.@Nullable Group clauseGroup;
@@ -152,7 +155,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   @Override
   public boolean putInTransaction(Object value) {
-    return startPut(value, /* isCallerWaiting= */ true).await();
+    LocalTransaction.checkClusterAccess(this);
+    PendingResult<Boolean> pending = channels.runtime.createPendingResult();
+    writer.put(
+        value, /* isCallerWaiting= */ true, new ChannelWriter.RefusalListener(pending::complete));
+    return pending.await();
   }
 
   /** Waits for a value. Returns null once the channel is closed and has none left. */
@@ -253,7 +260,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     try {
       return decode(taken);
     } catch (RuntimeException | Error e) {
-      submitUnanswered(new Operation.Nack(taken.delivered().id(), true));
+      submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), UNDECODABLE_VALUE_DELAY));
       throw e;
     }
   }
@@ -300,6 +307,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Gives back the delivery that {@link #acknowledge} would select. */
   public void reject(@Nullable Object value) {
     settle(value, id -> new Operation.Nack(id, true)).await();
+  }
+
+  /** Like {@link #reject(Object)}, with the delay of {@link Delivery#nack(Duration)}. */
+  public void reject(@Nullable Object value, Duration delay) {
+    long delayMillis = Operation.DelayedNack.convertToMillis(delay);
+    settle(value, id -> new Operation.DelayedNack(id, delayMillis)).await();
   }
 
   private PendingResult<@Nullable Void> settle(

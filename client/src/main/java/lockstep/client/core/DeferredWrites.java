@@ -112,7 +112,8 @@ final class DeferredWrites {
       writes.lastPut = null;
     }
     boolean canWait =
-        result instanceof Result.NotApplied || request.canPark || request.operation.isPut();
+        result instanceof Result.NotApplied
+            || ((request.canPark || request.operation.isPut()) && !request.acceptsRefusal());
     if (result.isRefusal() && canWait && !request.isAbandoned) {
       deferRefused(writes, request, scheduler);
       return true;

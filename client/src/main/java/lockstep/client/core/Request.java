@@ -116,6 +116,10 @@ final class Request extends Command implements Cancellable {
     return precedingPut == null || precedingPut.isAccepted ? 0 : precedingPutSequence;
   }
 
+  boolean acceptsRefusal() {
+    return handler != null && handler.acceptsRefusal();
+  }
+
   boolean isHandlerPending() {
     return handler != null;
   }

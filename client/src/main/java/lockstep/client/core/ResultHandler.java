@@ -9,6 +9,11 @@ public interface ResultHandler {
 
   void handleFailure(RequestFailure failure);
 
+  /** Returns whether a put that its shard refuses ends in that result, instead of waiting. */
+  default boolean acceptsRefusal() {
+    return false;
+  }
+
   /** Returns a handler that runs {@code action} whatever the outcome. */
   static ResultHandler onCompletion(Runnable action) {
     return new ResultHandler() {
