@@ -23,6 +23,7 @@ class ArchitectureTest {
   private static final String[] SANS_IO_PACKAGES = {
     "lockstep.client.core..",
     "lockstep.cluster..",
+    "lockstep.memory..",
     "lockstep.node..",
     "lockstep.peer..",
     "lockstep.raft..",
