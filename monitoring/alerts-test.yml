@@ -13,7 +13,8 @@ tests:
       - {series: 'lockstep_disk_spare_bytes{job="lockstep"}', values: 1000+0x60}
       - {series: 'lockstep_state_heap_bytes{job="lockstep"}', values: 70+0x60}
       - {series: 'lockstep_state_heap_limit_bytes{job="lockstep"}', values: 100+0x60}
-      - {series: 'lockstep_wal_sync_duration_seconds_bucket{job="lockstep",le="0.064"}', values: 0+100x60}
+      - {series: 'lockstep_wal_sync_duration_seconds_bucket{job="lockstep",le="0.064"}', values: 0+0x60}
+      - {series: 'lockstep_wal_sync_duration_seconds_bucket{job="lockstep",le="0.128"}', values: 0+100x60}
       - {series: 'lockstep_wal_sync_duration_seconds_bucket{job="lockstep",le="0.256"}', values: 0+100x60}
       - {series: 'lockstep_wal_sync_duration_seconds_bucket{job="lockstep",le="+Inf"}', values: 0+100x60}
       - {series: 'lockstep_leader_terms_total{job="lockstep"}', values: 20+0x60}
@@ -48,6 +49,7 @@ tests:
         eval_time: 50m
         exp_samples:
           - {labels: '{alertname="LockstepServerDown"}', value: 1}
+          - {labels: '{alertname="LockstepClusterDown"}', value: 1}
           - {labels: '{alertname="LockstepNotReady"}', value: 1}
           - {labels: '{alertname="LockstepShardWithoutLeader"}', value: 1}
           - {labels: '{alertname="LockstepUnderReplicated"}', value: 1}

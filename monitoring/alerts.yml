@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
           runbook: docs/operations.md#replace-a-node
+      - alert: LockstepClusterDown
+        expr: max by (job) (up{job="lockstep"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No server can be scraped."
+          runbook: docs/operations.md#first-checks
       - alert: LockstepNotReady
         expr: lockstep_ready == 0
         for: 5m
@@ -58,12 +65,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses over 80% of max-state-size."
           runbook: docs/operations.md#full-disk-or-heap
+      # The threshold is a bucket bound, because a quantile inside a bucket is interpolated.
       - alert: LockstepSlowDisk
-        expr: histogram_quantile(0.99, rate(lockstep_wal_sync_duration_seconds_bucket[5m])) > 0.1
+        expr: histogram_quantile(0.99, rate(lockstep_wal_sync_duration_seconds_bucket[5m])) > 0.128
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "1% of the syncs of {{ $labels.instance }} take over 100 ms."
+          summary: "1% of the syncs of {{ $labels.instance }} take over 128 ms."
           runbook: docs/operations.md#replace-a-node
       - alert: LockstepFrequentElections
         expr: sum by (job) (increase(lockstep_leader_terms_total[10m])) > 3 * sum by (job) (lockstep_replicas{role="leader"})
