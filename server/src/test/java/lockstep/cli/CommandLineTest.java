@@ -1,11 +1,14 @@
 package lockstep.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.cli.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -17,6 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.Polling;
 import lockstep.server.ConfigurationFile;
 import lockstep.server.Server;
 import lockstep.server.ServerConfiguration;
@@ -127,10 +131,21 @@ class CommandLineTest {
   @Test
   void initWaitsForAServerThatIsStarting() throws Exception {
     String address = findFreeAddress();
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
     CompletableFuture<CommandOutcome> init =
         CompletableFuture.supplyAsync(
             () -> runCommand("init", "--servers", address, "--shards", 1));
-    Thread.sleep(500);
+    try {
+      Polling.waitUntil(
+          "init to report a refused connection",
+          Duration.ofSeconds(60),
+          () ->
+              log.toString(UTF_8).contains(address + " (Connection refused") ? null : "no report");
+    } finally {
+      System.setErr(standardError);
+    }
     startServer(writeConfiguration("a", 0, address));
     assertThat(init.get().output()).isEqualTo("ready " + address + "\n");
   }

@@ -124,14 +124,7 @@ class ClientLimitsTest {
       for (int count = 0; count < 5; count++) {
         flooder.send(reads);
       }
-      Thread.sleep(2000);
-      for (long expected = 1; expected <= 100; expected++) {
-        assertThat(counter.update(value -> value + 1)).isEqualTo(expected);
-      }
-      assertThat(flooder.getConnection().getQueuedBytes())
-          .as("bytes that the server has not read")
-          .isPositive();
-
+      // A refusal shows that the flood has reached the server's limit before the others are served.
       flooder.getConnection().setReadingPaused(false);
       ServerMessage reply = flooder.receive();
       while (reply instanceof ServerMessage.ReadReply) {
@@ -139,6 +132,19 @@ class ClientLimitsTest {
       }
       assertThat(((ServerMessage.ReadRefused) reply).reason())
           .contains("reads of this client already wait");
+      flooder.getConnection().setReadingPaused(true);
+      for (int count = 0; count < 5; count++) {
+        flooder.send(reads);
+      }
+      for (long expected = 1; expected <= 100; expected++) {
+        assertThat(counter.update(value -> value + 1)).isEqualTo(expected);
+      }
+      assertThat(flooder.getConnection().getQueuedBytes())
+          .as("bytes that the server has not read")
+          .isPositive();
+      flooder.getConnection().setReadingPaused(false);
+      assertThat(flooder.receive())
+          .isInstanceOfAny(ServerMessage.ReadReply.class, ServerMessage.ReadRefused.class);
     }
   }
 

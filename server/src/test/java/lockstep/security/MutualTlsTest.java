@@ -26,6 +26,8 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.logging.Logger;
 import lockstep.admin.client.Polling;
 import lockstep.protocol.Authorization;
 import lockstep.protocol.Handshake;
@@ -168,8 +170,26 @@ class MutualTlsTest {
     Endpoint established = connect(oldClient, address);
     established.reply.get();
 
-    Files.writeString(nodeFile, "half a file");
-    Thread.sleep(2500);
+    Logger logger = Logger.getLogger(TlsCredentials.class.getName());
+    AtomicBoolean hasReloadFailed = new AtomicBoolean();
+    logger.setFilter(
+        record -> {
+          hasReloadFailed.compareAndSet(
+              false, record.getMessage().startsWith("Keeping the previous"));
+          return true;
+        });
+    try {
+      Files.writeString(nodeFile, "half a file");
+      Polling.waitUntil(
+          "the failed reload",
+          TIMEOUT,
+          () -> {
+            String principal = findServerPrincipal(oldClient);
+            return hasReloadFailed.get() ? null : principal;
+          });
+    } finally {
+      logger.setFilter(null);
+    }
     assertThat(findServerPrincipal(oldClient)).isEqualTo("CN=a,OU=node");
 
     replaceNodeFile(next.issueCredential(NODE, "b", ONE_DAY, List.of(authority)));
