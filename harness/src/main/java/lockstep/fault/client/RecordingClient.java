@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -43,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordingClient {
   private static final int CHANNEL_SIZE = 1_000_000;
+  private static final long MAX_RESOLUTION_NANOS = TimeUnit.MINUTES.toNanos(3);
   private static final IFn GET_HANDLE = loadFunction("get-handle");
   private static final IFn CREATE_OBJECT = loadFunction("create-object!");
   private static final IFn READ_VERSION = loadFunction("read-version!");
@@ -159,14 +162,58 @@ final class RecordingClient {
         () -> TRANSACT_AND_PUT.invoke(convertSteps(steps), transaction.id(), handle));
   }
 
+  /** After a timeout, resolves the outcome and repeats a transaction that was not applied. */
   CompletableFuture<?> transactAndAck(List<Step> steps, Delivery<Object> delivery) {
     Pending transaction = createTransaction(steps);
-    return send(
-        transaction,
-        List.of(new Effect.Ack(getTaskId(delivery), delivery.getId().attempt())),
+    AtomicBoolean mustRepeat = new AtomicBoolean();
+    Supplier<?> request =
         () ->
             TRANSACT_AND_ACK.invoke(
-                convertSteps(steps), transaction.id(), delivery.getChannel(), delivery.getValue()));
+                convertSteps(steps), transaction.id(), delivery.getChannel(), delivery.getValue());
+    inFlightCount.incrementAndGet();
+    return send(
+            transaction,
+            List.of(new Effect.Ack(getTaskId(delivery), delivery.getId().attempt())),
+            request,
+            failure -> mustRepeat.set(resolveFailure(transaction, failure)))
+        .thenCompose(
+            unused ->
+                mustRepeat.get()
+                    ? transactAndAck(steps, delivery).thenApply(repeated -> true)
+                    : CompletableFuture.completedFuture(true))
+        .whenComplete((unused, failure) -> inFlightCount.decrementAndGet());
+  }
+
+  /**
+   * Records the outcome, waiting for it if necessary. Returns whether a timeout left it unapplied.
+   */
+  private boolean resolveFailure(Pending operation, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    long startNanos = System.nanoTime();
+    while (cause instanceof OutcomeUnknownException unknown) {
+      try {
+        return !recordOutcome(operation, unknown);
+      } catch (LockstepException next) {
+        if (next instanceof OutcomeUnknownException
+            && System.nanoTime() - startNanos > MAX_RESOLUTION_NANOS) {
+          throw new IllegalStateException(operation + " has no outcome", next);
+        }
+        cause = next;
+      }
+    }
+    recordFailure(operation, Objects.requireNonNull(cause));
+    return cause instanceof LockstepException known && known.getType() == ErrorType.UNAVAILABLE;
+  }
+
+  /** Resolves and records the outcome, and returns whether the operation was applied. */
+  private boolean recordOutcome(Pending operation, OutcomeUnknownException unknown) {
+    OutcomeUnknownException.Outcome outcome = unknown.resolveOutcome();
+    if (outcome.isApplied()) {
+      recordResult(operation, Objects.requireNonNull(outcome.result()));
+    } else {
+      recordEvent(new NotApplied(operation.id(), System.nanoTime()));
+    }
+    return outcome.isApplied();
   }
 
   static long getTaskId(Delivery<Object> delivery) {
@@ -198,6 +245,15 @@ final class RecordingClient {
   /** Returns a future that completes once the reply or the error has been recorded. */
   private CompletableFuture<?> send(
       Pending operation, List<Effect> channelEffects, Supplier<?> request) {
+    return send(operation, channelEffects, request, null);
+  }
+
+  /** {@code failureResolver} replaces {@link #recordFailure}, and may block. */
+  private CompletableFuture<?> send(
+      Pending operation,
+      List<Effect> channelEffects,
+      Supplier<?> request,
+      @Nullable Consumer<Throwable> failureResolver) {
     List<Effect> effects = new ArrayList<>(channelEffects);
     for (Step step : operation.steps()) {
       if (step.isWrite()) {
@@ -213,16 +269,21 @@ final class RecordingClient {
       reply = CompletableFuture.failedFuture(refusal);
     }
     return reply
-        .<@Nullable Void>handle(
+        .<CompletableFuture<?>>handle(
             (result, failure) -> {
               if (failure == null) {
                 recordResult(operation, result);
+              } else if (failureResolver != null) {
+                return CompletableFuture.runAsync(
+                    () -> failureResolver.accept(failure),
+                    task -> new Thread(task, "resolve").start());
               } else {
                 recordFailure(operation, failure);
               }
-              inFlightCount.decrementAndGet();
-              return null;
+              return CompletableFuture.completedFuture(true);
             })
+        .thenCompose(recorded -> recorded)
+        .thenRun(inFlightCount::decrementAndGet)
         .exceptionally(ClientMain::haltProcess);
   }
 
@@ -281,12 +342,7 @@ final class RecordingClient {
     awaitOperations();
     for (Unresolved entry : unresolved) {
       try {
-        OutcomeUnknownException.Outcome outcome = entry.exception().resolveOutcome();
-        if (outcome.isApplied()) {
-          recordResult(entry.operation(), Objects.requireNonNull(outcome.result()));
-        } else {
-          recordEvent(new NotApplied(entry.operation().id(), System.nanoTime()));
-        }
+        recordOutcome(entry.operation(), entry.exception());
       } catch (OutcomeUnknownException stillUnknown) {
         throw new IllegalStateException(entry.operation() + " has no outcome", stillUnknown);
       } catch (LockstepException failure) {

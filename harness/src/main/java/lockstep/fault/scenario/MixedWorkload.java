@@ -19,9 +19,6 @@ final class MixedWorkload {
   private static final int WATCHED_KEY_COUNT = 10;
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
 
-  /** A worker does not repeat an acknowledgement, so after a timeout it would keep its task. */
-  private static final Duration WORKER_TIMEOUT = Duration.ofDays(1);
-
   private static final List<OperationKind> KINDS = List.of(OperationKind.values());
 
   private final Keys atoms;
@@ -44,14 +41,13 @@ final class MixedWorkload {
             List.of(OperationKind.READ, OperationKind.TRANSACTION),
             List.of(refs, refs)));
     process.startClient(
-        new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, atoms), WORKER_TIMEOUT);
+        new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, atoms), SHORT_TIMEOUT);
   }
 
   /** Starts a load and a worker in {@code process}, and returns it. */
   ClientProcess startClients(ClientProcess process) throws IOException {
     process.startClient(new Activity.Load(2 * clientRate, KINDS, List.of(atoms, refs, refs)));
-    process.startClient(
-        new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, refs), WORKER_TIMEOUT);
+    process.startClient(new Activity.Work(CHANNEL, WORKER_CONCURRENCY, false, refs));
     return process;
   }
 
