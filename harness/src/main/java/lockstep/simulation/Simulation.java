@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs production servers and clients under faults, on one thread, as a function of one seed. */
 public final class Simulation {
-  /** Virtual time that each step after the end of the faults may take. */
+  /** Virtual time that each step after the end of the faults may take, with default timeouts. */
   private static final long PROGRESS_TIMEOUT = 30 * SECOND;
 
   /**
@@ -40,8 +40,9 @@ public final class Simulation {
     scheduler.trace(profile);
     network =
         new SimulatedNetwork(scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
-    cluster = new SimulatedCluster(scheduler, network, profile, PROGRESS_TIMEOUT);
-    workload = new Workload(scheduler, network, cluster.getAddresses(), PROGRESS_TIMEOUT);
+    long progressTimeout = profile.scaleDuration(PROGRESS_TIMEOUT);
+    cluster = new SimulatedCluster(scheduler, network, profile, progressTimeout);
+    workload = new Workload(scheduler, network, cluster.getAddresses(), progressTimeout);
   }
 
   /**

@@ -2,12 +2,22 @@ package lockstep.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import lockstep.harness.HarnessMain;
 import lockstep.local.JavaExecutable;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class PlantedBugsTest {
   private static final int MAX_SEED_COUNT = 20_000;
+  private static final int THREADS_PER_SIMULATOR = 4;
 
   @ParameterizedTest
   @MethodSource("lockstep.simulation.PlantedBugs#listBugs")
@@ -23,21 +34,44 @@ class PlantedBugsTest {
     bug.compileInto(classDirectory);
   }
 
-  /**
-   * Runs the simulator with one bug at a time in front of the class path. Takes several minutes.
-   */
+  /** Runs the simulator with one bug at a time in front of the class path, on all cores. */
   @EnabledIfSystemProperty(named = "plantedBugs", matches = "true")
-  @ParameterizedTest
-  @MethodSource("lockstep.simulation.PlantedBugs#listBugs")
-  void simulatorCatches(PlantedBug bug, @TempDir Path classDirectory)
+  @TestFactory
+  Stream<DynamicTest> simulatorFindsEachBug(@TempDir Path directory) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int threadCount = Math.min(coreCount, THREADS_PER_SIMULATOR);
+    ExecutorService executor = Executors.newFixedThreadPool(coreCount / threadCount);
+    List<DynamicTest> tests = new ArrayList<>();
+    for (PlantedBug bug : PlantedBugs.listBugs()) {
+      Future<String> output =
+          executor.submit(
+              () -> runSimulator(bug, Files.createTempDirectory(directory, "bug"), threadCount));
+      tests.add(
+          dynamicTest(
+              bug.description(),
+              () -> {
+                assertThat(output.get())
+                    .as(bug.description())
+                    .startsWith("seed ")
+                    .contains(" failed: ");
+                System.out.println(bug + ": " + output.get().lines().findFirst().orElseThrow());
+              }));
+    }
+    executor.shutdown();
+    return tests.stream();
+  }
+
+  private static String runSimulator(PlantedBug bug, Path classDirectory, int threadCount)
       throws IOException, InterruptedException {
     bug.compileInto(classDirectory);
-
     Process simulator =
         new ProcessBuilder(
                 JavaExecutable.PATH,
                 "-XX:+UseParallelGC",
-                "-Xmx2g",
+                "-XX:ActiveProcessorCount=" + threadCount,
+                // Most bugs are found before the optimizing compiler would repay its cost.
+                "-XX:TieredStopAtLevel=1",
+                "-Xmx1g",
                 "-cp",
                 classDirectory + File.pathSeparator + System.getProperty("java.class.path"),
                 HarnessMain.class.getName(),
@@ -48,8 +82,6 @@ class PlantedBugsTest {
             .start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);
     simulator.waitFor();
-
-    assertThat(output).startsWith("seed ").contains(" failed: ");
-    System.out.println(bug + ": " + output.lines().findFirst().orElseThrow());
+    return output;
   }
 }

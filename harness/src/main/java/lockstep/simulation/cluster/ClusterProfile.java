@@ -39,6 +39,15 @@ public record ClusterProfile(
         random.nextBoolean()
             ? defaults.takerTimeout()
             : Duration.ofMillis(random.nextInt(1200, 2000));
+    boolean variesAllTimeouts = random.nextInt(3) == 0;
+    Duration failureTimeout =
+        variesAllTimeouts
+            ? Duration.ofMillis(scheduler.drawLogUniform(100, 6000))
+            : defaults.failureTimeout();
+    Duration reconnectTimeout =
+        variesAllTimeouts && random.nextBoolean()
+            ? Duration.ofMillis(scheduler.drawLogUniform(50, takerTimeout.toMillis()))
+            : defaults.reconnectTimeout();
     return new ClusterProfile(
         replicaCount + Math.max(0, random.nextInt(-2, replicaCount == 3 ? 3 : 2)),
         replicaCount,
@@ -53,12 +62,20 @@ public record ClusterProfile(
         new ShardOptions(
             takerTimeout.plusMillis(scheduler.drawLogUniform(100, 6000)),
             takerTimeout,
-            defaults.reconnectTimeout(),
-            defaults.failureTimeout()),
+            reconnectTimeout,
+            failureTimeout),
         scheduler.drawLogUniform(50 * MICROSECOND, 4 * MILLISECOND),
         scheduler.drawLogUniform(4 << 10, 256 << 10),
         scheduler.drawLogUniform(50 * MICROSECOND, 8 * MILLISECOND),
         scheduler.drawLogUniform(5 * MICROSECOND, 500 * MICROSECOND));
+  }
+
+  /** Stretches {@code nanos}, which suits the default failure timeout, if this one is longer. */
+  public long scaleDuration(long nanos) {
+    double ratio =
+        (double) shardOptions.failureTimeout().toNanos()
+            / ShardOptions.DEFAULTS.failureTimeout().toNanos();
+    return (long) (nanos * Math.max(1, ratio));
   }
 
   /** Returns whether takers have the production timeout, which no server fault may use up. */

@@ -69,7 +69,7 @@ public final class SimulatedCluster {
               nodeId,
               "zone" + nodeId,
               addresses.get(nodeId),
-              NodeOptions.DEFAULT_FAILURE_TIMEOUT,
+              profile.shardOptions().failureTimeout(),
               profile.replacementDelay(),
               profile.walSegmentBytes(),
               profile.minWalBytes(),

@@ -32,12 +32,14 @@ final class DiskFaults {
   private final Scheduler scheduler;
   private final Set<SimulatedServer> damagedServers = new LinkedHashSet<>();
   private final Map<SimulatedServer, List<SimulatedDisk.Image>> images = new HashMap<>();
+  private final long witnessDuration;
   private long lastDamageTime;
 
   DiskFaults(FaultContext context, NetworkFaults networkFaults) {
     this.context = context;
     this.networkFaults = networkFaults;
     this.scheduler = context.scheduler;
+    witnessDuration = context.cluster.getProfile().scaleDuration(WITNESS_DURATION);
     context.cluster.getServers().forEach(this::captureImage);
   }
 
@@ -109,7 +111,7 @@ final class DiskFaults {
     boolean isWitnessed =
         isRollback && image.getLogSyncCount() < target.getDisk().getLogSyncCount();
     long incarnation = target.getIncarnation();
-    scheduler.runFor(WITNESS_DURATION);
+    scheduler.runFor(witnessDuration);
     context.workload.startBursts();
     scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 20 * MILLISECOND));
     long duration = scheduler.drawLogUniform(MILLISECOND, SECOND);
@@ -120,7 +122,7 @@ final class DiskFaults {
             isRollback
                 ? server -> restoreImage(server, image, true)
                 : server -> "flipped bit in " + server.getDisk().flipRandomBit(true));
-    scheduler.runFor(duration + WITNESS_DURATION);
+    scheduler.runFor(duration + witnessDuration);
     if (isDamaged && isWitnessed) {
       context.cluster.waitForStatus(
           target + " has discarded its rolled-back files",
@@ -145,12 +147,13 @@ final class DiskFaults {
     }
     SimulatedDisk.Image image =
         scheduler.drawBoolean(0.5) ? selectImage(target) : target.getDisk().captureImage();
-    long lagDuration = WITNESS_DURATION + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
+    long lagDuration = witnessDuration + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
     laggingServers.forEach(server -> excludeServer(server, lagDuration + MILLISECOND));
     context.scheduleBursts(lagDuration);
     scheduler.runFor(lagDuration);
 
-    long absenceDuration = scheduler.drawLogUniform(SECOND, 8 * SECOND);
+    long absenceDuration =
+        context.cluster.getProfile().scaleDuration(scheduler.drawLogUniform(SECOND, 8 * SECOND));
     for (SimulatedServer holder : holders) {
       context.recordServerFault(absenceDuration, "outage of a witness", holder);
       holder.startOutage(scheduler.drawBoolean(0.5));
@@ -223,6 +226,6 @@ final class DiskFaults {
 
   private boolean haveDamagedServersRestarted() {
     return damagedServers.stream()
-        .allMatch(server -> server.getStartTime() < scheduler.getTime() - WITNESS_DURATION);
+        .allMatch(server -> server.getStartTime() < scheduler.getTime() - witnessDuration);
   }
 }

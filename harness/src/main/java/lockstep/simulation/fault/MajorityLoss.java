@@ -13,6 +13,7 @@ import lockstep.simulation.cluster.SimulatedServer;
 /** Stops enough servers for some shards to lose their majority, and checks the other shards. */
 final class MajorityLoss {
   private static final long MAX_DURATION = 12 * SECOND;
+  private static final long PROBE_TIMEOUT = 8 * SECOND;
 
   private MajorityLoss() {}
 
@@ -22,14 +23,15 @@ final class MajorityLoss {
     ClusterStatus status =
         context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
     ClusterProfile profile = context.cluster.getProfile();
+    long maxDuration = profile.scaleDuration(MAX_DURATION);
     int majority = profile.replicaCount() / 2 + 1;
     Set<Integer> stoppedNodeIds = new HashSet<>();
     while (stoppedNodeIds.size() < majority) {
       SimulatedServer server = context.selectServer();
       if (stoppedNodeIds.add(server.getOptions().nodeId())) {
-        context.recordServerFault(MAX_DURATION, "outage until the probe ends", server);
+        context.recordServerFault(maxDuration, "outage until the probe ends", server);
         server.startOutage(context.scheduler.drawBoolean(0.5));
-        context.scheduleUndo(MAX_DURATION, server::endOutage);
+        context.scheduleUndo(maxDuration, server::endOutage);
       }
     }
     Set<Integer> liveShards =
@@ -37,7 +39,8 @@ final class MajorityLoss {
             .filter(shard -> !status.getNodeIds(shard).containsAll(stoppedNodeIds))
             .boxed()
             .collect(Collectors.toSet());
-    context.workload.checkAvailability(profile.shardCount(), liveShards);
+    context.workload.checkAvailability(
+        profile.shardCount(), liveShards, profile.scaleDuration(PROBE_TIMEOUT));
     context.endAllFaults();
   }
 }

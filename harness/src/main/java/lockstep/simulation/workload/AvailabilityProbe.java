@@ -16,7 +16,6 @@ import lockstep.simulation.environment.Scheduler;
  * the others keep working, also on keys that a pending transaction shares with a dead shard.
  */
 final class AvailabilityProbe {
-  private static final long TIMEOUT = 8 * SECOND;
 
   /** Above the ids of the workload's keys. */
   private static final long FIRST_KEY_ID = 1_000_000;
@@ -35,7 +34,7 @@ final class AvailabilityProbe {
   }
 
   /** Runs the simulation until the operations on {@code liveShards} have completed. */
-  void checkShards(Set<Integer> liveShards) {
+  void checkShards(Set<Integer> liveShards, long timeout) {
     List<Key> liveKeys = new ArrayList<>();
     List<Key> deadKeys = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
@@ -56,7 +55,7 @@ final class AvailabilityProbe {
 
     Set<Long> pendingIds = client.context.pendingOperations.keySet();
     if (!scheduler.runUntil(
-        () -> liveOperationIds.stream().noneMatch(pendingIds::contains), TIMEOUT)) {
+        () -> liveOperationIds.stream().noneMatch(pendingIds::contains), timeout)) {
       liveOperationIds.retainAll(pendingIds);
       throw new ViolationException(
           "availability", "operations " + liveOperationIds + " wait on live shards " + liveShards);

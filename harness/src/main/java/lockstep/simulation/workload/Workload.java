@@ -117,8 +117,8 @@ public final class Workload {
    * Runs the simulation until a new client has used {@code liveShards}; see {@link
    * AvailabilityProbe}.
    */
-  public void checkAvailability(int shardCount, Set<Integer> liveShards) {
-    new AvailabilityProbe(createClient(), shardCount).checkShards(liveShards);
+  public void checkAvailability(int shardCount, Set<Integer> liveShards, long timeout) {
+    new AvailabilityProbe(createClient(), shardCount).checkShards(liveShards, timeout);
   }
 
   /** Stops new actions, starts a client that empties the channels, and waits for the rest. */
