@@ -268,22 +268,27 @@ final class RecordingClient {
     } catch (LockstepException refusal) {
       reply = CompletableFuture.failedFuture(refusal);
     }
+    CompletableFuture<?> sentReply = reply;
     return reply
-        .<CompletableFuture<?>>handle(
+        .<@Nullable Void>handleAsync(
             (result, failure) -> {
               if (failure == null) {
                 recordResult(operation, result);
               } else if (failureResolver != null) {
-                return CompletableFuture.runAsync(
-                    () -> failureResolver.accept(failure),
-                    task -> new Thread(task, "resolve").start());
+                failureResolver.accept(failure);
               } else {
                 recordFailure(operation, failure);
               }
-              return CompletableFuture.completedFuture(true);
+              inFlightCount.decrementAndGet();
+              return null;
+            },
+            task -> {
+              if (failureResolver != null && sentReply.isCompletedExceptionally()) {
+                new Thread(task, "resolve").start();
+              } else {
+                task.run();
+              }
             })
-        .thenCompose(recorded -> recorded)
-        .thenRun(inFlightCount::decrementAndGet)
         .exceptionally(ClientMain::haltProcess);
   }
 
