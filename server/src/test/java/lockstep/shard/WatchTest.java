@@ -160,15 +160,79 @@ class WatchTest {
   }
 
   @Test
-  void watchBeyondBufferGetsOneEvent() {
+  void disconnectedWatchGetsEveryEventBeyondTheResumeBuffer() {
     startWatch();
     watcher.connection.close();
-    writeValues(
+    String[] values =
         IntStream.rangeClosed(0, WatchTable.MAX_BUFFERED_EVENTS)
             .mapToObj(index -> "v" + index)
-            .toArray(String[]::new));
+            .toArray(String[]::new);
+    writeValues(values);
     watcher.reconnect();
-    assertThat(getEvents()).containsExactly("v" + WatchTable.MAX_BUFFERED_EVENTS);
+    assertThat(getEvents().equals(List.of(values))).as("all events, in order").isTrue();
+  }
+
+  @Test
+  void watchGetsEveryEventThatANewLeaderCommitsBeforeItsAttach() {
+    startWatch();
+    writeValues("lost at the failover");
+    fixture.checkReplicas();
+    fixture.failOver(0);
+    writer.reconnect();
+    String[] values = writeLargeValues(200);
+    fixture.advanceTime(Duration.ofMillis(50));
+    watcher.reconnect();
+    List<String> events = getEvents();
+    assertThat(events.get(0)).isEqualTo("lost at the failover");
+    assertThat(events.subList(1, events.size()).equals(List.of(values))).as("all events").isTrue();
+    assertThat(getBacklogBytes()).isZero();
+  }
+
+  @Test
+  void backlogSurvivesALostConnection() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    writeLargeValues(100);
+    watcher.connection.close();
+    fixture.advanceTime(Duration.ofMillis(50));
+    writeLargeValues(100);
+    watcher.reconnect();
+    assertThat(getEvents().size()).isEqualTo(200);
+  }
+
+  @Test
+  void disconnectedWatchBeyondItsBacklogGetsOneEvent() {
+    startWatch();
+    watcher.connection.close();
+    String[] values = writeLargeValues(400);
+    assertThat(getBacklogBytes()).isLessThan(1024);
+    watcher.reconnect();
+    assertThat(getEvents().equals(List.of(values[399]))).as("only the last value").isTrue();
+  }
+
+  @Test
+  void backlogEndsWithItsSession() {
+    startWatch();
+    watcher.connection.close();
+    writeLargeValues(100);
+    assertThat(getBacklogBytes()).isPositive();
+    fixture.advanceTime(Duration.ofMinutes(4));
+    assertThat(getBacklogBytes()).isZero();
+  }
+
+  /** A client removes a watch once a read has returned, and expects no further event for it. */
+  @Test
+  void readOfAWatchedObjectFollowsItsQueuedEvents() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    writeValues("1", "2");
+    fixture.settle();
+    watcher.connection.isCongested = false;
+    long readId = watcher.read(key);
+    fixture.settle();
+    assertThat(watcher.readValues).doesNotContainKey(readId);
+    assertThat(endCongestion()).containsExactly("1", "2");
+    assertThat(watcher.readValues).containsEntry(readId, "2");
   }
 
   @Test

@@ -56,9 +56,9 @@ public final class Leader implements ShardLeader {
     delayTimer = new DelayTimer(log);
     bundles = new BundleManager(log, evaluator);
     releaseWaiters = new ReleaseWaiters(log);
-    reads = new ReadResponder(log, releaseWaiters);
     keySampler = new KeySampler(context::nanoTime);
     watches = new WatchStreams(log, gateway);
+    reads = new ReadResponder(log, releaseWaiters, watches);
     transport = new LinkTransport(log);
     probeResponder = new ProbeResponder(log, this::sendProbeReply);
     participant = new ParticipantLeader(log, transport, scheduler, loads);
@@ -72,7 +72,7 @@ public final class Leader implements ShardLeader {
 
     linkRestarts = new LinkRestarts(log, transport, coordinator);
     state.sessions.setListener(gateway::sendResult);
-    state.watches.setListener(watches::sendWrite);
+    state.watches.setListener(watches);
     state.links.setListener(transport::sendNewCommand);
     state.channels.setListener(new ChannelEvents(gateway, probeResponder, state.shard));
     state.claims.setListener(new ClaimEvents());

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.StoredObject;
@@ -11,7 +12,8 @@ import lockstep.shard.ClientEndpoint;
 
 /**
  * Answers reads. A read waits while its key is released to another shard, and while its client has
- * not read the earlier replies, because each reply holds a copy of the value.
+ * not read the earlier replies, because each reply holds a copy of the value. A reply follows the
+ * client's watch events for earlier writes of its key.
  */
 public final class ReadResponder {
   static final int MAX_WAITING_READS = 262_144;
@@ -20,12 +22,14 @@ public final class ReadResponder {
 
   private final LeaderLog log;
   private final ReleaseWaiters releaseWaiters;
+  private final WatchStreams watches;
   private final Map<ClientEndpoint, ArrayDeque<ClientMessage.Read>> delayedReads =
       new LinkedHashMap<>();
   private final Map<ClientEndpoint, Integer> waitingCounts = new HashMap<>();
   private int waitingCount;
 
-  ReadResponder(LeaderLog log, ReleaseWaiters releaseWaiters) {
+  ReadResponder(LeaderLog log, ReleaseWaiters releaseWaiters, WatchStreams watches) {
+    this.watches = watches;
     this.log = log;
     this.releaseWaiters = releaseWaiters;
   }
@@ -71,18 +75,31 @@ public final class ReadResponder {
 
   private void startRead(ClientEndpoint client, ClientMessage.Read read) {
     if (!releaseWaiters.isReleased(read.name())) {
-      answerRead(client, read);
+      answerAfterEvents(client, read);
     } else if (tryStartWaiting(client, read, ParticipantLeader.isStuck(log, read.name()))) {
       releaseWaiters.addWaiter(
-          read.name(),
-          () -> {
-            endWaiting(client, read);
-            if (client.isCongested()) {
-              delayRead(client, read);
-            } else {
-              answerRead(client, read);
-            }
-          });
+          read.name(), () -> continueRead(client, read, this::answerAfterEvents));
+    }
+  }
+
+  private void answerAfterEvents(ClientEndpoint client, ClientMessage.Read read) {
+    if (!watches.hasQueuedEvents(client, read.name())) {
+      answerRead(client, read);
+    } else if (tryStartWaiting(client, read, /* isKeyStuck= */ false)) {
+      watches.runAfterQueuedEvents(
+          client, read.name(), () -> continueRead(client, read, this::answerRead));
+    }
+  }
+
+  private void continueRead(
+      ClientEndpoint client,
+      ClientMessage.Read read,
+      BiConsumer<ClientEndpoint, ClientMessage.Read> nextStep) {
+    endWaiting(client, read);
+    if (client.isCongested()) {
+      delayRead(client, read);
+    } else {
+      nextStep.accept(client, read);
     }
   }
 

@@ -62,6 +62,10 @@ final class SessionGateway {
     return sessions.get(sessionId);
   }
 
+  @Nullable LeaderSession findSession(ClientEndpoint client) {
+    return sessionsByClient.get(client);
+  }
+
   /**
    * Returns the session attached to {@code client}, or null after telling it that there is none.
    */

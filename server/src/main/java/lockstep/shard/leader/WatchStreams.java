@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,14 +13,16 @@ import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
+import lockstep.shard.ClientEndpoint;
 import lockstep.shard.leader.WatchBacklog.SharedEvent;
 import lockstep.shard.object.WatchTable;
 
 /**
  * Sends watch events. Those of a session that reads too slowly wait in its {@link WatchBacklog}, so
- * that it delays no writer.
+ * that it delays no writer. The backlog of a disconnected session keeps the events that the resume
+ * buffer drops.
  */
-final class WatchStreams {
+final class WatchStreams implements WatchTable.Listener {
   /** One shard's backlogs may take this many times the memory that the pool has left. */
   private static final int SHARE_FACTOR = 8;
 
@@ -27,6 +30,11 @@ final class WatchStreams {
   private final SessionGateway gateway;
   private final MemoryAccount account;
   private final Map<LeaderSession, WatchBacklog> backlogs = new LinkedHashMap<>();
+  private final List<EventWaiter> waiters = new ArrayList<>();
+
+  /** An action that waits until {@code session} has been sent {@code version} of {@code name}. */
+  private record EventWaiter(
+      LeaderSession session, ObjectName name, long version, Runnable action) {}
 
   WatchStreams(LeaderLog log, SessionGateway gateway) {
     this.log = log;
@@ -56,7 +64,8 @@ final class WatchStreams {
     }
   }
 
-  void sendWrite(WatchTable.Event event, LongSet sessionIds) {
+  @Override
+  public void onWrite(WatchTable.Event event, LongSet sessionIds) {
     SharedEvent shared = new SharedEvent(event);
     for (LongIterator iterator = sessionIds.iterator(); iterator.hasNext(); ) {
       LeaderSession session = gateway.findSession(iterator.nextLong());
@@ -78,9 +87,53 @@ final class WatchStreams {
     limitBacklogs();
   }
 
+  @Override
+  public void onEviction(WatchTable.Event event, LongSet sessionIds) {
+    SharedEvent shared = new SharedEvent(event);
+    for (LongIterator iterator = sessionIds.iterator(); iterator.hasNext(); ) {
+      LeaderSession session = gateway.findSession(iterator.nextLong());
+      if (session != null && !isConnected(session)) {
+        getBacklog(session).addEvent(shared);
+      }
+    }
+  }
+
+  /** Returns whether events of {@code name} wait in the backlog of {@code client}. */
+  boolean hasQueuedEvents(ClientEndpoint client, ObjectName name) {
+    LeaderSession session = backlogs.isEmpty() ? null : gateway.findSession(client);
+    return session != null && isUnsent(session, name, getLatestVersion(session, name));
+  }
+
+  /** Runs {@code action} in the tick that follows the events of {@link #hasQueuedEvents}. */
+  void runAfterQueuedEvents(ClientEndpoint client, ObjectName name, Runnable action) {
+    LeaderSession session = requireNonNull(gateway.findSession(client));
+    waiters.add(new EventWaiter(session, name, getLatestVersion(session, name), action));
+  }
+
+  /** The last event of a deleted object follows every version. */
+  private long getLatestVersion(LeaderSession session, ObjectName name) {
+    long version = log.state.watches.getVersion(session.getId(), name);
+    return version == 0 ? Long.MAX_VALUE : version;
+  }
+
+  private boolean isUnsent(LeaderSession session, ObjectName name, long version) {
+    return isConnected(session)
+        && backlogs.containsKey(session)
+        && session.watchVersions.getOrDefault(name, version) < version;
+  }
+
   void handleTick() {
     backlogs.entrySet().removeIf(entry -> sendBacklog(entry.getKey(), entry.getValue()));
     limitBacklogs();
+    List<EventWaiter> previousWaiters = List.copyOf(waiters);
+    waiters.clear();
+    for (EventWaiter waiter : previousWaiters) {
+      if (isUnsent(waiter.session, waiter.name, waiter.version)) {
+        waiters.add(waiter);
+      } else {
+        waiter.action.run();
+      }
+    }
     log.scheduleHistoryTrim();
   }
 
@@ -93,7 +146,9 @@ final class WatchStreams {
   }
 
   private static boolean canSend(LeaderSession session) {
-    return session.isAttached && session.client != null && !session.client.isCongested();
+    return session.isAttached
+        && isConnected(session)
+        && !requireNonNull(session.client).isCongested();
   }
 
   /** Collapses the longest backlogs until the shard is within its share of the memory. */
@@ -129,7 +184,7 @@ final class WatchStreams {
 
   /** Sends what the client has room for, and returns whether {@code backlog} is then empty. */
   private boolean sendBacklog(LeaderSession session, WatchBacklog backlog) {
-    if (!isConnected(session)) {
+    if (gateway.findSession(session.getId()) == null) {
       backlog.clear();
     }
     while (!backlog.isEmpty() && canSend(session)) {

@@ -63,6 +63,9 @@ public final class WatchTable {
     Listener NONE = (event, sessionIds) -> {};
 
     void onWrite(Event event, LongSet sessionIds);
+
+    /** The buffer has dropped {@code event}, whose object {@code sessionIds} still watch. */
+    default void onEviction(Event event, LongSet sessionIds) {}
   }
 
   private static final class WatchedObject {
@@ -105,7 +108,16 @@ public final class WatchTable {
   /** Drops the oldest buffered events until the others take at most {@code maxBytes}. */
   public void trimHistory(long maxBytes) {
     while (!events.isEmpty() && estimateHistoryBytes() > maxBytes) {
-      bufferedBytes -= events.removeFirst().countBytes();
+      evictOldestEvent();
+    }
+  }
+
+  private void evictOldestEvent() {
+    Event event = events.removeFirst();
+    bufferedBytes -= event.countBytes();
+    WatchedObject watched = watchedObjects.get(event.name());
+    if (watched != null) {
+      listener.onEviction(event, watched.sessionIds);
     }
   }
 
@@ -182,7 +194,7 @@ public final class WatchTable {
     events.addLast(event);
     bufferedBytes += event.countBytes();
     while (events.size() > MAX_BUFFERED_EVENTS || bufferedBytes > MAX_BUFFERED_BYTES) {
-      bufferedBytes -= events.removeFirst().countBytes();
+      evictOldestEvent();
     }
   }
 
