@@ -16,16 +16,21 @@
 (defn- wrap-callback
   "Returns a PortCallback that runs callback where core.async would: a go block resumes on the
   dispatch pool, and a callback marked :on-caller? runs on the completing thread. An error goes to
-  the function under ::on-error in its metadata, or else to the uncaught exception handler."
-  ^PortCallback [callback]
+  on-error, or to the uncaught exception handler if that is nil."
+  ^PortCallback [callback on-error]
   (let [metadata (meta callback)]
     (reify PortCallback
       (handleResult [_ result]
         (dispatch/run (with-meta #(callback result) metadata)))
       (handleError [_ error]
-        (if-let [on-error (::on-error metadata)]
+        (if on-error
           (dispatch/run (with-meta #(on-error error) metadata))
           (UncaughtErrors/reportError error))))))
+
+(defn- wrap-single-callback
+  "Wraps the callback of a take or a put, with the function under ::on-error in its metadata."
+  ^PortCallback [callback]
+  (wrap-callback callback (::on-error (meta callback))))
 
 (defn- box-result [^ChannelPort$Completed completed]
   (when completed
@@ -53,10 +58,15 @@
   "The handler of the last Lockstep clause that this thread's current alts! has left waiting."
   (ThreadLocal.))
 
+(def ^:private ^ThreadLocal alts-error-handler
+  "The ::on-error of this thread's current alts!. The do-alts of core.async 1.6 drops metadata."
+  (ThreadLocal.))
+
 (defn- start-clause
   "Calls start with the PortHandler for the clause handler of an alts! on channel."
   [channel handler start]
-  (let [selected? (volatile! false)]
+  (let [selected? (volatile! false)
+        on-error (.get alts-error-handler)]
     (.set parked-clause nil)
     (or (try
           (LocalTransaction/checkClusterAccess channel)
@@ -66,7 +76,7 @@
                                (isActive [_] (boolean (impl/active? handler)))
                                (commit [_]
                                  (vreset! selected? true)
-                                 (wrap-callback (impl/commit handler))))))
+                                 (wrap-callback (impl/commit handler) on-error)))))
           (catch Throwable e
             (if @selected?
               (throw e)
@@ -78,13 +88,16 @@
   for withdraw-clauses!, the handler of a waiting Lockstep clause."
   [callback clauses options]
   (.set parked-clause nil)
+  (.set alts-error-handler (::on-error (meta callback)))
   (try
     [(a/do-alts callback clauses options) (.get parked-clause)]
     (catch Throwable e
       (if-let [handler (.get parked-clause)]
         [(abort-alts handler e) handler]
         (throw e)))
-    (finally (.set parked-clause nil))))
+    (finally
+      (.set parked-clause nil)
+      (.set alts-error-handler nil))))
 
 (def ^:private ignoring-handler
   "The handler of a put! without a callback."
@@ -94,7 +107,8 @@
   (if (identical? handler ignoring-handler)
     (ChannelPort/put channel value nil false)
     (let [callback (impl/commit handler)]
-      (ChannelPort/put channel value (wrap-callback callback) (contains? (meta callback) ::on-error)))))
+      (ChannelPort/put channel value (wrap-single-callback callback)
+                       (contains? (meta callback) ::on-error)))))
 
 (extend-type RemoteChannel
   impl/ReadPort
@@ -102,7 +116,7 @@
     (if (alts-clause? handler)
       (start-clause channel handler #(ChannelPort/selectTake channel %))
       (box-result (if (impl/blockable? handler)
-                    (ChannelPort/take channel (wrap-callback (impl/commit handler)))
+                    (ChannelPort/take channel (wrap-single-callback (impl/commit handler)))
                     (ChannelPort/poll channel)))))
 
   impl/WritePort

@@ -77,6 +77,16 @@
       (is (instance? InterruptedException (await-value outcome)))
       (check-next-values-arrive tasks))))
 
+(deftest alts-throws-if-do-alts-drops-the-metadata-of-its-callback
+  (let [client (connect-client)
+        source (lsa/chan client (create-name))
+        do-alts a/do-alts
+        [_ outcome] (with-redefs [a/do-alts (fn [callback & arguments]
+                                              (apply do-alts #(callback %) arguments))]
+                      (start-blocked-thread #(a/alts!! [source])))]
+    (.close client)
+    (is (= :lockstep/unavailable (:type (ex-data (await-value outcome)))))))
+
 (deftest closing-the-client-makes-its-waiting-operations-throw
   (record-uncaught-errors
    (fn [messages]
