@@ -16,16 +16,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterLayout;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.client.LockstepClient;
+import lockstep.client.channel.Delivery;
+import lockstep.client.channel.RemoteChannel;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.recovery.BackupFile;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
@@ -109,6 +115,35 @@ class BackupCommandTest {
     LocalCluster.start(options.get().setBackup(backup)).close();
     try (LocalCluster reopened = LocalCluster.start(options.get())) {
       SampleClient.checkData(reopened);
+    }
+  }
+
+  @Test
+  void restoreKeepsDelayedValuesAndTheirDelays() throws Exception {
+    Path file = directory.resolve("delays.backup");
+    ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 2);
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<String> tasks = client.getChannels().openChannel("tasks", buffer);
+      tasks.put("long delay");
+      tasks.put("short delay");
+      tasks.close();
+      requireNonNull(tasks.take()).nack(Duration.ofDays(1));
+      requireNonNull(tasks.take()).nack(Duration.ofSeconds(2));
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", file).requireOutput();
+    }
+    BackupFile backup = BackupFile.verify(file);
+    try (TestCluster cluster =
+            TestCluster.start(options -> options.setNodeCount(1).setBackup(backup));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<String> tasks = client.getChannels().openChannel("tasks", buffer);
+      Delivery<String> delivery = requireNonNull(tasks.take());
+      assertThat(delivery.getValue()).isEqualTo("short delay");
+      assertThat(delivery.getDeliveryCount()).isEqualTo(2);
+      delivery.ack();
+      // The take would get the other value without its delay, or null without the value.
+      assertThatThrownBy(() -> tasks.takeAsync().get(500, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
     }
   }
 

@@ -124,6 +124,19 @@ class DeferredWritesTest {
   }
 
   @Test
+  void failsAnUnansweredPutWhoseSessionExpires() {
+    submitPuts(1, 2);
+    leader.acceptAttach();
+    leader.drain();
+    leader.send(new ServerMessage.SessionExpired(0, ScriptedCluster.SESSION_ID));
+    assertThat(handler.events).containsExactly(RequestFailure.Kind.OUTCOME_UNKNOWN);
+
+    submitPuts(2, 3);
+    leader.acceptAttach();
+    assertThat(drainRequests(leader)).containsExactly("1: put 2 after 0");
+  }
+
+  @Test
   void failsARefusedOfferAndADeferredWriteThatTimesOut() {
     submit(new Operation.Offer(CHANNEL, new byte[1]));
     leader.acceptAttach();
