@@ -4,6 +4,7 @@
   A value that is taken stays in the cluster until it is acknowledged with ack!. If the client
   fails first, another taker gets it. consume and auto-ack acknowledge by themselves."
   (:require [clojure.core.async :as a]
+            [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
             [lockstep.async.waiting]
             [lockstep.core.arguments :refer [check-argument check-client-and-name]]
@@ -121,6 +122,7 @@
             result))))))
 
 (defn- set-dead-letter [^ConsumerOptions options channel]
+  (check-argument (satisfies? impl/WritePort channel) "a channel as :dead-letter" channel)
   (if (instance? RemoteChannel channel)
     (.withDeadLetterChannel options channel)
     (.withDeadLetterHandler
@@ -155,8 +157,8 @@
     :prefetch        further values held, ready for a free handler (default 0)
     :max-attempts    attempts after which a failing value goes to :dead-letter, or is discarded
                      if there is none (default unlimited, or 5 with :dead-letter)
-    :dead-letter     a channel; the move to a Lockstep channel is atomic. While it is full, such
-                     values stay in channel, and the others are handled
+    :dead-letter     a channel; the move to a channel of the same client is atomic. While it is
+                     full, such values stay in channel, and the others are handled
     :retry-delay-ms  the first delay (default 100); it grows to 30 s
     :on-error        called with each exception of handler or of the consumer itself (default: the
                      uncaught exception handler)

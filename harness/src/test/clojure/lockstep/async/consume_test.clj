@@ -82,6 +82,14 @@
       (is (= (repeat 3 "failed") @errors))
       (is (= [poison nil] [(a/poll! dead-letters) (a/poll! dead-letters)])))))
 
+(deftest moves-a-failing-value-to-a-channel-of-another-client
+  (with-open [client (connect-client)]
+    (let [dead-letters (lsa/chan client (create-name) 4)]
+      (consume-all (open-filled [:task])
+                   (fn [_] (throw (ex-info "failed" {})))
+                   {:max-attempts 1 :dead-letter dead-letters :on-error identity})
+      (is (= [:task nil] [(a/poll! dead-letters) (a/poll! dead-letters)])))))
+
 (deftest nack-with-a-delay-outlasts-its-client
   (let [channel-name (create-name)
         channel (doto (lsa/chan *client* channel-name 2) (a/>!! :task))
@@ -214,5 +222,10 @@
                           (lsa/consume channel identity {:concurency 2})))
     (is (thrown-with-msg? IllegalArgumentException #"concurrency must be at least 1"
                           (lsa/consume channel identity {:concurrency 0})))
+    (is (thrown-with-msg? IllegalArgumentException #"a channel as :dead-letter"
+                          (lsa/consume channel identity {:dead-letter "failed"})))
+    (is (thrown-with-msg? IllegalArgumentException #"has a transducer"
+                          (lsa/consume channel identity
+                                       {:dead-letter (lsa/chan *client* (create-name) 1 cat)})))
     (is (thrown-with-msg? IllegalArgumentException #"its own dead-letter channel"
                           (lsa/consume channel identity {:dead-letter channel})))))

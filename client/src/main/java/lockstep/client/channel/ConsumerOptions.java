@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.handle.Handles;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,12 @@ public record ConsumerOptions(
   private record DeadLetterChannel(RemoteChannel<?> channel) implements DeliveryHandler<Object> {
     @Override
     public @Nullable CompletionStage<?> handle(Delivery<Object> delivery) {
-      if (!DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel)) {
+      // A transaction uses one client. Otherwise the consumer acknowledges after the put.
+      boolean isAccepted =
+          channel.channels.equals(delivery.getChannel().channels)
+              ? DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel)
+              : channel.put(Handles.castValue(delivery.getValue()));
+      if (!isAccepted) {
         throw new IllegalStateException(
             "dead-letter "
                 + channel
@@ -94,8 +100,15 @@ public record ConsumerOptions(
         concurrency, prefetch, maxAttempts, handler, retryDelay, errorListener, threadFactory);
   }
 
-  /** Moves a value that has used up its attempts to {@code channel}, in one transaction. */
+  /**
+   * Moves a value that has used up its attempts to {@code channel}: in one transaction, or with a
+   * put and then an acknowledgement if {@code channel} belongs to another client.
+   */
   public ConsumerOptions withDeadLetterChannel(RemoteChannel<?> channel) {
+    if (channel.writer.transducer != null) {
+      throw new IllegalArgumentException(
+          "the handle to dead-letter " + channel + " has a transducer; pass a plain handle");
+    }
     return withDeadLetterHandler(new DeadLetterChannel(channel));
   }
 
