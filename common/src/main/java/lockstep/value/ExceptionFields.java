@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ExceptionFields {
   /** The argument of {@code Throwable(String)}, which an overriding {@code getMessage} may use. */
   private static final JdkField DETAIL_MESSAGE = JdkField.of(Throwable.class, "detailMessage");
+
+  private static final Pattern JDK_CLASS_NAME = Pattern.compile("(javax?|jdk|sun|com\\.sun)\\.");
 
   private static final ClassValue<ExceptionFields> TYPES =
       new ClassValue<>() {
@@ -39,7 +42,8 @@ final class ExceptionFields {
       for (Field field : declared) {
         // The JDK's transient fields are caches. An application's may hold data.
         boolean isCache =
-            Modifier.isTransient(field.getModifiers()) && owner.getName().startsWith("java.");
+            Modifier.isTransient(field.getModifiers())
+                && JDK_CLASS_NAME.matcher(owner.getName()).lookingAt();
         if (!Modifier.isStatic(field.getModifiers()) && !isCache) {
           String name = field.getName();
           fields.put(
@@ -71,14 +75,17 @@ final class ExceptionFields {
   }
 
   /**
-   * Returns the fields of {@code exception} by name, except transient ones that have no encoding.
+   * Returns the fields of {@code exception} by name, except transient ones that have no encoding. A
+   * field of type {@link Class} gives the class's name.
    */
   Map<String, @Nullable Object> getValues(Throwable exception) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     fields.forEach(
         (name, field) -> {
           Object value = field.getValue(exception);
-          if (!field.isTransient() || value == null || ValueKind.isSupported(value)) {
+          if (value instanceof Class<?> named && field.getType() == Class.class) {
+            values.put(name, named.getName());
+          } else if (!field.isTransient() || value == null || ValueKind.isSupported(value)) {
             values.put(name, value);
           }
         });
@@ -89,16 +96,31 @@ final class ExceptionFields {
    * Returns an instance for which only {@code Throwable(String)} has run. A field keeps its default
    * if {@code values} has nothing of its type.
    */
-  Throwable createException(@Nullable String message, Map<String, @Nullable Object> values)
+  Throwable createException(
+      @Nullable String message, Map<String, @Nullable Object> values, ValueReader reader)
       throws ReflectiveOperationException {
     Throwable exception = (Throwable) getAllocator().newInstance(message);
     for (Map.Entry<String, @Nullable Object> entry : values.entrySet()) {
       JdkField field = fields.get(entry.getKey());
       if (field != null) {
-        field.setIfAssignable(exception, entry.getValue());
+        field.setIfAssignable(
+            exception,
+            field.getType() == Class.class && entry.getValue() instanceof String className
+                ? requireClass(reader, className)
+                : entry.getValue());
       }
     }
     return exception;
+  }
+
+  private static Class<?> requireClass(ValueReader reader, String name)
+      throws ClassNotFoundException {
+    Class<?> named = reader.findClass(name);
+    if (named == null) {
+      reader.requestClass(name);
+      throw new ClassNotFoundException(name);
+    }
+    return named;
   }
 
   private Constructor<?> getAllocator() throws ReflectiveOperationException {

@@ -132,7 +132,7 @@ final class Exceptions {
         reader.requestClass(className);
       } else if (Throwable.class.isAssignableFrom(type)
           && !Modifier.isAbstract(type.getModifiers())) {
-        exception = createInstance(type, content, cause);
+        exception = createInstance(reader, type, content, cause);
       }
     }
     if (exception == null) {
@@ -150,7 +150,7 @@ final class Exceptions {
   /** Returns null if an instance of {@code type} cannot have this message, data and cause. */
   @SuppressWarnings("ReferenceEquality")
   private static @Nullable Throwable createInstance(
-      Class<?> type, Content content, @Nullable Throwable cause) {
+      ValueReader reader, Class<?> type, Content content, @Nullable Throwable cause) {
     if (content.data() instanceof IPersistentMap && !IExceptionInfo.class.isAssignableFrom(type)) {
       return null;
     }
@@ -162,7 +162,7 @@ final class Exceptions {
           content.data() instanceof IPersistentMap data ? data : PersistentArrayMap.EMPTY);
     }
     try {
-      Throwable exception = layout.createException(content.message(), fields);
+      Throwable exception = layout.createException(content.message(), fields, reader);
       if (cause != null && exception.getCause() == null) {
         exception.initCause(cause);
       }

@@ -59,7 +59,6 @@ final class JavaCollections {
 
   private static final Kind[] KINDS = Kind.values();
   private static final JdkField ACCESS_ORDER = JdkField.of(LinkedHashMap.class, "accessOrder");
-  private static final JdkField ENUM_SET_TYPE = JdkField.of(EnumSet.class, "elementType");
   private static final JdkField ENUM_MAP_TYPE = JdkField.of(EnumMap.class, "keyType");
 
   private JavaCollections() {}
@@ -131,9 +130,14 @@ final class JavaCollections {
 
   /** Returns the first constant of the enum of an {@link EnumSet} or an {@link EnumMap}. */
   private static @Nullable Object findEnumConstant(Object collection) {
-    JdkField typeField = collection instanceof EnumSet ? ENUM_SET_TYPE : ENUM_MAP_TYPE;
-    Class<?> type = (Class<?>) typeField.getRequiredValue(collection);
-    Object[] constants = type.getEnumConstants();
+    Object[] constants;
+    if (collection instanceof EnumSet<?> set) {
+      EnumSet<?> empty = set.clone();
+      empty.clear();
+      constants = EnumSet.complementOf(empty).toArray();
+    } else {
+      constants = ((Class<?>) ENUM_MAP_TYPE.getRequiredValue(collection)).getEnumConstants();
+    }
     return constants.length == 0 ? null : constants[0];
   }
 

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An instance field of a value, which may belong to a JDK class that has no accessor for it. The
- * JDK does not open its classes to reflection, so such a field is accessed through {@code
- * sun.misc.Unsafe}, as serialization libraries do. Thread-safe.
+ * JDK does not open its classes to reflection, so such a field is accessed as serialization
+ * libraries do: through {@link SerializedFields}, and before JDK 24 through {@code
+ * sun.misc.Unsafe}, whose use later releases warn about. Thread-safe.
  */
 final class JdkField {
   private record Accessors(MethodHandle getter, MethodHandle setter) {}
@@ -22,7 +23,6 @@ final class JdkField {
   private final Field field;
   private final Class<?> boxedType;
 
-  /** Created at the first access, because newer JDKs print a warning when Unsafe is used. */
   private volatile @Nullable Accessors accessors;
 
   JdkField(Field field) {
@@ -36,6 +36,10 @@ final class JdkField {
     } catch (NoSuchFieldException e) {
       throw new LinkageError("unsupported JDK: " + type.getName() + " has no field " + name, e);
     }
+  }
+
+  Class<?> getType() {
+    return field.getType();
   }
 
   boolean isTransient() {
@@ -77,7 +81,7 @@ final class JdkField {
         Accessors typed =
             field.trySetAccessible()
                 ? new Accessors(lookup.unreflectGetter(field), lookup.unreflectSetter(field))
-                : createUnsafeAccessors();
+                : SerializedFields.IS_SUPPORTED ? createSerialAccessors() : createUnsafeAccessors();
         known =
             new Accessors(
                 typed.getter().asType(methodType(Object.class, Object.class)),
@@ -89,6 +93,17 @@ final class JdkField {
       accessors = known;
     }
     return known;
+  }
+
+  private Accessors createSerialAccessors() throws ReflectiveOperationException {
+    SerializedFields fields = new SerializedFields(field.getDeclaringClass());
+    MethodHandles.Lookup lookup = MethodHandles.lookup();
+    MethodHandle getter =
+        lookup.bind(fields, "getValue", methodType(Object.class, String.class, Object.class));
+    MethodHandle setter =
+        lookup.bind(
+            fields, "setValue", methodType(void.class, String.class, Object.class, Object.class));
+    return new Accessors(getter.bindTo(field.getName()), setter.bindTo(field.getName()));
   }
 
   private Accessors createUnsafeAccessors() throws ReflectiveOperationException {

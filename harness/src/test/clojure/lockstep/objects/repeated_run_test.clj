@@ -38,6 +38,8 @@
    :identity-hash #(vector (System/identityHashCode (Object.)) (System/identityHashCode [(rand)]))
    :hash #(vector (hash (atom 0)) (hash (long-array 1)) (.hashCode (Token. 1)))
    :str #(str (Object.) (Token. 1) (.toString (Object.)))
+   :append #(str (.append (StringBuilder.) (Object.)) (java.util.Objects/toString (Object.)))
+   :combined-hash #(mapv (fn [_] (java.util.Objects/hash (object-array [(Object.) nil]))) (range 2))
    :pr-str #(pr-str (atom 0) (atom 0))
    :java-set-order #(mapv deref (java.util.HashSet. ^java.util.List (mapv atom (range 30))))
    :format #(format "%s %s" (Token. 1) (fn [] (rand)))

@@ -7,7 +7,7 @@
   (:import (clojure.lang ExceptionInfo)
            (java.time LocalDate)
            (java.time.format DateTimeParseException)
-           (java.util Collection EnumMap EnumSet LinkedHashMap Map)
+           (java.util Collection EnumMap EnumSet IllegalFormatConversionException LinkedHashMap Map)
            (java.util.regex PatternSyntaxException)
            (lockstep.objects SampleTypes$OverweightException SampleTypes$Priority SampleTypes$Shipment)))
 
@@ -115,6 +115,10 @@
       (is (= ["x" 0] [(.getParsedString thrown) (.getErrorIndex thrown)])))
     (let [^PatternSyntaxException thrown (catch-exception (swap! state (fn [_] (re-pattern "("))))]
       (is (= "(" (.getPattern thrown))))
+    (doseq [value ["x" 1.5 :x [1]]
+            :let [^IllegalFormatConversionException thrown
+                  (catch-exception (swap! state (fn [_] (format "%d" value))))]]
+      (is (= (class value) (.getArgumentClass thrown))))
     (let [^SampleTypes$OverweightException thrown
           (catch-exception (swap! state (fn [_] (throw (SampleTypes$OverweightException. 7 5)))))]
       (is (= [2 "the weight 7 exceeds 5"] [(.getExcess thrown) (ex-message thrown)])))

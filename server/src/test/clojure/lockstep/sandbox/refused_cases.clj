@@ -55,6 +55,13 @@
    #"stopped at" (.matches (unhinted (repeat-text "a" 60)) "(.*a){25}b")
    #"stopped at" (string/split (repeat-text "a" 60) #"(.*a){25}b")
    #"stopped at" (string/includes? (repeat-text "a" 4000000) (str (repeat-text "a" 2000000) "b"))
+   #"stopped at" (string/last-index-of (repeat-text "a" 4000000) (str "b" (repeat-text "a" 2000000)))
+   #"stopped at" (let [target (str "b" (repeat-text "a" 2000000))]
+                   (string/last-index-of (str (repeat-text "a" 4000000) target) target 2000000))
+   #"stopped at" (let [target (str (repeat-text "a" 2000000) "b")]
+                   (string/index-of (str target (repeat-text "a" 2000001)) target 1))
+   #"URI path" (.normalize (java.net.URI. (str (repeat-text "a/" 500000) (repeat-text "../" 500000))))
+   #"URI path" (.resolve (java.net.URI. "a") (str (repeat-text "a/" 500000) (repeat-text "../" 500000)))
 
    ;; An abort cannot be caught or delayed.
    #"stopped at" (try (spin) (catch Throwable _ :caught))

@@ -39,6 +39,28 @@ public final class RepeatableIdentity {
     return object == null ? "null" : formatObject(object);
   }
 
+  @Replacement(owners = "java.util.Objects", method = "toString")
+  public static String convertToString(@Nullable Object object) {
+    return formatNullable(object);
+  }
+
+  @Replacement(owners = "java.lang.StringBuilder", method = "append")
+  public static StringBuilder appendObject(StringBuilder builder, @Nullable Object object) {
+    return builder.append(formatNullable(object));
+  }
+
+  @Replacement(owners = "java.util.Objects", method = "hash")
+  public static int combineHashes(@Nullable Object @Nullable [] objects) {
+    if (objects == null) {
+      return 0;
+    }
+    int hash = 1;
+    for (Object object : objects) {
+      hash = 31 * hash + getNullableHash(object);
+    }
+    return hash;
+  }
+
   @Replacement(owners = OBJECT, method = "hashCode")
   public static int getHash(Object object) {
     return INHERITS_HASH_CODE.get(object.getClass()) ? getIdentityHash(object) : object.hashCode();

@@ -1,6 +1,7 @@
 package lockstep.sandbox.guard;
 
 import java.io.StringWriter;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -12,6 +13,10 @@ public final class StringGuards {
   private static final String STRING = "java.lang.String";
   private static final String BUILDER = "java.lang.StringBuilder";
   private static final String BUFFER = "java.lang.StringBuffer";
+  private static final String URI_CLASS = "java.net.URI";
+
+  /** Normalizing a path takes quadratic time in a loop that calls no method. */
+  private static final int MAX_PATH_LENGTH = 1 << 15;
 
   /** Compiling a pattern takes quadratic time in the worst case. */
   private static final int MAX_PATTERN_LENGTH = 1 << 15;
@@ -95,19 +100,76 @@ public final class StringGuards {
 
   @Precheck(
       owners = {STRING, BUILDER, BUFFER},
-      methods = {"contains", "indexOf", "lastIndexOf"})
+      methods = {"contains", "indexOf"})
   public static void checkSearch(CharSequence text, CharSequence target) {
-    if ((long) text.length() * target.length() <= MAX_UNMETERED_COMPARISONS) {
+    checkSearch(text, target, 0);
+  }
+
+  /** Visits every match, as {@code replace} does. */
+  @Precheck(
+      owners = {STRING, BUILDER, BUFFER},
+      methods = "indexOf")
+  public static void checkSearch(CharSequence text, CharSequence target, int fromIndex) {
+    if (isShortSearch(text, target)) {
       return;
     }
     String searched = text.toString();
     String targetText = target.toString();
-    for (int index = 0; index + targetText.length() <= searched.length(); index++) {
+    int lastIndex = searched.length() - targetText.length();
+    for (int index = Math.max(fromIndex, 0); index <= lastIndex; index++) {
       Guard.step();
       if (searched.startsWith(targetText, index)) {
         index += targetText.length() - 1;
       }
     }
+  }
+
+  @Precheck(
+      owners = {STRING, BUILDER, BUFFER},
+      methods = "lastIndexOf")
+  public static void checkBackwardSearch(CharSequence text, CharSequence target) {
+    checkBackwardSearch(text, target, text.length());
+  }
+
+  /** The JDK compares each candidate from its end, so its worst input differs from indexOf's. */
+  @Precheck(
+      owners = {STRING, BUILDER, BUFFER},
+      methods = "lastIndexOf")
+  public static void checkBackwardSearch(CharSequence text, CharSequence target, int fromIndex) {
+    if (isShortSearch(text, target)) {
+      return;
+    }
+    for (int index = Math.min(fromIndex, text.length() - target.length()); index >= 0; index--) {
+      Guard.step();
+      int offset = target.length() - 1;
+      while (offset >= 0 && text.charAt(index + offset) == target.charAt(offset)) {
+        offset--;
+      }
+      if (offset < 0) {
+        return;
+      }
+    }
+  }
+
+  private static boolean isShortSearch(CharSequence text, CharSequence target) {
+    return (long) text.length() * target.length() <= MAX_UNMETERED_COMPARISONS;
+  }
+
+  @Precheck(
+      owners = URI_CLASS,
+      methods = {"normalize", "relativize", "resolve"})
+  public static void checkPath(URI uri) {
+    String path = uri.getRawPath();
+    if (path != null && path.length() > MAX_PATH_LENGTH) {
+      throw Guard.exceedLimit("A URI path", path.length(), MAX_PATH_LENGTH, "characters");
+    }
+  }
+
+  @Precheck(
+      owners = URI_CLASS,
+      methods = {"relativize", "resolve"})
+  public static void checkOtherPath(URI base, Object other) {
+    checkPath(other instanceof URI uri ? uri : URI.create(other.toString()));
   }
 
   @Precheck(owners = STRING, methods = "format")
