@@ -7,6 +7,7 @@
             [lockstep.benchmark.dispatch-producer :as producer]
             [lockstep.core :as ls])
   (:import (java.util.concurrent CompletableFuture)
+           (java.util.function BiConsumer)
            (lockstep.benchmark.dispatch AttemptLog DispatchSettings)
            (lockstep.benchmark.measurement RunClock)))
 
@@ -51,19 +52,31 @@
   (when (:counted? task)
     (.recordCounterSwapAcknowledged log attempt)))
 
+(defn- record-failure [^AttemptLog log attempt failure]
+  (when (some #(= :lockstep/unavailable (:type (ex-data %))) [failure (ex-cause failure)])
+    (.recordRefusal log attempt)))
+
 (defn- create-blocking-handler [tasks counter ^DispatchSettings settings ^AttemptLog log]
   (let [dispatch! (select-dispatch-function settings)]
     (fn [task]
       (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))
-            sleep-micros (sleep (.handlerMillis settings))]
-        (record-acknowledgement log attempt task sleep-micros (dispatch! tasks task))
+            sleep-micros (sleep (.handlerMillis settings))
+            driver (try (dispatch! tasks task)
+                        (catch Exception failure
+                          (record-failure log attempt failure)
+                          (throw failure)))]
+        (record-acknowledgement log attempt task sleep-micros driver)
         (dispatch/count-task! counter task)
         (record-count log attempt task)))))
 
 (defn- create-async-handler [tasks counter ^AttemptLog log]
   (fn [task]
     (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))]
-      (-> (async/dispatch! tasks task)
+      (-> ^CompletableFuture (async/dispatch! tasks task)
+          (.whenComplete (reify BiConsumer
+                           (accept [_ _ failure]
+                             (when failure
+                               (record-failure log attempt failure)))))
           (async/compose (fn [driver]
                            (record-acknowledgement log attempt task 0 driver)
                            (async/count-task! counter task)))

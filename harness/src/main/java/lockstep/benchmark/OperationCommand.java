@@ -28,6 +28,13 @@ abstract class OperationCommand extends WorkloadCommand {
   @Option(names = "--clients", paramLabel = "N", description = "Clients (default 4).")
   int clientCount = 4;
 
+  @Option(
+      names = "--timeout-ms",
+      paramLabel = "T",
+      description =
+          "The clients' timeout. Writes that reach it are counted, and do not end the run.")
+  @Nullable Integer timeoutMillis;
+
   abstract AuditedOperation createOperation(RunContext context);
 
   void validateOperationOptions() {}
@@ -35,6 +42,7 @@ abstract class OperationCommand extends WorkloadCommand {
   @Override
   LoadSettings createLoadSettings() {
     requireOption(run.rate == null || inFlightCount == null, "use --rate or --in-flight, not both");
+    requireOption(timeoutMillis == null || timeoutMillis >= 1, "--timeout-ms must be at least 1");
     validateOperationOptions();
     int effectiveCount = inFlightCount == null ? DEFAULT_IN_FLIGHT_COUNT : inFlightCount;
     inFlightCount = run.rate == null ? effectiveCount : null;
@@ -43,7 +51,7 @@ abstract class OperationCommand extends WorkloadCommand {
 
   @Override
   Workload createWorkload(RunContext context) {
-    return new OperationWorkload(context, createOperation(context));
+    return new OperationWorkload(context, createOperation(context), timeoutMillis);
   }
 
   @Command(name = "hot-counter", description = "Swap one counter.")

@@ -73,6 +73,7 @@ class BenchCommandTest {
         "hot-counter --in-flight 8",
         "hot-counter --in-flight 8 --reconnect-at 0.3,0.6",
         "zipf --keys 50 --rate 100",
+        "hot-counter --rate 100 --timeout-ms 5000",
         "transfer --refs 20 --pattern hub --in-flight 8",
         "channel --rate 100",
         "dispatch --in-flight 16 --scale 0.0002 --clients 8 --worker-processes 1",
@@ -134,6 +135,7 @@ class BenchCommandTest {
   @ParameterizedTest
   @CsvSource({
     "hot-counter --rate 0, --rate must be",
+    "hot-counter --timeout-ms 0, --timeout-ms must be",
     "hot-counter --rate 10 --in-flight 10, not both",
     "hot-counter --kill-worker-at 0, dispatch worker process",
     "dispatch --kill-server-at 0, cannot be used with --servers",

@@ -8,6 +8,7 @@ package lockstep.benchmark.dispatch;
  * @param sleepMicros the deliberate part of {@code durationMicros}
  * @param driverVersion the driver's version that the task produced, or 0 if unknown or none
  * @param hasBookedDriver whether the driver held the task's parcel at {@code driverVersion}
+ * @param isRefused whether the handler ended in an operation that was reported as not applied
  */
 public record Attempt(
     int taskId,
@@ -18,4 +19,5 @@ public record Attempt(
     int driverVersion,
     boolean hasBookedDriver,
     boolean isCounterSwapSent,
-    boolean isCounterSwapAcknowledged) {}
+    boolean isCounterSwapAcknowledged,
+    boolean isRefused) {}

@@ -31,6 +31,7 @@ public final class AttemptLog {
   private static final int HEADER_BYTES = 4096;
   private static final int ATTEMPT_COUNT_OFFSET = 0;
   private static final int ACKNOWLEDGED_COUNT_OFFSET = 128;
+  private static final int REFUSED_COUNT_OFFSET = 256;
 
   private static final int FLAGS_OFFSET = 0;
   private static final int TASK_ID_OFFSET = 4;
@@ -44,6 +45,7 @@ public final class AttemptLog {
   private static final int BOOKED_DRIVER = 1 << 2;
   private static final int COUNTER_SWAP_SENT = 1 << 3;
   private static final int COUNTER_SWAP_ACKNOWLEDGED = 1 << 4;
+  private static final int REFUSED = 1 << 5;
 
   private final ByteBuffer header;
   private final ByteBuffer[] segments;
@@ -91,6 +93,11 @@ public final class AttemptLog {
     INTS.getAndAdd(header, ACKNOWLEDGED_COUNT_OFFSET, 1);
   }
 
+  public void recordRefusal(int attempt) {
+    addFlags(attempt, REFUSED);
+    INTS.getAndAdd(header, REFUSED_COUNT_OFFSET, 1);
+  }
+
   public void recordCounterSwapSent(int attempt) {
     addFlags(attempt, COUNTER_SWAP_SENT);
   }
@@ -105,6 +112,10 @@ public final class AttemptLog {
 
   public long getAttemptCount() {
     return Math.min((int) INTS.getVolatile(header, ATTEMPT_COUNT_OFFSET), getCapacity());
+  }
+
+  public long getUnrefusedCount() {
+    return getAttemptCount() - (int) INTS.getVolatile(header, REFUSED_COUNT_OFFSET);
   }
 
   public long getAcknowledgedCount() {
@@ -161,6 +172,7 @@ public final class AttemptLog {
         buffer.getInt(offset + DRIVER_VERSION_OFFSET),
         (flags & BOOKED_DRIVER) != 0,
         (flags & COUNTER_SWAP_SENT) != 0,
-        (flags & COUNTER_SWAP_ACKNOWLEDGED) != 0);
+        (flags & COUNTER_SWAP_ACKNOWLEDGED) != 0,
+        (flags & REFUSED) != 0);
   }
 }

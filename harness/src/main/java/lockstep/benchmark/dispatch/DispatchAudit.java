@@ -31,6 +31,7 @@ public final class DispatchAudit {
   private final BitSet attemptedTasks = new BitSet();
   private final BitSet acknowledgedTasks = new BitSet();
   private long attemptCount;
+  private long refusalCount;
   private long sentCounterSwapCount;
   private long acknowledgedCounterSwapCount;
 
@@ -62,6 +63,7 @@ public final class DispatchAudit {
       return;
     }
     attemptCount++;
+    refusalCount += attempt.isRefused() ? 1 : 0;
     attemptedTasks.set(id);
     sentCounterSwapCount += attempt.isCounterSwapSent() ? 1 : 0;
     acknowledgedCounterSwapCount += attempt.isCounterSwapAcknowledged() ? 1 : 0;
@@ -138,7 +140,8 @@ public final class DispatchAudit {
   Map<String, Number> getCounts() {
     Map<String, Number> counts = new LinkedHashMap<>();
     counts.put("audited_task_count", plan.getTaskCount());
-    counts.put("redelivery_count", attemptCount - attemptedTasks.cardinality());
+    counts.put("redelivery_count", attemptCount - refusalCount - attemptedTasks.cardinality());
+    counts.put("refusal_count", refusalCount);
     counts.put(
         "unanswered_task_count", attemptedTasks.cardinality() - acknowledgedTasks.cardinality());
     counts.put(

@@ -135,7 +135,7 @@ public final class DispatchWorkload implements Workload {
     long progressMicros = 0;
     while (true) {
       long acknowledgedCount = sumOverMachines("acknowledged", AttemptLog::getAcknowledgedCount);
-      long attemptCount = sumOverMachines("attempted", AttemptLog::getAttemptCount);
+      long attemptCount = sumOverMachines("attempted", AttemptLog::getUnrefusedCount);
       if (acknowledgedCount != previousCount) {
         previousCount = acknowledgedCount;
         progressMicros = clock.readMicros();

@@ -43,7 +43,8 @@ final class DriverAudit {
     int driver = task.driver();
     int version = attempt.driverVersion();
     if (!attempt.isAcknowledged()) {
-      unansweredCounts[driver]++;
+      // In steps mode, the step before a refused one may have changed the driver.
+      unansweredCounts[driver] += attempt.isRefused() && mode != Mode.STEPS ? 0 : 1;
     } else if (version > taskCounts[driver]) {
       violations.add(
           "driver %d reached version %d with %d tasks", driver, version, taskCounts[driver]);

@@ -37,7 +37,8 @@ final class WorkerProcesses implements AutoCloseable {
     int totalProcessCount = plan.getSettings().workerProcessCount() * machines.getCount();
     for (int ordinal = 0; ordinal < plan.getSettings().workerProcessCount(); ordinal++) {
       Path logFile = context.directory().resolve("attempts-of-worker-" + ordinal);
-      long logCapacity = 2L * plan.getTaskCount();
+      // The file is sparse. In an outage, a task can be refused about ten times.
+      long logCapacity = 12L * plan.getTaskCount();
       logs.add(new AttemptLog(logFile, logCapacity));
       List<List<String>> share =
           IntStream.iterate(

@@ -36,6 +36,11 @@ public final class LoadGenerator {
   /** Receives each operation that succeeds, on any thread. */
   public interface Listener {
     void onSuccess(long scheduledMicros, long completedMicros);
+
+    /** Returns whether the run continues after an operation has ended in {@code failure}. */
+    default boolean acceptFailure(Throwable failure) {
+      return false;
+    }
   }
 
   /** Limits a closed loop whose operations end outside this generator. Thread-safe. */
@@ -160,7 +165,7 @@ public final class LoadGenerator {
     if (failure == null) {
       listener.onSuccess(scheduledMicros, nowMicros);
       successCount.increment();
-    } else {
+    } else if (!listener.acceptFailure(failure)) {
       firstFailure.compareAndSet(null, failure);
       failureCount.increment();
     }

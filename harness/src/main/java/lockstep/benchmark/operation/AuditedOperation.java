@@ -10,8 +10,12 @@ public interface AuditedOperation {
   /** The Clojure namespace that holds the operations' functions. */
   String NAMESPACE = "lockstep.benchmark.operations";
 
-  /** Loads this machine's share of the data. {@code clients} serve the later calls too. */
-  void load(List<Object> clients) throws InterruptedException, ExecutionException;
+  /**
+   * Loads this machine's share of the data. {@code clients} serve the audit too, and {@code
+   * loadClients}, which may have a short timeout, the operations.
+   */
+  void load(List<Object> clients, List<Object> loadClients)
+      throws InterruptedException, ExecutionException;
 
   /** Starts operation {@code index}. It is in the tally before the future completes. */
   CompletableFuture<?> start(int clientIndex, long index);

@@ -39,8 +39,8 @@ public final class ChannelRoundTrip implements AuditedOperation {
   }
 
   @Override
-  public void load(List<Object> clients) {
-    channels = clients.stream().map(client -> openChannel((LockstepClient) client)).toList();
+  public void load(List<Object> clients, List<Object> loadClients) {
+    channels = loadClients.stream().map(client -> openChannel((LockstepClient) client)).toList();
     int takeCount = Math.min(MAX_TAKES_PER_CLIENT, context.load().inFlightCount());
     for (int take = 0; take < takeCount; take++) {
       channels.forEach(this::startTake);

@@ -4,10 +4,12 @@ import clojure.lang.IDeref;
 import clojure.lang.IFn;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import lockstep.benchmark.workload.ClojureApi;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Violations;
+import org.jspecify.annotations.Nullable;
 
 /** Swaps one atom with {@code inc}. The results of {@code n} swaps must be exactly 1 to n. */
 public final class CounterIncrement implements AuditedOperation {
@@ -16,6 +18,7 @@ public final class CounterIncrement implements AuditedOperation {
 
   private final IFn increment = ClojureApi.loadFunction(NAMESPACE, "increment-counter!");
   private final String name;
+  private @Nullable IDeref auditedCounter;
   private List<Object> counters = List.of();
   private List<BitSet> resultsByClient = List.of();
 
@@ -24,23 +27,24 @@ public final class CounterIncrement implements AuditedOperation {
   }
 
   @Override
-  public void load(List<Object> clients) {
+  public void load(List<Object> clients, List<Object> loadClients) {
     IFn createAtom = ClojureApi.loadFunction("lockstep.core", "atom");
-    counters = clients.stream().map(client -> createAtom.invoke(client, name, 0L)).toList();
+    auditedCounter = (IDeref) createAtom.invoke(clients.get(0), name, 0L);
+    counters = loadClients.stream().map(client -> createAtom.invoke(client, name)).toList();
     resultsByClient =
-        clients.stream().limit(MAX_RESULT_SET_COUNT).map(client -> new BitSet()).toList();
+        loadClients.stream().limit(MAX_RESULT_SET_COUNT).map(client -> new BitSet()).toList();
   }
 
   @Override
   public CompletableFuture<?> start(int clientIndex, long index) {
     BitSet results = resultsByClient.get(clientIndex % resultsByClient.size());
-    return ((CompletableFuture<?>) increment.invoke(counters.get(clientIndex)))
-        .thenAccept(
-            result -> {
-              synchronized (results) {
-                results.set(Math.toIntExact((Long) result));
-              }
-            });
+    return TimedOutWrites.recordResult(
+        (CompletableFuture<?>) increment.invoke(counters.get(clientIndex)),
+        result -> {
+          synchronized (results) {
+            results.set(Math.toIntExact((Long) Objects.requireNonNull(result)));
+          }
+        });
   }
 
   @Override
@@ -54,8 +58,9 @@ public final class CounterIncrement implements AuditedOperation {
   public void audit(List<byte[]> tallies, long successCount, Violations violations) {
     BitSet results = new BitSet();
     tallies.forEach(tally -> results.or(BitSet.valueOf(tally)));
-    checkResults(results, successCount, (Long) ((IDeref) counters.get(0)).deref(), violations);
-    ClojureApi.loadFunction("lockstep.core", "delete!").invoke(counters.get(0));
+    checkResults(
+        results, successCount, (Long) Objects.requireNonNull(auditedCounter).deref(), violations);
+    ClojureApi.loadFunction("lockstep.core", "delete!").invoke(auditedCounter);
   }
 
   /** If n swaps returned every number from 1 to n, no two returned the same. */

@@ -41,7 +41,8 @@ public final class KeyUpdate extends TalliedOperation {
   @Override
   public CompletableFuture<?> start(int clientIndex, long index) {
     int key = keys.drawIndex(ZipfDistribution.createRandom(context.seed(), index));
-    return ((CompletableFuture<?>) update.invoke(getClient(clientIndex), formatName(key)))
-        .thenRun(() -> tally.add(key, 1));
+    return TimedOutWrites.recordResult(
+        (CompletableFuture<?>) update.invoke(getClient(clientIndex), formatName(key)),
+        result -> tally.add(key, 1));
   }
 }

@@ -13,6 +13,7 @@ abstract class TalliedOperation implements AuditedOperation {
   final int keyCount;
   final KeyTally tally;
   private List<Object> clients = List.of();
+  private List<Object> loadClients = List.of();
 
   TalliedOperation(RunContext context, int keyCount) {
     this.context = context;
@@ -29,12 +30,14 @@ abstract class TalliedOperation implements AuditedOperation {
   abstract CompletableFuture<Long> readChange(Object client, String name);
 
   final Object getClient(int clientIndex) {
-    return clients.get(clientIndex);
+    return loadClients.get(clientIndex);
   }
 
   @Override
-  public final void load(List<Object> clients) throws InterruptedException, ExecutionException {
+  public final void load(List<Object> clients, List<Object> loadClients)
+      throws InterruptedException, ExecutionException {
     this.clients = clients;
+    this.loadClients = loadClients;
     new Bulk<>(clients, context.log())
         .runShare(
             context.machines(),

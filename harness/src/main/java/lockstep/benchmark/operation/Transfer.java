@@ -68,12 +68,11 @@ public final class Transfer extends TalliedOperation {
   }
 
   private CompletableFuture<?> startTransfer(Object client, int from, int to, long amount) {
-    return ((CompletableFuture<?>)
-            transfer.invoke(client, formatName(from), formatName(to), amount))
-        .thenRun(
-            () -> {
-              tally.add(from, -amount);
-              tally.add(to, amount);
-            });
+    return TimedOutWrites.recordResult(
+        (CompletableFuture<?>) transfer.invoke(client, formatName(from), formatName(to), amount),
+        result -> {
+          tally.add(from, -amount);
+          tally.add(to, amount);
+        });
   }
 }

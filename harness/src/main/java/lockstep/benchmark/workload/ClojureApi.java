@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches Lockstep's public Clojure API, which the benchmarks use as an application does. */
 public final class ClojureApi {
@@ -18,9 +19,18 @@ public final class ClojureApi {
   }
 
   public static Closeable connect(ClusterAccess access) {
+    return connect(access, null);
+  }
+
+  /** {@code timeoutMillis} is null for the default. */
+  public static Closeable connect(ClusterAccess access, @Nullable Integer timeoutMillis) {
     Object options =
         Clojure.var("clojure.core", "hash-map")
-            .invoke(Clojure.read(":tls"), access.credentialFile());
+            .invoke(
+                Clojure.read(":tls"),
+                access.credentialFile(),
+                Clojure.read(":timeout-ms"),
+                timeoutMillis);
     return (Closeable) loadFunction("lockstep.core", "connect").invoke(access.servers(), options);
   }
 

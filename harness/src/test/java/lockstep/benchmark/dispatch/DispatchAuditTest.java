@@ -68,6 +68,21 @@ class DispatchAuditTest {
   }
 
   @Test
+  void acceptsRefusedTaskThatRanLater() throws Exception {
+    attempts.add(createRefusedAttempt(tasks.get(1)));
+    dispatchAllExcept();
+    assertThat(runAudit()).isEqualTo("ok");
+  }
+
+  @Test
+  void findsRefusedTaskThatTookEffect() throws Exception {
+    model.applyTask(tasks.get(1));
+    attempts.add(createRefusedAttempt(tasks.get(1)));
+    dispatchAllExcept(tasks.get(1));
+    assertThat(runAudit()).startsWith("driver " + tasks.get(1).driver() + " is at version");
+  }
+
+  @Test
   void findsUndeliveredTask() throws Exception {
     dispatchAllExcept(tasks.get(1));
     assertThat(runAudit()).contains("task 1 was put but never delivered");
@@ -127,7 +142,16 @@ class DispatchAuditTest {
     attempts.set(
         1,
         new Attempt(
-            1, 0, true, 0, 0, counted.driverVersion(), counted.hasBookedDriver(), true, false));
+            1,
+            0,
+            true,
+            0,
+            0,
+            counted.driverVersion(),
+            counted.hasBookedDriver(),
+            true,
+            false,
+            false));
     assertThat(runAudit()).isEqualTo("ok");
     model.counter--;
     assertThat(runAudit()).isEqualTo("ok");
@@ -149,11 +173,24 @@ class DispatchAuditTest {
 
   private static Attempt createAttempt(Task task, int driverVersion, boolean isBooking) {
     return new Attempt(
-        task.id(), 0, true, 0, 0, driverVersion, isBooking, task.isCounted(), task.isCounted());
+        task.id(),
+        0,
+        true,
+        0,
+        0,
+        driverVersion,
+        isBooking,
+        task.isCounted(),
+        task.isCounted(),
+        false);
   }
 
   private static Attempt createUnansweredAttempt(Task task) {
-    return new Attempt(task.id(), 0, false, 0, 0, 0, false, false, false);
+    return new Attempt(task.id(), 0, false, 0, 0, 0, false, false, false, false);
+  }
+
+  private static Attempt createRefusedAttempt(Task task) {
+    return new Attempt(task.id(), 0, false, 0, 0, 0, false, false, false, true);
   }
 
   private void replaceDriverReport(Attempt attempt, int bookedVersion) {
