@@ -14,7 +14,7 @@
             [lockstep.core.printing])
   (:import (java.time Duration)
            (java.util.concurrent CompletableFuture CompletionException ExecutionException)
-           (lockstep.client ClientOptions ClientTransactions LockstepClient)
+           (lockstep.client ClientOptions FailFast ClientTransactions LockstepClient)
            (lockstep.client.runtime OutcomeUnknownException)
            (lockstep.handle AtomHandle ChannelHandle LockstepException Procedure ReferenceHandle Store
                             Transactions)))
@@ -31,6 +31,9 @@
     (throw (IllegalArgumentException.
             (str "unknown options " (vec unknown-keys) "; the options are " allowed-keys)))))
 
+(def ^:private fail-fast-modes
+  {:never FailFast/NEVER :handlers FailFast/HANDLERS :always FailFast/ALWAYS})
+
 (defn connect
   "Returns a thread-safe, `Closeable` client. `servers` is a string of HOST:PORT addresses separated
   by commas, or a collection of addresses; one live server is enough. Throws `:lockstep/unavailable`
@@ -38,9 +41,13 @@
 
   Options:
     :timeout-ms  how long connecting, and each operation, waits for the cluster (default 30000)
-    :tls         the path of a client credential from `lockstep certificates`, for mutual TLS"
-  ^LockstepClient [servers & {:keys [timeout-ms tls] :as options}]
-  (check-option-keys options [:timeout-ms :tls])
+    :tls         the path of a client credential from `lockstep certificates`, for mutual TLS
+    :fail-fast   which operations do not wait for a shard without a majority: those of `consume`
+                 handlers (:handlers, the default), :always or :never"
+  ^LockstepClient [servers & {:keys [timeout-ms tls fail-fast] :as options}]
+  (check-option-keys options [:timeout-ms :tls :fail-fast])
+  (check-argument (or (nil? fail-fast) (fail-fast-modes fail-fast))
+                  ":handlers, :always or :never for :fail-fast" fail-fast)
   (check-argument (or (string? servers) (instance? java.util.Collection servers))
                   "a string or a collection of HOST:PORT addresses" servers)
   (check-argument (or (nil? timeout-ms) (pos-int? timeout-ms))
@@ -52,6 +59,7 @@
    (if (string? servers) servers (string/join "," servers))
    (cond-> ClientOptions/DEFAULTS
      timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))
+     fail-fast (.withFailFast (fail-fast-modes fail-fast))
      tls (.withTls (.toPath (java.io.File. (str tls)))))))
 
 (defn- check-handle [handle]

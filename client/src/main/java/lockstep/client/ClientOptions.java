@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeout how long connecting, and each operation, may wait for the cluster
  * @param tlsCredentialFile a client credential for mutual TLS, or null for no TLS
+ * @param failFast which operations do not wait for a shard without a majority
  */
-public record ClientOptions(Duration timeout, @Nullable Path tlsCredentialFile) {
+public record ClientOptions(Duration timeout, @Nullable Path tlsCredentialFile, FailFast failFast) {
   public static final ClientOptions DEFAULTS = new ClientOptions(Duration.ofSeconds(30), null);
 
   private static final long MAX_TIMEOUT_DAYS = 365;
@@ -22,12 +23,20 @@ public record ClientOptions(Duration timeout, @Nullable Path tlsCredentialFile) 
     }
   }
 
+  public ClientOptions(Duration timeout, @Nullable Path tlsCredentialFile) {
+    this(timeout, tlsCredentialFile, FailFast.HANDLERS);
+  }
+
+  public ClientOptions withFailFast(FailFast mode) {
+    return new ClientOptions(timeout, tlsCredentialFile, mode);
+  }
+
   public ClientOptions withTimeout(Duration newTimeout) {
-    return new ClientOptions(newTimeout, tlsCredentialFile);
+    return new ClientOptions(newTimeout, tlsCredentialFile, failFast);
   }
 
   /** Uses a file from {@code lockstep certificates}. Replacing the file rotates the credential. */
   public ClientOptions withTls(Path credentialFile) {
-    return new ClientOptions(timeout, credentialFile);
+    return new ClientOptions(timeout, credentialFile, failFast);
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import lockstep.client.channel.Channels;
+import lockstep.client.channel.HeldDeliveries;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.MemoryBudget;
 import lockstep.client.runtime.ClientRuntime;
@@ -63,6 +64,7 @@ public final class LockstepClient implements Store, Closeable {
   private final ClientRuntime runtime;
   private final Channels channels;
   private final Watches watches;
+  private final FailFast failFast;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   static {
@@ -71,6 +73,7 @@ public final class LockstepClient implements Store, Closeable {
 
   private LockstepClient(List<Address> servers, ClientOptions options) {
     this.servers = servers;
+    failFast = options.failFast();
     NettyNetwork network = createNetwork(options);
     loop = SharedEventLoops.acquire();
     runtime =
@@ -219,6 +222,11 @@ public final class LockstepClient implements Store, Closeable {
     return runtime.getCore().getClusterId() == other.runtime.getCore().getClusterId();
   }
 
+  /** {@code isRedelivered} is whether a consumer gives its value back if the operation fails. */
+  boolean shouldFailFast(boolean isRedelivered) {
+    return failFast == FailFast.ALWAYS || (failFast == FailFast.HANDLERS && isRedelivered);
+  }
+
   ClientRuntime getRuntime() {
     return runtime;
   }
@@ -226,7 +234,10 @@ public final class LockstepClient implements Store, Closeable {
   private <T extends @Nullable Object> PendingResult<T> read(
       ReferenceHandle<?> target, Function<StoredObject, T> decoder) {
     LocalTransaction.checkClusterAccess(target);
-    return runtime.read(target, object -> decoder.apply(Handles.requireObject(target, object)));
+    return runtime.read(
+        target,
+        shouldFailFast(HeldDeliveries.isHandlingUnsettledValue()),
+        object -> decoder.apply(Handles.requireObject(target, object)));
   }
 
   private PendingResult<@Nullable Object> submit(
@@ -249,6 +260,7 @@ public final class LockstepClient implements Store, Closeable {
     return runtime.submit(
         operation,
         captured.bundle(),
+        shouldFailFast(isBlocking && HeldDeliveries.isHandlingUnsettledValue()),
         () -> Calls.describe(target),
         result -> {
           Object returned = Calls.decodeResult(runtime, settableVars, result);

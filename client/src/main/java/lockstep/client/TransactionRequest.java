@@ -283,6 +283,13 @@ final class TransactionRequest implements ResultHandler {
   }
 
   @Override
+  public boolean failsFast() {
+    return client.shouldFailFast(
+        HeldDeliveries.includesHandledValue(deliveries)
+            || (body.isBlocking() && HeldDeliveries.isHandlingUnsettledValue()));
+  }
+
+  @Override
   public void handleResult(Result result) {
     pending.complete(() -> finish(result));
   }

@@ -87,7 +87,7 @@ final class Watches {
       return;
     }
     try {
-      runtime.read(target, object -> object).await();
+      runtime.read(target, /* failsFast= */ false, object -> object).await();
     } catch (LockstepException unavailable) {
       // No more events can arrive now, and removing a watch must not depend on the cluster.
     }

@@ -254,4 +254,12 @@ public sealed interface Operation {
       return delay.plusNanos(999_999).toMillis();
     }
   }
+
+  /** Like {@link DelayedNack}, for a value that has not failed: its delivery count stays. */
+  @Tag(26)
+  record Postpone(DeliveryId delivery, long delayMillis) implements Settlement {
+    public Postpone {
+      var unused = DelayedNack.convertToMillis(Duration.ofMillis(delayMillis));
+    }
+  }
 }

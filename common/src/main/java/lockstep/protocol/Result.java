@@ -54,6 +54,10 @@ public sealed interface Result {
   @Tag(20)
   record ChannelFull(ObjectName channel) implements Result {}
 
+  /** Like {@link NotApplied}, for a fail-fast transaction that {@code shard} would hold up. */
+  @Tag(21)
+  record ShardUnreachable(int shard) implements Result {}
+
   /** The channel is closed. */
   @Tag(4)
   record Closed() implements Result {}

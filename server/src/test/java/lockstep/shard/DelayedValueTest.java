@@ -71,6 +71,19 @@ class DelayedValueTest {
     assertThat(worker.deliveries.get(2).deliveryCount()).isEqualTo(2);
   }
 
+  @Test
+  void postponedValueKeepsItsDeliveryCount() {
+    producer.put(channel, "task");
+    fixture.advanceTime(Duration.ofSeconds(10));
+    Result.Taken taken = (Result.Taken) worker.call(new Operation.Poll(channel));
+    assertThat(worker.call(new Operation.Postpone(taken.delivery().id(), 1000))).isEqualTo(DONE);
+    worker.demand(channel, 1);
+    fixture.advanceTime(Duration.ofMillis(950));
+    assertThat(worker.deliveries).isEmpty();
+    fixture.advanceTime(Duration.ofMillis(100));
+    assertThat(worker.deliveries.get(0).deliveryCount()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-3600, 0, 3600})
   void keepsDelayOnLeaderWithAnotherClock(long offsetSeconds) {

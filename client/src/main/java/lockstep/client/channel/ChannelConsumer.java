@@ -213,6 +213,9 @@ public final class ChannelConsumer implements Closeable {
         } else if (verdict == DeliveryProcessor.Verdict.RETRY) {
           Duration delay = options.computeRetryDelay(taken.delivered().deliveryCount());
           settle(new Operation.DelayedNack(id, delay), ChannelConsumer.this::handleSettled);
+        } else if (verdict == DeliveryProcessor.Verdict.POSTPONE) {
+          long delayMillis = processor.outageBackoff.getDelayMillis();
+          settle(new Operation.Postpone(id, delayMillis), ChannelConsumer.this::handleSettled);
         }
         if (hasSlot) {
           hasSlot = false;

@@ -37,6 +37,12 @@ public final class Delivery<T> {
   /** Whether the client has acknowledged it, given it back, or been told that it was revoked. */
   volatile boolean isSettled;
 
+  /** Whether it belongs to a consumer. Set before the handler gets it. */
+  boolean isHandled;
+
+  /** Whether its handler has failed on an unreachable shard. Set before the verdict. */
+  boolean isPostponed;
+
   Delivery(RemoteChannel<T> channel, DeliveredValue delivered, TakerEpoch epoch, T value) {
     this.channel = channel;
     this.id = delivered.id();

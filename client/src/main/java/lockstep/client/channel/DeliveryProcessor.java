@@ -16,7 +16,9 @@ final class DeliveryProcessor<T> {
     /** The handler settled the delivery, or it was revoked. */
     SETTLED,
     ACKNOWLEDGE,
-    RETRY
+    RETRY,
+    /** Like {@link #RETRY}, but the value is not at fault: a shard is unreachable. */
+    POSTPONE
   }
 
   /** The consumer's side of the work on one delivery. */
@@ -26,6 +28,8 @@ final class DeliveryProcessor<T> {
 
     void finish(Verdict verdict);
   }
+
+  final OutageBackoff outageBackoff = new OutageBackoff();
 
   private final RemoteChannel<T> channel;
   private final DeliveryHandler<T> handler;
@@ -57,6 +61,7 @@ final class DeliveryProcessor<T> {
       progress.finish(Verdict.RETRY);
       return;
     }
+    delivery.isHandled = true;
     Consumer<Boolean> finisher = hasSucceeded -> progress.finish(decide(delivery, hasSucceeded));
     if (delivery.getDeliveryCount() > options.maxAttempts() && options.deadLetter() != null) {
       // Earlier attempts ended with their takers, which this value may have brought down.
@@ -69,7 +74,11 @@ final class DeliveryProcessor<T> {
         executor,
         hasSucceeded -> {
           boolean isLastAttempt = delivery.getDeliveryCount() >= options.maxAttempts();
-          if (!hasSucceeded && isLastAttempt && !delivery.isSettled && !delivery.isRevoked()) {
+          if (!hasSucceeded
+              && isLastAttempt
+              && !delivery.isPostponed
+              && !delivery.isSettled
+              && !delivery.isRevoked()) {
             giveUp(delivery, executor, progress, finisher);
           } else {
             finisher.accept(hasSucceeded);
@@ -133,7 +142,7 @@ final class DeliveryProcessor<T> {
       HeldDeliveries.CURRENT.set(null);
     }
     if (stage == null) {
-      receiver.accept(checkSuccess(thrown));
+      receiver.accept(checkSuccess(delivery, thrown));
       return;
     }
     var unused =
@@ -142,13 +151,15 @@ final class DeliveryProcessor<T> {
               if (error == null) {
                 receiver.accept(true);
               } else {
-                executor.execute(() -> receiver.accept(checkSuccess(error)));
+                executor.execute(() -> receiver.accept(checkSuccess(delivery, error)));
               }
             });
   }
 
-  private boolean checkSuccess(@Nullable Throwable error) {
-    if (error != null) {
+  private boolean checkSuccess(Delivery<?> delivery, @Nullable Throwable error) {
+    delivery.isPostponed = !delivery.isSettled && OutageBackoff.isCausedByOutage(error);
+    if (error != null
+        && (!delivery.isPostponed || outageBackoff.recordRefusal(System.nanoTime()))) {
       reportError(
           error instanceof CompletionException && error.getCause() != null
               ? error.getCause()
@@ -170,6 +181,9 @@ final class DeliveryProcessor<T> {
       return Verdict.SETTLED;
     }
     channel.channels.getHeldDeliveries().markAcknowledged(delivery);
-    return hasSucceeded ? Verdict.ACKNOWLEDGE : Verdict.RETRY;
+    if (hasSucceeded) {
+      return Verdict.ACKNOWLEDGE;
+    }
+    return delivery.isPostponed ? Verdict.POSTPONE : Verdict.RETRY;
   }
 }

@@ -1,6 +1,7 @@
 package lockstep.client.channel;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import lockstep.client.core.MemoryBudget;
 import lockstep.protocol.ObjectName;
@@ -30,6 +31,22 @@ public final class HeldDeliveries {
 
   HeldDeliveries(MemoryBudget.Share memory) {
     this.memory = memory;
+  }
+
+  /** Returns whether this thread runs a consumer's handler, whose value could be given back. */
+  public static boolean isHandlingUnsettledValue() {
+    Delivery<?> delivery = CURRENT.get();
+    return delivery != null && !delivery.isSettled;
+  }
+
+  /** Returns whether a consumer's handler is working on one of {@code deliveries}. */
+  public static boolean includesHandledValue(List<Delivery<?>> deliveries) {
+    for (int index = 0; index < deliveries.size(); index++) {
+      if (deliveries.get(index).isHandled) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void addUsage(Delivery<?> delivery, int sign) {

@@ -22,11 +22,21 @@ public record RequestFailure(
     UNAVAILABLE,
     /** Definitely not applied: the request is too large, or too many are pending. */
     LIMIT_EXCEEDED,
+    /** Definitely not applied: a fail-fast operation needs a shard that has no leader. */
+    SHARD_UNREACHABLE,
     OUTCOME_UNKNOWN
   }
 
   static RequestFailure createUnavailable(String message) {
     return new RequestFailure(Kind.UNAVAILABLE, message, null);
+  }
+
+  static RequestFailure createUnreachable(int shard) {
+    String message =
+        "it depends on shard "
+            + shard
+            + ", which has no reachable leader; `lockstep status` shows which servers are down";
+    return new RequestFailure(Kind.SHARD_UNREACHABLE, message, null);
   }
 
   static RequestFailure createLimitExceeded(String message) {

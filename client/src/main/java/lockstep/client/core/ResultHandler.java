@@ -3,11 +3,9 @@ package lockstep.client.core;
 import lockstep.protocol.Result;
 
 /** Receives the outcome of one request. Exactly one method is called, once, on the event loop. */
-public interface ResultHandler {
+public interface ResultHandler extends FailureHandler {
   /** The shard answered. {@code result} is never {@link Result.NotApplied}. */
   void handleResult(Result result);
-
-  void handleFailure(RequestFailure failure);
 
   /** Returns whether a put that its shard refuses ends in that result, instead of waiting. */
   default boolean acceptsRefusal() {

@@ -97,7 +97,7 @@ public final class ClientRuntime {
       byte @Nullable [] bundle,
       Supplier<String> subject,
       Function<Result, T> decoder) {
-    return submit(operation, bundle, subject, decoder, result -> null);
+    return submit(operation, bundle, /* failsFast= */ false, subject, decoder, result -> null);
   }
 
   /**
@@ -106,6 +106,7 @@ public final class ClientRuntime {
   public <T extends @Nullable Object> PendingResult<T> submit(
       Operation operation,
       byte @Nullable [] bundle,
+      boolean failsFast,
       Supplier<String> subject,
       Function<Result, T> decoder,
       Function<Result, @Nullable PendingResult<T>> resubmitter) {
@@ -115,6 +116,11 @@ public final class ClientRuntime {
         bundle,
         pending,
         new ResultHandler() {
+          @Override
+          public boolean failsFast() {
+            return failsFast;
+          }
+
           @Override
           public void handleResult(Result result) {
             pending.complete(
@@ -153,7 +159,7 @@ public final class ClientRuntime {
 
   /** Reads an atom or a ref. {@code decoder} runs off the event loop, with null if it is absent. */
   public <T extends @Nullable Object> PendingResult<T> read(
-      Handle target, Function<@Nullable StoredObject, T> decoder) {
+      Handle target, boolean failsFast, Function<@Nullable StoredObject, T> decoder) {
     PendingResult<T> pending = createPendingResult();
     pending.onInterrupt =
         () ->
@@ -167,6 +173,11 @@ public final class ClientRuntime {
         target.getName(),
         timeoutNanos,
         new ReadHandler() {
+          @Override
+          public boolean failsFast() {
+            return failsFast;
+          }
+
           @Override
           public void handleObject(@Nullable StoredObject object) {
             pending.complete(() -> decoder.apply(object), object == null ? 0 : object.countBytes());
@@ -219,11 +230,15 @@ public final class ClientRuntime {
 
   /** Returns the exception for a {@code failure} that definitely changed nothing. */
   public static LockstepException createException(RequestFailure failure, String subject) {
+    String message = subject + " failed with no effect: " + failure.message();
+    if (failure.kind() == RequestFailure.Kind.SHARD_UNREACHABLE) {
+      return new ShardUnreachableException(message);
+    }
     ErrorType type =
         failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED
             ? ErrorType.LIMIT_EXCEEDED
             : ErrorType.UNAVAILABLE;
-    return new LockstepException(type, subject + " failed with no effect: " + failure.message());
+    return new LockstepException(type, message);
   }
 
   /** Throws the exception for {@code refusal}, unless that is null. */

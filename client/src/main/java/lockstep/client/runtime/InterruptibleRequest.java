@@ -37,6 +37,11 @@ final class InterruptibleRequest implements ResultHandler {
   }
 
   @Override
+  public boolean failsFast() {
+    return handler.failsFast();
+  }
+
+  @Override
   public void handleResult(Result result) {
     CompletableFuture<Result> target = markFinished();
     if (target == null) {

@@ -235,16 +235,17 @@ public final class Channel {
         new BufferedValue(held.getId(), delivery.id().attempt(), failureCount, delivery.value()));
   }
 
-  /** Ends {@code held} as a failure, and withholds its value for {@code delayMillis}. */
-  void delayDelivery(HeldDelivery held, DelaySchedule schedule, long delayMillis) {
+  /** Ends {@code held}, and withholds its value for {@code delayMillis}. */
+  void delayDelivery(
+      HeldDelivery held, DelaySchedule schedule, long delayMillis, boolean isFailure) {
     removeDelivery(held);
     // The clock's reading was rounded down.
     long dueMillis = schedule.clockMillis + delayMillis + 1;
     DeliveredValue delivery = held.delivery;
+    int failureCount = delivery.deliveryCount() - (isFailure ? 0 : 1);
     schedule.addValue(
         this,
-        new DelayedValue(
-            dueMillis, held.getId(), held.attempt, delivery.deliveryCount(), delivery.value()));
+        new DelayedValue(dueMillis, held.getId(), held.attempt, failureCount, delivery.value()));
   }
 
   private void removeDelivery(HeldDelivery held) {

@@ -230,7 +230,9 @@ public final class ChannelRequests {
     if (settlement instanceof Operation.Nack nack) {
       channel.returnDelivery(held, nack.isFailure());
     } else if (settlement instanceof Operation.DelayedNack nack) {
-      channel.delayDelivery(held, table.delays, nack.delayMillis());
+      channel.delayDelivery(held, table.delays, nack.delayMillis(), /* isFailure= */ true);
+    } else if (settlement instanceof Operation.Postpone postpone) {
+      channel.delayDelivery(held, table.delays, postpone.delayMillis(), /* isFailure= */ false);
     } else {
       channel.acknowledgeDelivery(held);
     }

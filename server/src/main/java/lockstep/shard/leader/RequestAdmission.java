@@ -319,7 +319,7 @@ final class RequestAdmission {
     if (releasedKey != null) {
       deferOperation(session, sequence, operation, releasedKey);
     } else if (operation instanceof Operation.ChannelOperation channelOperation) {
-      if (operation instanceof Operation.DelayedNack) {
+      if (operation instanceof Operation.DelayedNack || operation instanceof Operation.Postpone) {
         delayTimer.advanceClock();
       }
       log.appendCommand(new Command.UseChannel(session.getId(), sequence, channelOperation));
