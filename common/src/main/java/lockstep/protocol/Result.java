@@ -55,7 +55,7 @@ public sealed interface Result {
   record ChannelFull(ObjectName channel) implements Result {}
 
   /** Like {@link NotApplied}, for a fail-fast transaction that {@code shard} would hold up. */
-  @Tag(21)
+  @Tag(25)
   record ShardUnreachable(int shard) implements Result {}
 
   /** The channel is closed. */

@@ -198,7 +198,8 @@ public final class PostgresDispatch implements Peer {
                 rows.getInt(2),
                 rows.getBoolean(3),
                 isCounted,
-                isCounted));
+                isCounted,
+                /* isRefused= */ false));
       }
     }
     attempts.addAll(batch);
