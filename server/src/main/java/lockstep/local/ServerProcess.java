@@ -2,14 +2,17 @@ package lockstep.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ final class ServerProcess implements ServerInstance {
   private static final String MAIN_CLASS = "lockstep.cli.Main";
   private static final int TOTAL_HEAP_PERCENT = 50;
   private static final int TOTAL_INITIAL_HEAP_PERCENT = 12;
+  private static final long SMALL_INITIAL_HEAP_BYTES = 192 << 20;
   private static final int MAX_LOG_EXCERPT_BYTES = 2000;
 
   private final Path logFile;
@@ -37,12 +41,18 @@ final class ServerProcess implements ServerInstance {
     List<String> command = new ArrayList<>(options.commandPrefix.apply(nodeId));
     boolean sharesCores = command.isEmpty();
     command.add(JavaExecutable.PATH);
-    command.addAll(readDefaultJvmOptions());
+    command.addAll(readDefaultJvmOptions(options.jvmOptions));
     command.add("-XX:MaxRAMPercentage=" + (double) TOTAL_HEAP_PERCENT / nodeCount);
-    command.add(
-        options.preTouchesHeaps
-            ? "-XX:InitialRAMPercentage=" + (double) TOTAL_INITIAL_HEAP_PERCENT / nodeCount
-            : "-XX:-AlwaysPreTouch");
+    if (options.preTouchesHeaps) {
+      command.add("-XX:InitialRAMPercentage=" + (double) TOTAL_INITIAL_HEAP_PERCENT / nodeCount);
+    } else {
+      // Unlike -Xms, a percentage cannot conflict with a lower -Xmx in the options.
+      long memoryBytes =
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+      double percent = Math.min(100, 100.0 * SMALL_INITIAL_HEAP_BYTES / memoryBytes);
+      command.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.3f", percent));
+      command.addAll(List.of("-XX:-AlwaysPreTouch", "-XX:-UseTransparentHugePages"));
+    }
     if (sharesCores) {
       int coreCount = Math.max(2, Runtime.getRuntime().availableProcessors() / (nodeCount + 1));
       command.add("-XX:ActiveProcessorCount=" + coreCount);
@@ -64,10 +74,18 @@ final class ServerProcess implements ServerInstance {
     process = builder.start();
   }
 
-  private static List<String> readDefaultJvmOptions() throws IOException {
+  /**
+   * Leaves out the limit of G1's young generation if {@code addedOptions} select another collector.
+   */
+  static List<String> readDefaultJvmOptions(List<String> addedOptions) throws IOException {
+    boolean usesG1 =
+        addedOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use(?!G1)\\w+GC"));
     try (InputStream input = ServerProcess.class.getResourceAsStream("server.jvm-options")) {
       String text = new String(Objects.requireNonNull(input).readAllBytes(), UTF_8);
-      return text.lines().filter(line -> line.startsWith("-")).toList();
+      return text.lines()
+          .filter(line -> line.startsWith("-"))
+          .filter(line -> usesG1 || !line.startsWith("-XX:MaxNewSize"))
+          .toList();
     }
   }
 

@@ -60,6 +60,7 @@ public final class Meter {
     stepLimit = runBudget.maxSteps();
     inputBytes = 0;
     runNumber.setRelease(runNumber.getPlain() + 1);
+    Watchdog.wakeIfIdle();
   }
 
   /** Raises the limits of the current run, which is about to decode {@code byteCount} bytes. */

@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Watchdog {
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Samples without a run after which the thread sleeps until a run wakes it. */
+  private static final int IDLE_SAMPLE_COUNT = 20;
+
+  /** Bounds the delay if a run misses {@link #isIdle}, which it reads with no fence. */
+  private static final long MAX_IDLE_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long SHARED_ALLOCATION_BYTES = Runtime.getRuntime().maxMemory() / 3;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final List<Observation> OBSERVATIONS = new CopyOnWriteArrayList<>();
@@ -31,16 +38,32 @@ final class Watchdog {
   /** The first JDK abort takes long, and other runs must be sampled meanwhile. */
   private static @Nullable Thread jdkAbortThread;
 
+  private static final Thread THREAD =
+      new Thread(Watchdog::sampleForever, "lockstep-sandbox-watchdog");
+
+  private static volatile boolean isIdle;
+
   static {
-    Thread thread = new Thread(Watchdog::sampleForever, "lockstep-sandbox-watchdog");
-    thread.setDaemon(true);
-    thread.start();
+    THREAD.setDaemon(true);
+    THREAD.start();
   }
 
   private Watchdog() {}
 
   static void register(Meter meter) {
     OBSERVATIONS.add(new Observation(meter));
+  }
+
+  /** Follows the start of every run. */
+  static void wakeIfIdle() {
+    if (isIdle) {
+      isIdle = false;
+      LockSupport.unpark(THREAD);
+    }
+  }
+
+  static boolean isIdle() {
+    return isIdle;
   }
 
   static String describeOverrun(long limit, String unit, String settingName) {
@@ -54,23 +77,31 @@ final class Watchdog {
   }
 
   private static void sampleForever() {
+    int idleSampleCount = 0;
     while (true) {
-      LockSupport.parkNanos(SAMPLE_PERIOD_NANOS);
+      // One more sample follows setting the flag, for a run that started just before it.
+      boolean wasIdle = isIdle;
+      isIdle = idleSampleCount == IDLE_SAMPLE_COUNT;
+      LockSupport.parkNanos(wasIdle && isIdle ? MAX_IDLE_SLEEP_NANOS : SAMPLE_PERIOD_NANOS);
       try {
-        sampleMeters();
+        idleSampleCount = sampleMeters() ? 0 : Math.min(idleSampleCount + 1, IDLE_SAMPLE_COUNT);
       } catch (OutOfMemoryError e) {
         // The run that filled the heap fails too, and later runs still need a watchdog.
       }
     }
   }
 
-  private static void sampleMeters() {
+  /** Returns whether any run is in progress, or has started since the previous sample. */
+  private static boolean sampleMeters() {
     OBSERVATIONS.removeIf(observation -> !observation.meter.getThread().isAlive());
     List<Observation> longRuns = new ArrayList<>();
+    boolean hasRun = false;
     for (Observation observation : OBSERVATIONS) {
+      long previousRunNumber = observation.runNumber;
       if (observation.sampleRun()) {
         longRuns.add(observation);
       }
+      hasRun |= observation.runNumber != previousRunNumber;
     }
     long totalBytes = longRuns.stream().mapToLong(run -> run.allocatedBytes).sum();
     for (Observation run : longRuns) {
@@ -80,6 +111,7 @@ final class Watchdog {
               : Long.MAX_VALUE);
     }
     Guard.setCountedMeters(longRuns.stream().map(run -> run.meter).toArray(Meter[]::new));
+    return hasRun || !longRuns.isEmpty();
   }
 
   /** Does nothing while another abort is in progress; a later sample tries again. */
