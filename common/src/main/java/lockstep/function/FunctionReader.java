@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class FunctionReader extends ValueReader {
   private final LinkedCode code;
   private final boolean isBundleData;
-  private final List<Object> instances = new ArrayList<>();
+  private List<Object> instances = List.of();
 
-  private final List<Object> capturedValues = new ArrayList<>();
+  private List<Object> capturedValues = List.of();
   private MutableData capturedData = MutableData.NONE;
 
   FunctionReader(byte[] bytes, LinkedCode code, boolean isBundleData) {
@@ -39,13 +39,13 @@ final class FunctionReader extends ValueReader {
   DecodedCall readCall() {
     @Nullable Object[] values = readElements();
     Associative bindings = null;
-    List<Var> settableVars = new ArrayList<>(0);
+    List<Var> settableVars = List.of();
     for (Object key = readValue(); key != null; key = readValue()) {
       boolean isSettable = key.equals(true);
       Var var = resolveBoundVar(isSettable ? readValue(Var.class) : key);
       bindings = RT.assoc(bindings, var, readValue());
       if (isSettable) {
-        settableVars.add(var);
+        settableVars = appendElement(settableVars, var);
       }
     }
     requireEnd();
@@ -59,6 +59,13 @@ final class FunctionReader extends ValueReader {
       return var;
     }
     throw new MalformedDataException("a binding does not name a dynamic Var");
+  }
+
+  /** Replaces an empty {@code elements}, which is immutable because most calls never add to it. */
+  private static <T> List<T> appendElement(List<T> elements, T element) {
+    List<T> extended = elements.isEmpty() ? new ArrayList<>() : elements;
+    extended.add(element);
+    return extended;
   }
 
   private static <T> T getElement(List<T> elements, long index) {
@@ -122,7 +129,7 @@ final class FunctionReader extends ValueReader {
   @Nullable Object readFieldValue() {
     Object value = readValue();
     if (value != null) {
-      capturedValues.add(value);
+      capturedValues = appendElement(capturedValues, value);
     }
     return value;
   }
@@ -133,7 +140,7 @@ final class FunctionReader extends ValueReader {
       return instantiator.getSingleton();
     }
     Object instance = instantiator.allocateInstance();
-    instances.add(instance);
+    instances = appendElement(instances, instance);
     instantiator.readFields(this, instance);
     return instance;
   }

@@ -45,7 +45,8 @@ final class LeaderMemory {
   }
 
   void measureState() {
-    results.setBytes(state.sessions.estimateSessionBytes());
+    // The pool counts whole granules, and an unchanged size costs no atomic operation.
+    results.setBytes(state.sessions.estimateSessionBytes() & -MemoryAccount.GRANULE_BYTES);
     watchHistory.setBytes(state.watches.estimateHistoryBytes());
   }
 

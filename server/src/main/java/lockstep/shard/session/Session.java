@@ -5,6 +5,7 @@ import java.util.function.LongConsumer;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.Result;
+import lockstep.shard.collection.SequenceMap;
 import org.jspecify.annotations.Nullable;
 
 /** The deduplication state of one client on one shard. */
@@ -14,7 +15,7 @@ public final class Session {
   private final long id;
   private final SessionNonce nonce;
   private final LongConsumer onRetainedBytesChanged;
-  final Long2ObjectOpenHashMap<Result> results = new Long2ObjectOpenHashMap<>();
+  final SequenceMap<Result> results = new SequenceMap<>();
   final Long2ObjectOpenHashMap<PendingRequest> pendingRequests = new Long2ObjectOpenHashMap<>(0);
   long nextSequence = 1;
   long releasedBelow = 1;
@@ -56,7 +57,7 @@ public final class Session {
   }
 
   public @Nullable Result findResult(long sequence) {
-    return results.get(sequence);
+    return results.findValue(sequence);
   }
 
   public @Nullable PendingRequest findPendingRequest(long sequence) {
@@ -64,7 +65,7 @@ public final class Session {
   }
 
   public int getUnreleasedCount() {
-    return results.size() + pendingRequests.size();
+    return results.getSize() + pendingRequests.size();
   }
 
   public long getRetainedBytes() {
@@ -120,7 +121,7 @@ public final class Session {
 
   void retainResult(long sequence, Result result) {
     if (sequence >= releasedBelow) {
-      results.put(sequence, result);
+      results.addValue(sequence, result);
       addRetainedBytes(estimateBytes(result));
     }
   }
@@ -136,13 +137,13 @@ public final class Session {
   public void releaseRange(SequenceRange range) {
     long start = Math.max(range.start(), releasedBelow);
     long end = Math.max(start, Math.min(range.end(), nextSequence));
-    if (end - start <= results.size()) {
+    if (end - start <= results.getSize()) {
       for (long sequence = start; sequence < end; sequence++) {
         releaseResult(sequence);
       }
       return;
     }
-    for (long sequence : results.keySet().toLongArray()) {
+    for (long sequence : results.copyKeys()) {
       if (sequence >= start && sequence < end) {
         releaseResult(sequence);
       }
@@ -150,7 +151,7 @@ public final class Session {
   }
 
   private void releaseResult(long sequence) {
-    Result result = results.remove(sequence);
+    Result result = results.removeValue(sequence);
     if (result != null) {
       addRetainedBytes(-estimateBytes(result));
     }

@@ -1,5 +1,7 @@
 package lockstep.shard.session;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -122,7 +124,7 @@ public final class SessionTable {
   }
 
   public long countRetainedResults() {
-    return sessions.values().stream().mapToLong(session -> session.results.size()).sum();
+    return sessions.values().stream().mapToLong(session -> session.results.getSize()).sum();
   }
 
   public int countDeferredRequests() {
@@ -151,8 +153,8 @@ public final class SessionTable {
     snapshot.addAll(SESSION_CODEC, images);
     for (Session session : sessions.values()) {
       List<ResultImage> results = new ArrayList<>();
-      for (long sequence : sortSequences(session.results)) {
-        results.add(new ResultImage(sequence, session.results.get(sequence)));
+      for (long sequence : session.results.copyKeys()) {
+        results.add(new ResultImage(sequence, requireNonNull(session.findResult(sequence))));
       }
       snapshot.addAll(RESULT_CODEC, results);
     }
