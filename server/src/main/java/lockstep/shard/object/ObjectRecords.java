@@ -63,12 +63,26 @@ final class ObjectRecords {
   /** Returns a record with {@code value}: if possible and {@code canOverwrite}, the same array. */
   static byte[] replaceValue(byte[] record, byte[] value, boolean canOverwrite, RecordPool pool) {
     int valueOffset = getValueOffset(record);
-    int spareBytes = record.length - valueOffset - value.length;
-    if (!canOverwrite || spareBytes < 0 || spareBytes > MAX_SPARE_BYTES) {
+    if (!canOverwrite || !canEndAt(record, valueOffset + value.length)) {
       return appendValue(record, valueOffset, value, pool);
     }
     storeValue(record, valueOffset, value);
     return record;
+  }
+
+  /** Applies {@code delta} to its base in {@code record}, or returns false if it does not fit. */
+  static boolean tryApplyInPlace(byte[] record, ValueDelta delta) {
+    int valueOffset = getValueOffset(record);
+    if (!delta.canApplyInPlace() || !canEndAt(record, valueOffset + delta.length())) {
+      return false;
+    }
+    delta.applyInPlace(record, valueOffset);
+    record[0] = (byte) (record.length - valueOffset - delta.length());
+    return true;
+  }
+
+  private static boolean canEndAt(byte[] record, int contentEnd) {
+    return contentEnd <= record.length && record.length - contentEnd <= MAX_SPARE_BYTES;
   }
 
   static boolean isBase(byte[] record, ValueDelta delta) {
@@ -114,6 +128,10 @@ final class ObjectRecords {
   }
 
   private static int getValueOffset(byte[] record) {
+    int nameEnd = getNameEnd(record);
+    if (record[nameEnd] >= 0) {
+      return nameEnd + 1 + record[nameEnd];
+    }
     WireReader reader = readAfterName(record);
     reader.skip(reader.readVarInt());
     return reader.getOffset();

@@ -67,7 +67,9 @@ public final class ObjectTable {
     if (record == null || !ObjectRecords.isBase(record, delta)) {
       throw new IllegalStateException("object " + name + " is not the base of its patch");
     }
-    replaceValue(name, slot, ObjectRecords.applyDelta(record, delta));
+    if (watches.isWatched(name) || !records.tryApplyInPlace(slot, delta)) {
+      replaceValue(name, slot, ObjectRecords.applyDelta(record, delta));
+    }
   }
 
   private void replaceValue(ObjectName name, int slot, byte[] value) {

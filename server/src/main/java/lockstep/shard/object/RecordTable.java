@@ -74,6 +74,15 @@ final class RecordTable {
     }
   }
 
+  /** Overwrites the base of {@code delta} in the occupied {@code slot}, or returns false. */
+  boolean tryApplyInPlace(int slot, ValueDelta delta) {
+    if (isCaptured() || !ObjectRecords.tryApplyInPlace(requireNonNull(records[slot]), delta)) {
+      return false;
+    }
+    byteCount += delta.length() - delta.baseLength();
+    return true;
+  }
+
   private void recycleArray(byte[] record) {
     if (!isCaptured()) {
       pool.addArray(record, byteCount / POOL_DIVISOR);

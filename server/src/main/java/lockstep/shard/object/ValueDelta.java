@@ -16,14 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param baseChecksum the CRC-32C of the base
  * @param length the length of the value
  * @param edits pairs of a count of bytes that the base has at the same offset, and a string of new
- *     bytes. The rest of the value is the end of the base
+ *     bytes. The rest of the value is the end of the base. If either length exceeds 2,048, they are
+ *     {@link ShiftedEdits} instead
  */
 public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] edits) {
-  /**
-   * Above this length, applying a delta would take much longer than its size suggests. Batches,
-   * backpressure and the time to replay the log are all bounded by size.
-   */
-  private static final int MAX_VALUE_BYTES = 2048;
+  /** Part of the disk format. Format 1 has no delta between longer values. */
+  private static final int MAX_SMALL_BYTES = 2048;
 
   /** The encoded size of the components other than the edits, at most. */
   private static final int HEADER_BYTES = 12;
@@ -34,12 +32,29 @@ public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] ed
   /** Returns null unless the delta has at most half the size of {@code value}. */
   public static @Nullable ValueDelta compute(byte[] base, byte[] value) {
     int maxEditBytes = value.length / 2 - HEADER_BYTES;
-    if (maxEditBytes < 0 || Math.max(base.length, value.length) > MAX_VALUE_BYTES) {
+    if (maxEditBytes < 0) {
       return null;
     }
-    int end = value.length - countCommonSuffix(base, value);
+    byte[] edits =
+        isSmall(base.length, value.length)
+            ? computeSmallEdits(base, value, maxEditBytes)
+            : ShiftedEdits.compute(base, value, maxEditBytes);
+    return edits == null
+        ? null
+        : new ValueDelta(
+            base.length, Crc32c.computeChecksum(base, 0, base.length), value.length, edits);
+  }
+
+  private static boolean isSmall(int baseLength, int length) {
+    return Math.max(baseLength, length) <= MAX_SMALL_BYTES;
+  }
+
+  private static byte @Nullable [] computeSmallEdits(byte[] base, byte[] value, int maxEditBytes) {
+    int maxSuffixCount = Math.min(base.length, value.length);
+    int end =
+        value.length - countCommonSuffix(base, base.length, value, value.length, maxSuffixCount);
     int commonEnd = Math.min(end, base.length);
-    WireWriter edits = new WireWriter(Long.SIZE);
+    WireWriter edits = new WireWriter(4 * Long.BYTES);
     for (int offset = 0; offset < end; ) {
       int mismatch = Arrays.mismatch(base, offset, commonEnd, value, offset, commonEnd);
       int start = mismatch < 0 ? commonEnd : offset + mismatch;
@@ -51,18 +66,13 @@ public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] ed
       edits.writeVarInt(offset - start);
       edits.writeRaw(value, start, offset - start);
     }
-    return new ValueDelta(
-        base.length,
-        Crc32c.computeChecksum(base, 0, base.length),
-        value.length,
-        edits.toByteArray());
+    return edits.toByteArray();
   }
 
-  /** Counts in whole words. */
-  private static int countCommonSuffix(byte[] base, byte[] value) {
+  /** Counts the equal bytes before the two ends, in whole words, up to {@code maxCount}. */
+  static int countCommonSuffix(byte[] base, int baseEnd, byte[] value, int end, int maxCount) {
     int count = Long.BYTES;
-    while (count <= Math.min(base.length, value.length)
-        && getWord(base, base.length - count) == getWord(value, value.length - count)) {
+    while (count <= maxCount && getWord(base, baseEnd - count) == getWord(value, end - count)) {
       count += Long.BYTES;
     }
     return count - Long.BYTES;
@@ -78,7 +88,7 @@ public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] ed
     return end;
   }
 
-  private static long getWord(byte[] bytes, int offset) {
+  static long getWord(byte[] bytes, int offset) {
     return (long) WORD.get(bytes, offset);
   }
 
@@ -91,17 +101,48 @@ public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] ed
   /** Returns the value. The base must be in {@code source} at {@code start}. */
   byte[] applyTo(byte[] source, int start) {
     byte[] value = new byte[length];
-    int offset = 0;
-    for (WireReader reader = new WireReader(edits); reader.hasRemaining(); ) {
-      int keptCount = reader.readVarInt();
-      System.arraycopy(source, start + offset, value, offset, keptCount);
-      offset += keptCount;
-      int newCount = reader.readVarInt();
-      System.arraycopy(edits, reader.skip(newCount), value, offset, newCount);
-      offset += newCount;
+    if (isSmall(baseLength, length)) {
+      System.arraycopy(source, start, value, 0, Math.min(baseLength, length));
+      applySmallEdits(source, start, value, 0);
+    } else {
+      ShiftedEdits.apply(edits, source, start, value);
     }
-    int suffixCount = length - offset;
-    System.arraycopy(source, start + baseLength - suffixCount, value, offset, suffixCount);
     return value;
+  }
+
+  boolean canApplyInPlace() {
+    return isSmall(baseLength, length);
+  }
+
+  /** Replaces the base, which is in {@code bytes} at {@code start}, by the value. */
+  void applyInPlace(byte[] bytes, int start) {
+    applySmallEdits(bytes, start, bytes, start);
+  }
+
+  /** {@code target} already has the bytes that keep their offset. It may be {@code source}. */
+  private void applySmallEdits(byte[] source, int sourceStart, byte[] target, int targetStart) {
+    if (baseLength != length) {
+      int offset = 0;
+      for (WireReader reader = new WireReader(edits); reader.hasRemaining(); ) {
+        offset += reader.readVarInt();
+        int newCount = reader.readVarInt();
+        reader.skip(newCount);
+        offset += newCount;
+      }
+      int suffixCount = length - offset;
+      System.arraycopy(
+          source,
+          sourceStart + baseLength - suffixCount,
+          target,
+          targetStart + offset,
+          suffixCount);
+    }
+    int targetOffset = targetStart;
+    for (WireReader reader = new WireReader(edits); reader.hasRemaining(); ) {
+      targetOffset += reader.readVarInt();
+      int newCount = reader.readVarInt();
+      System.arraycopy(edits, reader.skip(newCount), target, targetOffset, newCount);
+      targetOffset += newCount;
+    }
   }
 }

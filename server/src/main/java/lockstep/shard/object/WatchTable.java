@@ -174,6 +174,10 @@ public final class WatchTable {
     }
   }
 
+  boolean isWatched(ObjectName name) {
+    return !watchedObjects.isEmpty() && watchedObjects.containsKey(name);
+  }
+
   void recordWrite(ObjectName name, byte @Nullable [] value) {
     WatchedObject watched = watchedObjects.isEmpty() ? null : watchedObjects.get(name);
     if (watched == null) {

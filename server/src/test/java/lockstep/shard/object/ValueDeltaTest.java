@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
@@ -25,7 +27,7 @@ class ValueDeltaTest {
     for (int trial = 0; trial < 20_000; trial++) {
       // A small alphabet makes accidental matches common.
       int alphabetSize = random.nextBoolean() ? 2 : 256;
-      byte[] base = createBytes(random.nextInt(trial % 10 == 0 ? 2200 : 200), alphabetSize);
+      byte[] base = createBytes(random.nextInt(trial % 10 == 0 ? 6000 : 200), alphabetSize);
       byte[] value = base;
       for (int editCount = random.nextInt(4); editCount > 0; editCount--) {
         int newCount = random.nextInt(20);
@@ -42,8 +44,16 @@ class ValueDeltaTest {
         byte[] encoded = CODEC.encode(delta);
         assertThat(encoded.length).isLessThanOrEqualTo(value.length / 2 + 1);
         storeValue(base);
+        long otherBytes = table.getByteCount() - base.length;
+        // A capture must keep the base, so the table cannot overwrite it.
+        Supplier<Stream<ObjectSummary>> capture = trial % 3 == 0 ? table.captureSummaries() : null;
         table.applyWrite(new ObjectWrite.Patch(NAME, CODEC.decode(encoded)));
         assertThat(table.findObject(NAME).value()).isEqualTo(value);
+        assertThat(table.getByteCount()).isEqualTo(otherBytes + value.length);
+        if (capture != null) {
+          assertThat(capture.get())
+              .containsExactly(new ObjectSummary(NAME, ObjectKind.ATOM, base.length));
+        }
       }
     }
     assertThat(deltaCount).isGreaterThan(10_000);
@@ -59,10 +69,24 @@ class ValueDeltaTest {
   }
 
   @Test
-  void isNotUsedForLargeOrUnrelatedValues() {
-    byte[] large = createBytes(2049, 256);
+  void hasItsMinimumSizeForScatteredChangesToALargeValue() {
+    byte[] base = createBytes(160_000, 256);
+    for (int trial = 0; trial < 50; trial++) {
+      byte[] value = base;
+      for (int editCount = 0; editCount < 5; editCount++) {
+        int start = random.nextInt(value.length - 20);
+        byte[] inserted = createBytes(random.nextInt(20), 256);
+        value = replaceRange(value, start, start + random.nextInt(20), inserted);
+      }
+      ValueDelta delta = ValueDelta.compute(base, value);
+      assertThat(delta.edits()).hasSize(value.length / ShiftedEdits.MAX_EXPANSION);
+      assertThat(Arrays.equals(delta.applyTo(base, 0), value)).isTrue();
+    }
+  }
 
-    assertThat(ValueDelta.compute(large, large)).isNull();
+  @Test
+  void isNotUsedForUnrelatedValues() {
+    assertThat(ValueDelta.compute(createBytes(5000, 256), createBytes(5000, 256))).isNull();
     assertThat(ValueDelta.compute(createBytes(500, 256), createBytes(500, 256))).isNull();
   }
 
