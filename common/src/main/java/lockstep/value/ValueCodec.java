@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
 import lockstep.protocol.Limits;
 import lockstep.wire.MalformedDataException;
@@ -31,7 +32,21 @@ public final class ValueCodec {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
       ValueWriter writer = new ValueWriter(output, codeResolver);
       writer.writeValue(value);
-      return new CodedValue(value, output.toByteArray(), writer.isPlain);
+      return new CodedValue(value, output.toByteArray(), writer.isPlain, List.of());
+    }
+  }
+
+  /**
+   * As {@link #encode}, but copies the encoding of what {@code value} shares with {@code previous}.
+   * That is possible if {@code previous} is plain and came from this method.
+   */
+  public CodedValue encodeChange(@Nullable Object value, CodedValue previous) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      int previousLength = previous.bytes().length;
+      output.reserve(Math.min(previousLength + previousLength / 64, Limits.MAX_VALUE_BYTES));
+      IncrementalWriter writer = new IncrementalWriter(output, codeResolver, previous);
+      writer.writeValue(value);
+      return new CodedValue(value, output.toByteArray(), writer.isPlain, writer.getFragments());
     }
   }
 
@@ -74,7 +89,7 @@ public final class ValueCodec {
   public CodedValue decodeAndClassify(byte[] bytes) {
     ValueReader reader = new ValueReader(bytes, handleResolver, codeResolver);
     Object value = reader.readLastValue();
-    return new CodedValue(value, bytes, reader.isPlain);
+    return new CodedValue(value, bytes, reader.isPlain, List.of());
   }
 
   /** Decodes the result of {@link #encode}, or throws {@link MalformedDataException}. */

@@ -98,8 +98,12 @@ public final class ValueOutput implements AutoCloseable {
   }
 
   void writeRaw(byte[] bytes) {
-    System.arraycopy(bytes, 0, reserve(bytes.length), size, bytes.length);
-    size += bytes.length;
+    writeRaw(bytes, 0, bytes.length);
+  }
+
+  void writeRaw(byte[] bytes, int offset, int length) {
+    System.arraycopy(bytes, offset, reserve(length), size, length);
+    size += length;
   }
 
   /** Writes the first {@code length} bytes of two little-endian words. */
@@ -161,7 +165,7 @@ public final class ValueOutput implements AutoCloseable {
     return false;
   }
 
-  private byte[] reserve(int length) {
+  byte[] reserve(int length) {
     if (buffer.length - size < length) {
       growBuffer((long) size + length);
     }

@@ -285,7 +285,7 @@ public class ValueWriter {
     output.writeBytes(handle.getName().getBytes());
   }
 
-  final void writeEntry(@Nullable Object key, @Nullable Object value) {
+  void writeEntry(@Nullable Object key, @Nullable Object value) {
     writeValue(key);
     try {
       writeValue(value);
@@ -311,7 +311,7 @@ public class ValueWriter {
     writeElements((Iterable<?>) collection);
   }
 
-  private void writeCollectionHeader(int tag, Object collection) {
+  final void writeCollectionHeader(int tag, Object collection) {
     writeMetadata(((IMeta) collection).meta());
     output.writeHeader(tag, ((Counted) collection).count());
   }

@@ -287,3 +287,56 @@
             :let [keys (doto (ArrayList. ^Collection (range (+ size 5))) (Collections/shuffle random))
                   list-versions #(map seq (concat (reductions remove-key % keys) (reductions insert % keys)))]]
       (is (= (list-versions original) (list-versions (round-trip original)))))))
+
+(defn- change-value
+  "Returns `value` with one random change, at any depth."
+  [^Random random value]
+  (let [element (when (and (coll? value) (seq value)) (choose-element random (seq value)))
+        removes? (and (coll? value) (seq value) (zero? (.nextInt random 4)))
+        adds? (or (nil? element) (zero? (.nextInt random 3)))]
+    (cond
+      (map? value) (cond
+                     removes? (dissoc value (key element))
+                     adds? (assoc value (generate-key random) (.nextLong random))
+                     :else (update value (key element) #(change-value random %)))
+      (set? value) (if removes? (disj value element) (conj value (generate-key random)))
+      (vector? value) (cond
+                        removes? (pop value)
+                        adds? (conj value (.nextLong random))
+                        :else (update value (.nextInt random (count value)) #(change-value random %)))
+      :else (.nextLong random))))
+
+(deftest encoding-a-change-gives-the-same-bytes
+  (dotimes [seed 20]
+    (let [random (Random. seed)
+          size (nth [10 33 64 1056 2000] (mod seed 5))
+          create-keys (fn [] (concat [nil "Aa" "BB"] (repeatedly size #(.nextLong random))))
+          initial (with-meta {:ids (set (create-keys))
+                              :rows (mapv (fn [id] {:id id :path (vec (range (mod id 70)))}) (range size))
+                              :index (zipmap (create-keys) (map #(set (range (mod % 50))) (range)))
+                              :sorted (into (sorted-map) (for [id (range 40)] [id (vec (range 90))]))}
+                    {:notes (vec (range 100))})
+          decoded (.decodeAndClassify server-codec (.encode server-codec initial))]
+      (loop [previous decoded
+             step 0]
+        (when (< step 60)
+          (let [changed (update (.value previous) (choose-element random [:ids :rows :index])
+                                #(change-value random %))
+                ;; Some versions have parts that are mutable, or that refer to each other.
+                value (if (= 9 (mod step 10))
+                        (assoc changed :extra (vec (repeat 70 (choose-element random (take 9 leaves)))))
+                        (-> changed (dissoc :extra) (assoc :copy (:ids changed))))
+                coded (.encodeChange server-codec value previous)]
+            (is (true? (Arrays/equals (.encode server-codec value) (.bytes coded)))
+                (str "seed " seed ", step " step))
+            (recur coded (inc step))))))))
+
+(deftest encoding-a-change-copies-the-unchanged-parts
+  (doseq [[initial change] [[(set (range 40000)) #(-> % (disj 7) (conj -1))]
+                            [(zipmap (range 40000) (range)) #(assoc % 7 -1)]
+                            [(vec (range 40000)) #(assoc % 7 -1)]]]
+    (let [previous (.encodeChange server-codec {:data initial} (.encodeAndClassify server-codec nil))
+          marker (byte -1)
+          _ (Arrays/fill (.bytes previous) marker)
+          encoded (.bytes (.encodeChange server-codec {:data (change initial)} previous))]
+      (is (< (count (remove #(== marker %) encoded)) 2000)))))

@@ -53,6 +53,12 @@ final class DecodedValueCache {
     return cached != null && Arrays.equals(cached.bytes(), bytes) ? cached : null;
   }
 
+  /** Returns the cached value of {@code name}, which may not be the stored one. */
+  synchronized @Nullable CodedValue findLatest(ObjectName name) {
+    Entry entry = entries.get(name);
+    return entry == null ? null : entry.value;
+  }
+
   private synchronized @Nullable CodedValue recordUse(ObjectName name, int byteCount) {
     Entry entry = entries.computeIfAbsent(name, unused -> new Entry());
     entry.useCount = Math.min(entry.useCount + 1, MIN_USE_COUNT);

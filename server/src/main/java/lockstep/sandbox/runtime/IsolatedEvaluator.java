@@ -284,8 +284,17 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     @Override
-    public void cacheState(ObjectName name, CodedValue value) {
-      valueCache.offer(name, value);
+    public CodedValue encodeState(ObjectName name, @Nullable Object value, int storedLength) {
+      if (storedLength < DecodedValueCache.MIN_VALUE_BYTES) {
+        return encodeAndClassify(value);
+      }
+      CodedValue previous = valueCache.findLatest(name);
+      CodedValue coded =
+          previous == null
+              ? encodeAndClassify(value)
+              : ownBundle.getValueCodec().encodeChange(value, previous);
+      valueCache.offer(name, coded);
+      return coded;
     }
 
     @Override

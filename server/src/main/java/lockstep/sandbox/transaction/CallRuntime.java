@@ -28,8 +28,8 @@ public interface CallRuntime {
 
   CodedValue encodeAndClassify(@Nullable Object value);
 
-  /** Offers the new value of {@code name} to the cache. */
-  void cacheState(ObjectName name, CodedValue value);
+  /** Encodes the new {@code value} of an object whose stored value has {@code storedLength}. */
+  CodedValue encodeState(ObjectName name, @Nullable Object value, int storedLength);
 
   /**
    * Returns {@code value} as the bundle of {@code validator} sees it. Each bundle has its own

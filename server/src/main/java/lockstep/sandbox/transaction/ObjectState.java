@@ -25,6 +25,7 @@ final class ObjectState {
   private final WorkingSet workingSet;
   private final CallRuntime runtime;
   private final boolean wasPresent;
+  private final int storedLength;
   private @Nullable ObjectKind kind;
   private boolean isChanged;
   private boolean isValueChanged;
@@ -43,6 +44,7 @@ final class ObjectState {
     this.workingSet = workingSet;
     this.runtime = workingSet.runtime;
     this.wasPresent = stored != null;
+    this.storedLength = stored == null ? 0 : stored.value().length;
     if (stored != null) {
       kind = stored.kind();
       encodedValue = stored.value();
@@ -179,9 +181,7 @@ final class ObjectState {
       return null;
     }
     if (encodedValue == null) {
-      CodedValue coded = isSame(value, result.value()) ? result : runtime.encodeAndClassify(value);
-      runtime.cacheState(name, coded);
-      encodedValue = coded.bytes();
+      encodedValue = (isSame(value, result.value()) ? result : encodeValue()).bytes();
     }
     if (encodedValidator == null && validator != null) {
       encodedValidator = runtime.encodeCall(new Object[] {validator});
@@ -190,6 +190,15 @@ final class ObjectState {
       encodedMetadata = runtime.encodeValue(metadata);
     }
     return new StoredObject(kind, encodedValue, encodedValidator, encodedMetadata);
+  }
+
+  /** Returns whether the run has set the value to {@code candidate} itself. */
+  boolean hasNewValue(@Nullable Object candidate) {
+    return isValueChanged && isSame(value, candidate);
+  }
+
+  CodedValue encodeValue() {
+    return runtime.encodeState(name, value, storedLength);
   }
 
   static boolean isSame(@Nullable Object first, @Nullable Object second) {

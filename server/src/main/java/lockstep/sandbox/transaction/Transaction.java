@@ -336,9 +336,20 @@ final class Transaction {
     };
   }
 
+  /** Encodes a result that is the new value of an object as that object's state. */
+  private CodedValue encodeResult(@Nullable Object result) {
+    List<ObjectState> states = workingSet.getStates();
+    for (int index = 0; index < states.size(); index++) {
+      if (states.get(index).hasNewValue(result)) {
+        return states.get(index).encodeValue();
+      }
+    }
+    return runtime.encodeAndClassify(result);
+  }
+
   private Evaluation encodeEffects(DecodedCall call, @Nullable Object result, boolean hasOldValue) {
     byte[] oldValue = hasOldValue ? runtime.encodeValue(RT.nth(result, 0)) : null;
-    CodedValue encodedResult = runtime.encodeAndClassify(hasOldValue ? RT.nth(result, 1) : result);
+    CodedValue encodedResult = encodeResult(hasOldValue ? RT.nth(result, 1) : result);
     isEncodingWrites = true;
     List<ObjectState> states = workingSet.getStates();
     List<Evaluation.Write> writes = new ArrayList<>(states.size());
