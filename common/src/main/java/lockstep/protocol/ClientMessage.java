@@ -12,7 +12,7 @@ public sealed interface ClientMessage {
   @Tag(0)
   record Heartbeat() implements ClientMessage {}
 
-  /** A message for the leader of a shard. Other nodes answer {@link ServerMessage.NotLeader}. */
+  /** A message for the leader of a shard. Any node accepts it, and forwards it if necessary. */
   sealed interface ShardMessage extends ClientMessage {
     int shard();
   }

@@ -22,27 +22,37 @@ public sealed interface ServerMessage {
     return this instanceof WatchEvent event && event.value() != null ? event.value().length : 0;
   }
 
-  /**
-   * Answers {@link ClientMessage.Heartbeat}.
-   *
-   * @param frameSpacingMicros the time that a client on a slow network should leave between frames
-   */
+  /** Answers {@link ClientMessage.Heartbeat}. Also sent while the client's frames are not read. */
   @Tag(0)
-  record HeartbeatReply(int frameSpacingMicros) implements ServerMessage {}
+  record HeartbeatReply() implements ServerMessage {}
 
-  /** Sent first on every connection, and again when the set of nodes changes. */
+  /**
+   * Sent first on every connection, and again when it changes.
+   *
+   * @param isAvailable false if this node is leaving or reaches no majority of the nodes
+   * @param liveNodeIds the nodes that this node reaches, and itself
+   * @param acceptsDirectTraffic whether the cluster has so few clients that each should connect to
+   *     every leader that it uses
+   */
+  @Tag(14)
+  record GatewayStatus(boolean isAvailable, List<Integer> liveNodeIds, boolean acceptsDirectTraffic)
+      implements ServerMessage {}
+
+  /** Sent second on every connection, and again when the set of nodes changes. */
   @Tag(1)
   record ClusterView(List<NodeAddress> nodes, List<ShardRoute> routes) implements ServerMessage {}
 
   /**
-   * Pushed to every client when this node starts or stops leading a shard, or changes its replicas.
+   * This node now forwards the shard's messages to {@code route}'s leader, or to nobody. If the
+   * term or the leader is new, earlier messages of the shard may have been lost in either
+   * direction.
    */
   @Tag(2)
   record RouteChanged(ShardRoute route) implements ServerMessage {}
 
-  /** This node does not lead the shard and dropped a message; {@code route} is what it knows. */
+  /** A message for {@code shard} was dropped, because it reached no leader that could accept it. */
   @Tag(3)
-  record NotLeader(ShardRoute route) implements ServerMessage {}
+  record NotLeader(int shard) implements ServerMessage {}
 
   /** The session is bound. Echoes {@link ClientMessage.Attach#attachId}. */
   @Tag(4)

@@ -1,10 +1,11 @@
 package lockstep.transport;
 
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,40 +19,86 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
   /** Netty's own limit on the tasks of a cycle, which {@link #pollTask} replaces. */
   private static final long MAX_TASK_MILLIS = 1000;
 
-  final TrafficMeter traffic = new TrafficMeter();
-  final PollPacer pacer = new PollPacer();
-  final IdleSpinner spinner = new IdleSpinner();
+  /** This loop's thread, while it does not poll. */
+  private volatile @Nullable Thread pausedThread;
+
+  private Runnable onResumed = CycleExecutor::doNothing;
+  private long resumeNanos;
+  private long idleStartNanos;
+  private boolean hasWorked;
   private int dueTaskCount;
   private long lateTaskDeadlineNanos;
 
-  CycleExecutor(ThreadFactory threadFactory) {
+  CycleExecutor(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
     super(
         null,
         threadFactory,
-        NioIoHandler.newFactory(),
+        ioHandlerFactory,
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         MAX_TASK_MILLIS);
   }
 
+  /** Reports, on the loop, that it is not idle. */
+  void countWork() {
+    hasWorked = true;
+  }
+
+  /** As {@link EventLoop#pausePolling}. */
+  void pausePolling(long durationNanos, Runnable onResumed) {
+    this.onResumed = onResumed;
+    resumeNanos = System.nanoTime() + durationNanos;
+    pausedThread = Thread.currentThread();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    Thread thread = pausedThread;
+    if (thread == null || inEventLoop()) {
+      super.execute(task);
+      return;
+    }
+    lazyExecute(task);
+    if (pausedThread != null) {
+      LockSupport.unpark(thread);
+    } else {
+      super.execute(CycleExecutor::doNothing);
+    }
+  }
+
   @Override
   protected int runIo() {
-    long nowNanos = System.nanoTime();
-    TrafficMeter.Pattern pattern = traffic.getPattern(nowNanos);
-    boolean isSpinning = spinner.shouldSpin(nowNanos, pattern);
-    if (pattern == TrafficMeter.Pattern.FRAGMENTED && !hasTasks()) {
-      pacer.awaitNextPoll(nowNanos, isSpinning);
+    int eventCount = 0;
+    if (awaitEndOfPause()) {
+      if (hasWorked) {
+        hasWorked = false;
+        idleStartNanos = System.nanoTime();
+      }
+      if (!hasTasks() && Spinning.trySpin(idleStartNanos)) {
+        // A poll does not block while a task is queued.
+        addTask(CycleExecutor::doNothing);
+      }
+      eventCount = super.runIo();
     }
-    if (isSpinning && !hasTasks()) {
-      IdleSpinner.spinOnce();
-      // A poll does not block while a task is queued.
-      addTask(() -> {});
-    }
-    int eventCount = super.runIo();
-
     dueTaskCount = pendingTasks();
     lateTaskDeadlineNanos = System.nanoTime() + LATE_TASK_NANOS;
     return eventCount;
+  }
+
+  /** Returns false if a task has arrived first. */
+  private boolean awaitEndOfPause() {
+    if (pausedThread == null) {
+      return true;
+    }
+    for (long nanos; (nanos = resumeNanos - System.nanoTime()) > 0; ) {
+      if (hasTasks()) {
+        return false;
+      }
+      LockSupport.parkNanos(nanos);
+    }
+    pausedThread = null;
+    addTask(onResumed);
+    return true;
   }
 
   @Override
@@ -60,4 +107,6 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
         ? super.pollTask()
         : null;
   }
+
+  private static void doNothing() {}
 }

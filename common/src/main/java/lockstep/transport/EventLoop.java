@@ -25,12 +25,17 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} on this loop once {@code delayNanos} have passed. Thread-safe. */
   void schedule(long delayNanos, Runnable task);
 
-  /** Tells the loop, on its thread, that it has sent a frame. It adapts how it polls. */
-  default void countFrame(Connection connection, int messageCount) {}
+  /**
+   * Stops reading from sockets for {@code durationNanos}, and runs {@code onResumed} after the
+   * frames that the next poll finds. Tasks still run, and timers may wait. Called on the loop.
+   */
+  default void pausePolling(long durationNanos, Runnable onResumed) {
+    schedule(durationNanos, onResumed);
+  }
 
-  /** Tells the loop, on its thread, that it serves several operations at once. */
-  default void reportConcurrency() {}
-
-  /** Sets, on the loop's thread, for how long it may collect inputs when it is busy. */
-  default void setPollInterval(long nanos) {}
+  /**
+   * Asks the busy threads of this process to poll for a moment instead of sleeping, because a
+   * single caller waits for them.
+   */
+  default void requestSpinning() {}
 }

@@ -15,11 +15,6 @@ public final class MessageSender<M> {
   private final Codec<M> codec;
   private final WireWriter frame = new WireWriter();
   private final Runnable flushTask = this::runScheduledFlush;
-  private long minFrameIntervalNanos;
-  private long lastFlushNanos;
-  private int messageCount;
-
-  /** Stays true after an early {@link #flush}: a second timer would double the rate of frames. */
   private boolean isFlushScheduled;
 
   public MessageSender(EventLoop loop, Connection connection, Codec<M> codec) {
@@ -28,19 +23,11 @@ public final class MessageSender<M> {
     this.codec = codec;
   }
 
-  /** Lets a frame collect messages until {@code nanos} after the previous one. The default is 0. */
-  public void setMinFrameInterval(long nanos) {
-    if (minFrameIntervalNanos == 0) {
-      lastFlushNanos = loop.nanoTime() - nanos;
-    }
-    minFrameIntervalNanos = nanos;
-  }
-
   /** Adds {@code message} to the current frame. Must be called on the loop. */
   public void send(M message) {
-    messageCount++;
     if (!isFlushScheduled) {
-      scheduleFlush();
+      isFlushScheduled = true;
+      loop.executeAtEndOfCycle(flushTask);
     }
     codec.write(frame, message);
     if (frame.size() >= FLUSH_THRESHOLD_BYTES) {
@@ -53,27 +40,11 @@ public final class MessageSender<M> {
     if (frame.size() > 0) {
       connection.send(frame.getBuffer(), frame.size());
       frame.clear();
-      loop.countFrame(connection, messageCount);
-      messageCount = 0;
-      if (minFrameIntervalNanos > 0) {
-        lastFlushNanos = loop.nanoTime();
-      }
     }
   }
 
   private void runScheduledFlush() {
     isFlushScheduled = false;
     flush();
-  }
-
-  private void scheduleFlush() {
-    isFlushScheduled = true;
-    long delayNanos =
-        minFrameIntervalNanos == 0 ? 0 : lastFlushNanos + minFrameIntervalNanos - loop.nanoTime();
-    if (delayNanos > 0) {
-      loop.schedule(delayNanos, flushTask);
-    } else {
-      loop.executeAtEndOfCycle(flushTask);
-    }
   }
 }

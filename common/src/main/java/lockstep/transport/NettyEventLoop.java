@@ -1,6 +1,9 @@
 package lockstep.transport;
 
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.local.LocalIoHandler;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -29,6 +32,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public NettyEventLoop(
       String threadName, long stackBytes, boolean isDaemon, Consumer<Throwable> failureHandler) {
+    this(threadName, stackBytes, isDaemon, failureHandler, NioIoHandler.newFactory());
+  }
+
+  private NettyEventLoop(
+      String threadName,
+      long stackBytes,
+      boolean isDaemon,
+      Consumer<Throwable> failureHandler,
+      IoHandlerFactory ioHandlerFactory) {
     this.failureHandler = failureHandler;
     ThreadFactory threadFactory =
         task -> {
@@ -36,22 +48,24 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
           thread.setDaemon(isDaemon);
           return thread;
         };
-    executor = new CycleExecutor(threadFactory);
+    executor = new CycleExecutor(threadFactory, ioHandlerFactory);
+  }
+
+  /** Creates a daemon loop that can have no connection, and is cheaper to wake. */
+  public static NettyEventLoop createWithoutSockets(
+      String threadName, long stackBytes, Consumer<Throwable> failureHandler) {
+    return new NettyEventLoop(
+        threadName, stackBytes, /* isDaemon= */ true, failureHandler, LocalIoHandler.newFactory());
   }
 
   @Override
-  public void countFrame(Connection connection, int messageCount) {
-    executor.traffic.countFrame(connection, messageCount);
+  public void pausePolling(long durationNanos, Runnable onResumed) {
+    executor.pausePolling(durationNanos, () -> runTask(onResumed));
   }
 
   @Override
-  public void reportConcurrency() {
-    executor.traffic.reportConcurrency();
-  }
-
-  @Override
-  public void setPollInterval(long nanos) {
-    executor.pacer.setInterval(nanos);
+  public void requestSpinning() {
+    Spinning.request();
   }
 
   @Override
@@ -101,7 +115,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   @Override
   public void close() {
-    execute(executor.spinner::close);
+
     Future<?> termination = executor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     if (!isCurrentThread()) {
       termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -123,7 +137,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   void countEvent() {
-    executor.spinner.countEvent();
+    executor.countWork();
   }
 
   void reportFailure(Throwable failure) {

@@ -39,6 +39,10 @@ public final class WireReader {
     return new WireReader(Arrays.copyOfRange(buffer, offset, limit));
   }
 
+  public int getRemainingBytes() {
+    return limit - offset;
+  }
+
   public boolean hasRemaining() {
     return offset < limit;
   }
@@ -121,6 +125,12 @@ public final class WireReader {
   public byte[] readBytes() {
     int start = skip(readVarInt());
     return Arrays.copyOfRange(buffer, start, offset);
+  }
+
+  /** Reads what {@link #readBytes} does, but returns a view of this reader's buffer. */
+  public WireReader readSlice() {
+    int start = skip(readVarInt());
+    return new WireReader(buffer, start, offset - start);
   }
 
   public String readString() {

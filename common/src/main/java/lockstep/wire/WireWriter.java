@@ -16,6 +16,8 @@ public final class WireWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int MAX_VAR_LONG_BYTES = 10;
+  private static final int MAX_VAR_INT_BYTES = 5;
+  private static final int RESERVED_LENGTH_BYTES = 2;
   private static final int INITIAL_CAPACITY = 256;
   private static final int MAX_RETAINED_CAPACITY = 1 << 20;
 
@@ -99,6 +101,32 @@ public final class WireWriter {
   public void writeBytes(byte[] bytes) {
     writeVarInt(bytes.length);
     writeRaw(bytes, 0, bytes.length);
+  }
+
+  /** Starts content that is preceded by its length. Pass the result to {@link #finishBytes}. */
+  public int startBytes() {
+    ensureCapacity(RESERVED_LENGTH_BYTES);
+    size += RESERVED_LENGTH_BYTES;
+    return size;
+  }
+
+  /** Writes the length of what was written since {@link #startBytes} returned {@code offset}. */
+  public void finishBytes(int offset) {
+    int length = size - offset;
+    int lengthBytes =
+        length < 1 << (7 * RESERVED_LENGTH_BYTES) ? RESERVED_LENGTH_BYTES : MAX_VAR_INT_BYTES;
+    if (lengthBytes > RESERVED_LENGTH_BYTES) {
+      ensureCapacity(lengthBytes - RESERVED_LENGTH_BYTES);
+      System.arraycopy(
+          buffer, offset, buffer, offset + lengthBytes - RESERVED_LENGTH_BYTES, length);
+      size += lengthBytes - RESERVED_LENGTH_BYTES;
+    }
+    // A variable-length integer may end in groups of zeros.
+    for (int index = 0; index < lengthBytes; index++) {
+      int continuation = index < lengthBytes - 1 ? 0x80 : 0;
+      buffer[offset - RESERVED_LENGTH_BYTES + index] =
+          (byte) (((length >>> (7 * index)) & 0x7F) | continuation);
+    }
   }
 
   public void writeString(String value) {

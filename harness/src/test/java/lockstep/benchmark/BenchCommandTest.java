@@ -119,7 +119,7 @@ class BenchCommandTest {
     second.get().assertExitCode(0);
     assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(50);
     assertThat(result.get("closed_connection_count").getAsInt())
-        .isEqualTo(8 * cluster.getNodeCount());
+        .isBetween(8 * Math.min(2, cluster.getNodeCount()), 8 * cluster.getNodeCount());
     assertThat(result.get("events").toString()).contains("closed all client", "calm_p99_ms");
   }
 

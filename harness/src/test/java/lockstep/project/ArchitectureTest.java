@@ -23,6 +23,8 @@ class ArchitectureTest {
   private static final String[] SANS_IO_PACKAGES = {
     "lockstep.client.core..",
     "lockstep.cluster..",
+    "lockstep.exchange..",
+    "lockstep.gateway..",
     "lockstep.memory..",
     "lockstep.node..",
     "lockstep.peer..",

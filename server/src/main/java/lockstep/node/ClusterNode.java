@@ -28,7 +28,7 @@ final class ClusterNode implements ShardLoops {
   private final EventLoop controlLoop;
   private final NodeLifecycle lifecycle;
   private final NodeServices services;
-  private final ClientRegistry clients;
+  private final NetworkLoop networkLoop;
   private final ControlPlane control;
   private final Witness witness = new Witness();
   private final List<ShardLoop> loops = new ArrayList<>();
@@ -59,10 +59,17 @@ final class ClusterNode implements ShardLoops {
             new RaftTimeouts(options.failureTimeout().toNanos()),
             options.logCacheBytes(),
             environment.memory());
-    clients = new ClientRegistry(services.directory(), services.routes(), options.limits());
+    networkLoop =
+        new NetworkLoop(
+            options,
+            environment,
+            services,
+            lifecycle,
+            witness,
+            shard -> getOwner(shard).getIndex());
     owners = new ShardLoop[descriptor.shardCount()];
     control = new ControlPlane(options, environment, this, storage, services);
-    for (int index = 0; index < environment.getWorkerLoops().size(); index++) {
+    for (int index = 0; index < environment.shardLoops().size(); index++) {
       loops.add(new ShardLoop(index, environment, this, services));
     }
     for (int shard = 0; shard < descriptor.shardCount(); shard++) {
@@ -79,6 +86,7 @@ final class ClusterNode implements ShardLoops {
       Route route = SeedSnapshot.findEpochRoute(shard, recovered.get(shard));
       if (route != null) {
         services.routes().update(route);
+        networkLoop.handleRoute(shard);
       }
     }
     executeOnAll(
@@ -87,6 +95,7 @@ final class ClusterNode implements ShardLoops {
           loop.handleTick();
         });
     controlLoop.execute(control::handleTick);
+    networkLoop.start();
   }
 
   NodeLifecycle getLifecycle() {
@@ -97,12 +106,8 @@ final class ClusterNode implements ShardLoops {
     return services;
   }
 
-  ClientRegistry getClients() {
-    return clients;
-  }
-
-  Witness getWitness() {
-    return witness;
+  NetworkLoop getNetworkLoop() {
+    return networkLoop;
   }
 
   ControlPlane getControl() {
@@ -125,13 +130,6 @@ final class ClusterNode implements ShardLoops {
       throw new MalformedDataException("shard " + shard + " is not in 0.." + (owners.length - 1));
     }
     return owners[shard];
-  }
-
-  Session openClientSession(Connection connection, int loopIndex) {
-    ClientSession session =
-        new ClientSession(connection, loops.get(loopIndex), this, clients, services.memory());
-    clients.register(session);
-    return session;
   }
 
   Session openControlSession(Connection connection, Boot peerBoot) {

@@ -13,7 +13,6 @@ import lockstep.peer.FailureDetector;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerEvents;
-import lockstep.protocol.ServerMessage;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
 import lockstep.storage.NodeStorage;
@@ -86,8 +85,6 @@ final class ControlPlane implements PeerEvents {
     if (tick % TICKS_PER_UPKEEP == 0) {
       refreshReachability(tick);
       resources.handleTick();
-      long nowNanos = loop.nanoTime();
-      node.getClients().getClients().forEach(client -> client.handleTick(nowNanos));
       compactor.handleTick(resources.getDiskSpace());
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {
@@ -160,8 +157,9 @@ final class ControlPlane implements PeerEvents {
   @Override
   public void handleLivenessChange(Peer peer) {
     node.executeOnAll(shardLoop -> shardLoop.handleLivenessChange(peer));
+    node.getNetworkLoop().handleLivenessChange();
     if (peer.isAlive() && peer.getResolvedAddress() != null) {
-      sendViewToClients();
+      node.getNetworkLoop().handleAddressChange();
     }
   }
 
@@ -209,17 +207,13 @@ final class ControlPlane implements PeerEvents {
     }
     directory.setDescriptor(descriptor);
     failureDetector.broadcast(new ControlMessage.DescriptorChanged(descriptor));
-    sendViewToClients();
-  }
-
-  private void sendViewToClients() {
-    ServerMessage view = node.getClients().createView();
-    node.getClients().getClients().forEach(client -> client.sendNow(view));
+    node.getNetworkLoop().handleAddressChange();
   }
 
   private void handleRoute(Route route) {
     if (services.routes().update(route)) {
       node.executeOnAll(shardLoop -> shardLoop.handleRoute(route));
+      node.getNetworkLoop().handleRoute(route.shard());
     }
   }
 

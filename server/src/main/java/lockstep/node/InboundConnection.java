@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Objects;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.peer.ControlMessage;
+import lockstep.peer.Peer;
 import lockstep.peer.PeerHello;
 import lockstep.protocol.Authorization;
 import lockstep.protocol.Handshake;
@@ -24,18 +25,16 @@ final class InboundConnection implements ConnectionHandler {
   private final Node node;
   private final int lane;
   private final EventLoop loop;
-  private final Runnable onClosed;
 
   private @Nullable Connection connection;
   private Session session = this::handleHandshake;
   private boolean hasHandshake;
   private boolean isAccepted;
 
-  InboundConnection(Node node, int lane, EventLoop loop, Runnable onClosed) {
+  InboundConnection(Node node, int lane, EventLoop loop) {
     this.node = node;
     this.lane = lane;
     this.loop = loop;
-    this.onClosed = onClosed;
   }
 
   @Override
@@ -68,7 +67,7 @@ final class InboundConnection implements ConnectionHandler {
 
   @Override
   public void handleClose(String reason) {
-    onClosed.run();
+
     session.handleClose();
     session = frame -> {};
   }
@@ -110,13 +109,17 @@ final class InboundConnection implements ConnectionHandler {
   }
 
   private void admitClient(ClusterNode cluster) {
-    String refusal = cluster.getClients().admitConnection(getConnection().getPeerIpAddress());
+    String refusal =
+        cluster
+            .getNetworkLoop()
+            .getConnectionLimits()
+            .findRefusal(getConnection().getPeerIpAddress());
     if (refusal != null) {
       refuse(refusal);
       return;
     }
     accept();
-    session = cluster.openClientSession(getConnection(), getLoopIndex());
+    session = cluster.getNetworkLoop().openClientSession(getConnection());
   }
 
   private void handlePeerHello(PeerHello hello) {
@@ -126,14 +129,16 @@ final class InboundConnection implements ConnectionHandler {
       refuse(refusal != null ? refusal : Node.NO_CLUSTER_MESSAGE);
       return;
     }
+    Peer peer = cluster.getServices().directory().findPeer(hello.boot().nodeId());
+    if (peer == null) {
+      refuse("node " + hello.boot().nodeId() + " has been removed from the cluster");
+      return;
+    }
     accept();
     session =
         lane == ControlMessage.LANE
             ? cluster.openControlSession(getConnection(), hello.boot())
-            : cluster
-                .getLoops()
-                .get(getLoopIndex())
-                .openReplicationSession(getConnection(), hello.boot());
+            : cluster.getNetworkLoop().openPeerSession(getConnection(), peer, hello.boot());
   }
 
   /** Returns why the peer is refused, or null. A node without a cluster joins the peer's. */
@@ -145,15 +150,7 @@ final class InboundConnection implements ConnectionHandler {
           .formatted(
               options.nodeId(), options.clusterName(), hello.targetNodeId(), hello.clusterName());
     }
-    String refusal = lane == ControlMessage.LANE ? node.joinCluster(hello.descriptor()) : null;
-    ClusterNode cluster = node.getCluster();
-    int peerNodeId = hello.boot().nodeId();
-    if (refusal == null
-        && cluster != null
-        && cluster.getServices().directory().findPeer(peerNodeId) == null) {
-      return "node " + peerNodeId + " has been removed from the cluster";
-    }
-    return refusal;
+    return lane == ControlMessage.LANE ? node.joinCluster(hello.descriptor()) : null;
   }
 
   private void accept() {
@@ -177,10 +174,6 @@ final class InboundConnection implements ConnectionHandler {
   private void send(HandshakeReply reply) {
     byte[] frame = HandshakeReply.CODEC.encode(reply);
     getConnection().send(frame, frame.length);
-  }
-
-  private int getLoopIndex() {
-    return node.getEnvironment().getWorkerLoops().indexOf(loop);
   }
 
   private Connection getConnection() {

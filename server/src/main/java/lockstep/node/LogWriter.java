@@ -16,6 +16,7 @@ final class LogWriter {
 
   private List<ShardHost> unsyncedHosts = new ArrayList<>();
   private List<ShardHost> spareList = new ArrayList<>();
+  private long reportedPosition;
   private boolean isSyncNeeded;
   private volatile boolean hasUnsyncedRecords;
 
@@ -43,16 +44,20 @@ final class LogWriter {
     return position;
   }
 
-  void requestSync() {
-    if (isSyncNeeded) {
-      isSyncNeeded = false;
-      wal.requestSync();
-    }
+  /** Returns whether records were appended since the last call. */
+  boolean takeSyncRequest() {
+    boolean wasNeeded = isSyncNeeded;
+    isSyncNeeded = false;
+    return wasNeeded;
   }
 
   /** Tells each waiting shard how far the log is durable. They may append more meanwhile. */
   void reportSyncedRecords() {
     long syncedPosition = wal.getSyncedPosition();
+    if (syncedPosition == reportedPosition) {
+      return;
+    }
+    reportedPosition = syncedPosition;
     List<ShardHost> hosts = unsyncedHosts;
     unsyncedHosts = spareList;
     for (int index = 0; index < hosts.size(); index++) {

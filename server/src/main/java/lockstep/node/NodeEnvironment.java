@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import lockstep.memory.MemoryBudget;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.Disk;
@@ -16,10 +15,8 @@ import lockstep.transport.Network;
  * sockets and files; the simulator passes seeded models of them.
  *
  * @param controlLoop runs failure detection and administration, and never a shipped function
- * @param shardLoops run the replicas, and the connections of peers and of the first clients
- * @param clientLoops run the connections of the other clients; may be empty
- * @param clientLoopThreshold the number of client connections from which new ones go to {@code
- *     clientLoops}
+ * @param networkLoop runs the connections of clients and peers, and never a shipped function
+ * @param shardLoops run the replicas
  * @param walExecutor one thread, which writes and syncs the WAL
  * @param backgroundExecutor runs the other blocking work, on any number of threads
  * @param freeDiskBytes a recent reading of the space that the data directory may still use; never
@@ -28,9 +25,8 @@ import lockstep.transport.Network;
  */
 public record NodeEnvironment(
     EventLoop controlLoop,
+    EventLoop networkLoop,
     List<EventLoop> shardLoops,
-    List<EventLoop> clientLoops,
-    int clientLoopThreshold,
     Executor walExecutor,
     Executor backgroundExecutor,
     Network network,
@@ -40,11 +36,6 @@ public record NodeEnvironment(
     RandomGenerator random,
     StateMachineFactory stateMachineFactory,
     Supervisor supervisor) {
-
-  /** Returns the shard loops followed by the client loops. */
-  List<EventLoop> getWorkerLoops() {
-    return Stream.concat(shardLoops.stream(), clientLoops.stream()).toList();
-  }
 
   /**
    * Owns the node's threads. Either call may come from any of them; the node then does nothing

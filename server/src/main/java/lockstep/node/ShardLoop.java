@@ -1,21 +1,21 @@
 package lockstep.node;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
+import lockstep.exchange.LoopPort;
+import lockstep.exchange.MessageKind;
+import lockstep.exchange.Outbox;
+import lockstep.gateway.ForwardedClient;
+import lockstep.gateway.ForwardedClients;
 import lockstep.metrics.Activity;
 import lockstep.peer.Peer;
-import lockstep.peer.PeerHello.Boot;
-import lockstep.peer.PeerLane;
-import lockstep.peer.WitnessedCodec;
 import lockstep.protocol.ServerMessage;
 import lockstep.replica.Leadership;
 import lockstep.replica.NodeServices;
@@ -24,26 +24,17 @@ import lockstep.replica.ReplicaMessage;
 import lockstep.replica.ShardHost;
 import lockstep.replica.WalRecord;
 import lockstep.shard.ClientEndpoint;
-import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
-import lockstep.wire.Codec;
+import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 
 /**
  * One event loop and the shards that it owns. A cycle handles every input that is waiting, and ends
- * by closing one entry per shard, requesting one sync and sending one batch to each other loop.
+ * by closing one entry per shard and handing its messages to the exchange.
  */
-final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
-  /** Work for one client or one input after which the loop serves the others. */
-  static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
-
+final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
   private static final int MAX_CONCURRENT_FETCHES = 2;
-
-  /** A commit waits for about three polls of busy loops, which add at most half to its latency. */
-  private static final int POLLS_PER_COMMIT = 6;
-
-  private static final long MAX_POLL_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
 
   private final int index;
   private final EventLoop eventLoop;
@@ -51,40 +42,31 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   private final ClusterNode node;
   private final NodeServices services;
   private final Random random;
-  private final PeerLane<ReplicaMessage> lane;
+  private final LoopPort port;
+  private final ForwardedClients clients;
   private final LogWriter logWriter;
-  private final ClientBroadcaster broadcaster;
+  private final ClientBroadcaster broadcaster = new ClientBroadcaster();
   private final Activity activity = new Activity();
   private final CommitLatencyEstimator commitLatency =
       new CommitLatencyEstimator(activity.getCommitLatencies());
   private final List<ShardHost> hosts = new ArrayList<>();
   private final List<Leadership> unflushedLeaders = new ArrayList<>();
 
-  /** Tasks for each loop, this one included, that leave at the end of the cycle. */
-  private final List<List<Runnable>> mailboxes = new ArrayList<>();
-
-  private final Runnable endCycleTask = this::endCycle;
-  private final Runnable syncedTask = this::handleSynced;
-  private final AtomicBoolean isSyncedTaskQueued = new AtomicBoolean();
-
   private long nowNanos;
   private long nextRebalanceNanos;
   private long unsyncedBytes;
   private boolean isGrowthPaused;
-  private boolean isEndOfCycleQueued;
 
   ShardLoop(int index, NodeEnvironment environment, ClusterNode node, NodeServices services) {
     this.index = index;
-    this.eventLoop = environment.getWorkerLoops().get(index);
+    this.eventLoop = environment.shardLoops().get(index);
     this.backgroundExecutor = environment.backgroundExecutor();
     this.node = node;
     this.services = services;
     random = new Random(environment.random().nextLong());
     logWriter = new LogWriter(services.wal(), services.directory().getDescriptor().shardCount());
-    lane = new PeerLane<>(eventLoop, environment.network(), index + 1, services.directory(), this);
-    broadcaster =
-        new ClientBroadcaster(services.directory().getOwnNodeId(), this::sendToAllClients);
-    environment.getWorkerLoops().forEach(loop -> mailboxes.add(new ArrayList<>()));
+    port = node.getNetworkLoop().getExchange().addPort(eventLoop, this);
+    clients = new ForwardedClients(new ClientDispatcher(this, node));
     nextRebalanceNanos = readClock();
   }
 
@@ -92,98 +74,73 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     return index;
   }
 
-  EventLoop getEventLoop() {
-    return eventLoop;
+  Outbox getOutbox() {
+    return port.getOutbox();
   }
 
   List<ShardHost> getHosts() {
     return hosts;
   }
 
-  /** Updates and returns {@link #nanoTime}. Every frame and task starts with it. */
-  long readClock() {
+  /** Updates and returns {@link #nanoTime}. Every message and task starts with it. */
+  @Override
+  public long readClock() {
     nowNanos = eventLoop.nanoTime();
     return nowNanos;
   }
 
-  /** Runs {@code task} on {@code target} with the other tasks that this cycle has for it. */
-  void forward(ShardLoop target, Runnable task) {
-    mailboxes.get(target.index).add(task);
-    queueEndOfCycle();
-  }
-
-  Session openReplicationSession(Connection connection, Boot peerBoot) {
-    Consumer<WireReader> receiver = lane.addAccepted(connection, peerBoot);
-    return new Session() {
-      @Override
-      public void handleFrame(WireReader frame) {
-        receiver.accept(frame);
-      }
-
-      @Override
-      public void handleClose() {
-        lane.removeAccepted(connection);
-      }
-    };
-  }
-
   @Override
-  public Codec<ReplicaMessage> createCodec() {
-    return WitnessedCodec.createForSender(ReplicaMessage.CODEC, services.wal()::getSyncedPosition);
-  }
-
-  @Override
-  public Consumer<WireReader> createReceiver(Boot peerBoot) {
-    Codec<ReplicaMessage> codec =
-        WitnessedCodec.createForReceiver(
-            ReplicaMessage.CODEC, node.getWitness().getRecord(peerBoot));
-    return frame -> {
-      readClock();
-      while (frame.hasRemaining() && !node.getLifecycle().isStopped()) {
-        dispatch(peerBoot.nodeId(), codec.read(frame));
-      }
-    };
-  }
-
-  /** Hands a message that this loop received to the host of its shard. */
-  private void dispatch(int sourceNodeId, ReplicaMessage message) {
-    ShardLoop owner = node.getOwner(message.shard());
-    if (owner == this) {
-      node.getHost(message.shard()).handleMessage(sourceNodeId, message);
-    } else {
-      forwardMessage(sourceNodeId, message);
+  public void handleMessage(int sourceNodeId, MessageKind kind, int address, WireReader body) {
+    if (node.getLifecycle().isStopped()) {
+      return;
     }
+    if (kind != MessageKind.REPLICA_MESSAGE) {
+      clients.handleMessage(sourceNodeId, kind, address, body);
+      return;
+    }
+    ReplicaMessage message = ReplicaMessage.CODEC.read(body);
+    if (message.shard() != address) {
+      throw new MalformedDataException("expected shard " + address + ", found " + message.shard());
+    }
+    node.getHost(address).handleMessage(sourceNodeId, message);
+  }
+
+  @Override
+  public void handleConnectionChange(int nodeId, boolean isConnected) {
+    clients.removeGateway(nodeId);
+    if (isConnected && !node.getLifecycle().isStopped()) {
+      resumeSending(nodeId);
+    }
+  }
+
+  @Override
+  public boolean finishCycle() {
+    if (node.getLifecycle().isStopped()) {
+      return false;
+    }
+    logWriter.reportSyncedRecords();
+    // A flush can resume waiting inputs, which add to the list.
+    for (int position = 0; position < unflushedLeaders.size(); position++) {
+      unflushedLeaders.get(position).flush();
+    }
+    unflushedLeaders.clear();
+    return logWriter.takeSyncRequest();
   }
 
   void handleTick() {
     isGrowthPaused = false;
     unsyncedBytes = services.wal().getEndPosition() - services.wal().getSyncedPosition();
     commitLatency.handleTick();
-    eventLoop.setPollInterval(
-        Math.min(getCommitLatencyNanos() / POLLS_PER_COMMIT, MAX_POLL_INTERVAL_NANOS));
-    refreshLane();
-    lane.spaceFrames(getCommitLatencyNanos());
+    clients.handleTick();
     hosts.forEach(ShardHost::handleTick);
     schedule(services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT, this::handleTick);
   }
 
-  /** A loop without shards sends nothing to peers. */
-  private void refreshLane() {
-    if (!hosts.isEmpty()) {
-      lane.refreshConnections();
-    }
-  }
-
   void handleLivenessChange(Peer peer) {
-    refreshLane();
+
     if (!peer.isAlive()) {
       hosts.forEach(host -> host.handleNodeFailure(peer.getNodeId()));
     }
-  }
-
-  @Override
-  public void handleNodeConnected(int nodeId) {
-    execute(() -> resumeSending(nodeId));
   }
 
   private void resumeSending(int nodeId) {
@@ -195,11 +152,9 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     }
   }
 
-  /** The owner pushes a route to clients, so that it follows the old leader's last replies. */
   void handleRoute(Route route) {
     if (node.getOwner(route.shard()) == this) {
       node.getHost(route.shard()).handleRoute();
-      broadcaster.pushRoute(route);
     }
     if (route.leader() != null) {
       hosts.forEach(host -> host.handleLinkReset(route.shard()));
@@ -208,18 +163,16 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
 
   /** Called on the thread that writes the log, after each sync. */
   void notifySynced() {
-    if (logWriter.hasUnsyncedRecords() && isSyncedTaskQueued.compareAndSet(false, true)) {
-      execute(syncedTask);
+    if (logWriter.hasUnsyncedRecords()) {
+      port.requestWakeUp();
     }
   }
 
   @Override
-  public void broadcastToClients(ServerMessage.BusyKeys message) {
-    broadcaster.pushBusyKeys(message, node.getClients().getClients().size(), nowNanos);
-  }
-
-  private void sendToAllClients(ServerMessage message) {
-    node.getClients().getClients().forEach(client -> client.send(this, message));
+  public void broadcastToClients(int shard, ServerMessage.BusyKeys message) {
+    if (broadcaster.tryPush(nowNanos)) {
+      clients.forEachClient(client -> client.send(shard, message));
+    }
   }
 
   @Override
@@ -267,7 +220,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
 
   @Override
   public long save(ShardHost host, WalRecord record) {
-    queueEndOfCycle();
+    port.requestEndOfCycle();
     long position = logWriter.append(host, record);
     isGrowthPaused = position > node.getControl().getResources().getPositionLimit();
     return position;
@@ -286,22 +239,21 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
   @Override
   public void scheduleFlush(Leadership leadership) {
     unflushedLeaders.add(leadership);
-    queueEndOfCycle();
+    port.requestEndOfCycle();
   }
 
   @Override
   public void sendToNode(int nodeId, ReplicaMessage message) {
-    if (nodeId == services.directory().getOwnNodeId()) {
-      forwardMessage(nodeId, message);
-    } else {
-      lane.send(nodeId, message);
-    }
+    Outbox outbox = port.getOutbox();
+    ReplicaMessage.CODEC.write(
+        outbox.startMessage(nodeId, MessageKind.REPLICA_MESSAGE, message.shard()), message);
+    outbox.finishMessage();
   }
 
   @Override
-  public void sendToClient(ClientEndpoint client, ServerMessage message) {
+  public void sendToClient(int shard, ClientEndpoint client, ServerMessage message) {
     activity.countOutput(message);
-    ((ClientSession) client).send(this, message);
+    ((ForwardedClient) client).send(shard, message);
   }
 
   @Override
@@ -331,7 +283,7 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
 
   @Override
   public boolean isTimeSliceUsed() {
-    return eventLoop.nanoTime() - nowNanos > TIME_SLICE_NANOS;
+    return eventLoop.nanoTime() - nowNanos > ForwardedClient.TIME_SLICE_NANOS;
   }
 
   @Override
@@ -358,11 +310,6 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
     node.getLifecycle().restartAsSuspect(reason);
   }
 
-  private void forwardMessage(int sourceNodeId, ReplicaMessage message) {
-    ShardLoop owner = node.getOwner(message.shard());
-    forward(owner, () -> node.getHost(message.shard()).handleMessage(sourceNodeId, message));
-  }
-
   void schedule(long delayNanos, Runnable task) {
     eventLoop.schedule(delayNanos, () -> runTask(task));
   }
@@ -372,34 +319,5 @@ final class ShardLoop implements ReplicaContext, PeerLane.Host<ReplicaMessage> {
       readClock();
       task.run();
     }
-  }
-
-  private void queueEndOfCycle() {
-    if (!isEndOfCycleQueued) {
-      isEndOfCycleQueued = true;
-      eventLoop.executeAtEndOfCycle(endCycleTask);
-    }
-  }
-
-  private void endCycle() {
-    // A flush can resume waiting inputs, which add to the list.
-    for (int position = 0; position < unflushedLeaders.size(); position++) {
-      unflushedLeaders.get(position).flush();
-    }
-    unflushedLeaders.clear();
-    logWriter.requestSync();
-    for (int target = 0; target < mailboxes.size(); target++) {
-      List<Runnable> tasks = mailboxes.get(target);
-      if (!tasks.isEmpty()) {
-        mailboxes.set(target, new ArrayList<>());
-        node.getLoops().get(target).execute(() -> tasks.forEach(Runnable::run));
-      }
-    }
-    isEndOfCycleQueued = false;
-  }
-
-  private void handleSynced() {
-    isSyncedTaskQueued.set(false);
-    logWriter.reportSyncedRecords();
   }
 }

@@ -8,6 +8,7 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Route;
 import lockstep.metrics.Activity;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
@@ -69,7 +70,11 @@ final class StatusCollector {
             node.getOptions().zone(),
             cluster == null ? null : cluster.getServices().directory().getDescriptor(),
             wal.getEndPosition() - wal.getStartPosition(),
-            cluster == null ? List.of() : cluster.getClients().createView().routes(),
+            cluster == null
+                ? List.of()
+                : cluster.getServices().routes().getRoutes().stream()
+                    .map(Route::toShardRoute)
+                    .toList(),
             replicas,
             cluster == null ? null : createHealth(cluster)));
   }
@@ -91,7 +96,7 @@ final class StatusCollector {
         Math.max(0, resources.getDiskSpace().spareBytes()),
         resources.getStateHeapBytes(),
         node.getOptions().limits().maxStateBytes(),
-        cluster.getClients().getClients().size(),
+        cluster.getNetworkLoop().getConnectionLimits().getCount(),
         stuckKeys,
         activity);
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ControlMessage {
   Codec<ControlMessage> CODEC = Codec.of(ControlMessage.class);
 
-  /** The lane of control connections. Shard loop {@code i} uses lane {@code i + 1}. */
+  /** The lane of control connections. */
   int LANE = 0;
 
   /**

@@ -6,7 +6,9 @@ import java.util.Objects;
 import lockstep.peer.ControlMessage.Observation;
 import lockstep.peer.ControlMessage.Pong;
 import lockstep.peer.ControlMessage.Routes;
+import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
+import lockstep.transport.MessageSender;
 import lockstep.transport.Network;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +69,8 @@ public final class FailureDetector {
 
   private final class Monitor implements PeerConnection.Listener {
     private final Peer peer;
-    private @Nullable PeerConnection<ControlMessage> connection;
+    private @Nullable PeerConnection connection;
+    private @Nullable MessageSender<ControlMessage> sender;
     private int silentTickCount;
     private String lastFailureReason = "";
 
@@ -97,22 +100,22 @@ public final class FailureDetector {
       if (connection == null) {
         silentTickCount = 0;
         connection =
-            new PeerConnection<>(loop, directory, peer, ControlMessage.CODEC, this)
-                .open(network, peer, ControlMessage.LANE);
+            new PeerConnection(directory, peer, this).open(network, loop, ControlMessage.LANE);
       } else {
         send(events.createPing());
       }
     }
 
     void send(ControlMessage message) {
-      if (connection != null) {
-        connection.send(message);
+      if (sender != null) {
+        sender.send(message);
       }
     }
 
     @Override
-    public void handleReady() {
-      peer.setIpAddress(Objects.requireNonNull(connection).getPeerIpAddress());
+    public void handleReady(Connection ready) {
+      sender = new MessageSender<>(loop, ready, ControlMessage.CODEC);
+      peer.setIpAddress(ready.getPeerIpAddress());
       send(events.createPing());
       send(new ControlMessage.DescriptorChanged(directory.getDescriptor()));
       send(new Routes(events.getRoutes()));
@@ -120,7 +123,7 @@ public final class FailureDetector {
 
     @Override
     public void handleFrame(WireReader frame) {
-      PeerConnection<ControlMessage> source = Objects.requireNonNull(connection);
+      PeerConnection source = Objects.requireNonNull(connection);
       while (frame.hasRemaining() && !source.isClosed()) {
         handleMessage(ControlMessage.CODEC.read(frame));
       }
@@ -151,8 +154,9 @@ public final class FailureDetector {
       if (connection != null) {
         connection.close();
         connection = null;
+        sender = null;
       }
-      peer.setConnectionEpoch(peer.getConnectionEpoch() + 1);
+
       markFailed(reason);
     }
 
@@ -162,6 +166,7 @@ public final class FailureDetector {
         LOGGER.warn("node {} at {} is down: {}", peer.getNodeId(), peer.getAddress(), reason);
       }
       if (peer.isAlive()) {
+        peer.setConnectionEpoch(peer.getConnectionEpoch() + 1);
         peer.markFailed(loop.nanoTime());
         events.handleLivenessChange(peer);
       }

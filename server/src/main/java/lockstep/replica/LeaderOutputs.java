@@ -23,11 +23,13 @@ final class LeaderOutputs {
     }
   }
 
+  private final int shard;
   private final ReplicaContext context;
   private final OutputQueue<Output> outputs;
   private final Consumer<Output> sink = this::deliver;
 
-  LeaderOutputs(ReplicaContext context) {
+  LeaderOutputs(int shard, ReplicaContext context) {
+    this.shard = shard;
     this.context = context;
     outputs = new OutputQueue<>(context::nanoTime, context.getActivity().getCommitLatencies());
   }
@@ -80,7 +82,7 @@ final class LeaderOutputs {
 
   private void deliver(Output output) {
     if (output.client() != null) {
-      context.sendToClient(output.client(), (ServerMessage) output.message());
+      context.sendToClient(shard, output.client(), (ServerMessage) output.message());
       output.endHold();
       return;
     } else if (output.message() instanceof Completion completion) {

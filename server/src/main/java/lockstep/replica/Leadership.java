@@ -67,7 +67,7 @@ public final class Leadership implements LeaderContext {
     this.state = state;
     this.context = context;
     term = raft.getTerm();
-    outputs = new LeaderOutputs(context);
+    outputs = new LeaderOutputs(shard, context);
     context.getActivity().countTerm();
     state.applyThrough(getLastIndex(), Long.MAX_VALUE);
     shardLeader = Objects.requireNonNull(state.acquireMachine()).startLeading(this);
@@ -268,7 +268,7 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void broadcastToClients(ServerMessage.BusyKeys message) {
-    context.broadcastToClients(message);
+    context.broadcastToClients(shard, message);
   }
 
   @Override
@@ -278,7 +278,7 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void sendToClientImmediately(ClientEndpoint client, ServerMessage message) {
-    context.sendToClient(client, message);
+    context.sendToClient(shard, client, message);
   }
 
   @Override

@@ -74,10 +74,10 @@ public interface ReplicaContext {
   /** Sends {@code message} to any node, this one included; it may be lost. */
   void sendToNode(int nodeId, ReplicaMessage message);
 
-  void sendToClient(ClientEndpoint client, ServerMessage message);
+  void sendToClient(int shard, ClientEndpoint client, ServerMessage message);
 
-  /** Pushes {@code message} to the clients of the node, unless that exceeds a rate limit. */
-  void broadcastToClients(ServerMessage.BusyKeys message);
+  /** Pushes {@code message} to the clients of the loop, unless that exceeds a rate limit. */
+  void broadcastToClients(int shard, ServerMessage.BusyKeys message);
 
   /** Announces {@code route} to all nodes and clients. */
   void publishRoute(Route route);

@@ -114,7 +114,7 @@ public final class ShardHost {
       replica.countInput();
       leadership.handleClientMessage(client, message);
     } else {
-      context.sendToClient(client, new ServerMessage.NotLeader(getRoute().toShardRoute()));
+      context.sendToClient(shard, client, new ServerMessage.NotLeader(shard));
     }
   }
 

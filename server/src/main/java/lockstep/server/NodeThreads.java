@@ -26,22 +26,21 @@ final class NodeThreads {
   private final Consumer<Throwable> failureHandler;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final List<ThreadPoolExecutor> pools = new ArrayList<>();
-  private final int shardLoopCount;
+
   private final Executor walExecutor;
   private final Executor backgroundExecutor;
 
   /** {@code failureHandler} receives whatever a task throws. */
-  NodeThreads(
-      int nodeId, int shardLoopCount, int clientLoopCount, Consumer<Throwable> failureHandler) {
+  NodeThreads(int nodeId, int shardLoopCount, Consumer<Throwable> failureHandler) {
     this.namePrefix = "node-" + nodeId + "-";
     this.failureHandler = failureHandler;
-    this.shardLoopCount = shardLoopCount;
+
     addLoop("control");
+    addLoop("network");
     for (int index = 0; index < shardLoopCount; index++) {
-      addLoop("loop-" + index);
-    }
-    for (int index = 0; index < clientLoopCount; index++) {
-      addLoop("client-" + index);
+      loops.add(
+          NettyEventLoop.createWithoutSockets(
+              namePrefix + "loop-" + index, SandboxLimits.THREAD_STACK_BYTES, failureHandler));
     }
     walExecutor = addPool("wal", 1, new SpinningTaskQueue());
     backgroundExecutor =
@@ -84,11 +83,11 @@ final class NodeThreads {
   }
 
   List<EventLoop> getShardLoops() {
-    return List.copyOf(loops.subList(1, 1 + shardLoopCount));
+    return List.copyOf(loops.subList(2, loops.size()));
   }
 
-  List<EventLoop> getClientLoops() {
-    return List.copyOf(loops.subList(1 + shardLoopCount, loops.size()));
+  EventLoop getNetworkLoop() {
+    return loops.get(1);
   }
 
   Executor getWalExecutor() {

@@ -186,10 +186,8 @@ public final class Server implements Closeable {
     private final AtomicBoolean isEnding = new AtomicBoolean();
     private final NodeThreads threads =
         new NodeThreads(
-            configuration.nodeOptions().nodeId(),
-            configuration.eventLoopCount(),
-            configuration.getClientLoopCount(),
-            this::halt);
+            configuration.nodeOptions().nodeId(), configuration.eventLoopCount(), this::halt);
+
     private @Nullable DiskSpaceSampler diskSpace;
     private @Nullable Node node;
 
@@ -203,9 +201,8 @@ public final class Server implements Closeable {
       NodeEnvironment environment =
           new NodeEnvironment(
               threads.getControlLoop(),
+              threads.getNetworkLoop(),
               threads.getShardLoops(),
-              threads.getClientLoops(),
-              configuration.getClientLoopThreshold(),
               configuration.httpAddress() == null
                   ? threads.getWalExecutor()
                   : monitor.measureTasks(threads.getWalExecutor()),

@@ -34,7 +34,6 @@ public record ServerConfiguration(
 
   private static final int MAX_NODE_ID = 65_535;
   private static final int MAX_DEFAULT_EVENT_LOOP_COUNT = 16;
-  private static final int CLIENTS_PER_SHARD_LOOP = 8;
 
   /** Applies the defaults to {@code file}, and checks every value. */
   public static ServerConfiguration parse(ConfigurationFile file) throws ConfigurationException {
@@ -54,16 +53,6 @@ public record ServerConfiguration(
         parseNodeOptions(file),
         parseShardOptions(file),
         parseSandboxLimits(file));
-  }
-
-  /** A small machine has no cores to spare for loops that only serve client connections. */
-  int getClientLoopCount() {
-    return eventLoopCount < 4 ? 0 : eventLoopCount / 2;
-  }
-
-  /** A few clients save a thread hand-off on the shard loops; many would slow the busiest one. */
-  int getClientLoopThreshold() {
-    return CLIENTS_PER_SHARD_LOOP * eventLoopCount;
   }
 
   /** Returns the server's network. Throws if the credential file cannot be used. */

@@ -4,6 +4,14 @@ package lockstep.shard;
 public interface ClientEndpoint {
   boolean isOpen();
 
+  /**
+   * Returns whether the client's own connection has ended. An endpoint also closes when its gateway
+   * fails, which says nothing about the client.
+   */
+  default boolean hasDisconnected() {
+    return !isOpen();
+  }
+
   /** Returns when the last frame arrived or, if the connection is closed, when it closed. */
   long getLastActivityNanos();
 

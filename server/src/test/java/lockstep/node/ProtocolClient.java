@@ -65,6 +65,8 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
         }
       } else if (!(message instanceof ServerMessage.ClusterView
           || message instanceof ServerMessage.BusyKeys
+          || message instanceof ServerMessage.GatewayStatus
+          || message instanceof ServerMessage.HeartbeatReply
           || message instanceof ServerMessage.RouteChanged)) {
         return message;
       }

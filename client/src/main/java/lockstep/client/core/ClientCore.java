@@ -27,7 +27,6 @@ public final class ClientCore {
   /** The timeout of an operation that may wait forever. */
   public static final long NO_TIMEOUT = Scheduler.NEVER;
 
-  static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final RequestFailure CLOSED = RequestFailure.CLIENT_CLOSED;
@@ -45,6 +44,7 @@ public final class ClientCore {
 
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private long tickCount;
   private boolean isStarted;
   private boolean isClosing;
   private boolean isClosed;
@@ -54,7 +54,7 @@ public final class ClientCore {
     this(loop, network, seeds, random, new MemoryBudget(NOMINAL_HEAP_BYTES));
   }
 
-  /** Creates a client; {@code random} supplies session nonces, the lane and jitter. */
+  /** Creates a client; {@code random} supplies session nonces, the gateway and jitter. */
   public ClientCore(
       EventLoop loop,
       Network network,
@@ -78,7 +78,7 @@ public final class ClientCore {
           if (!isStarted) {
             isStarted = true;
             router.pool.connectToNeededServers();
-            loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::handleHeartbeatInterval);
+            loop.schedule(ConnectionPool.TICK_NANOS, this::handleTick);
           }
           if (timeoutNanos != NO_TIMEOUT) {
             loop.schedule(timeoutNanos, this::failConnecting);
@@ -225,12 +225,14 @@ public final class ClientCore {
     return "no server is reachable: " + router.pool.describeErrors();
   }
 
-  private void handleHeartbeatInterval() {
+  private void handleTick() {
     if (!isClosed) {
-      loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::handleHeartbeatInterval);
-      // In this order, the releases share the frames of the heartbeats.
-      router.forEachSession(Session::releaseIfIdle);
-      router.pool.sendHeartbeats();
+      loop.schedule(ConnectionPool.TICK_NANOS, this::handleTick);
+      boolean isHeartbeatDue = ++tickCount % ConnectionPool.TICKS_PER_HEARTBEAT == 0;
+      if (isHeartbeatDue) {
+        router.forEachSession(Session::releaseIfIdle);
+      }
+      router.pool.handleTick(isHeartbeatDue);
     }
   }
 

@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ final class CommandQueue {
    */
   private static final int RELEASE_BATCH_BYTES = 8 << 10;
 
+  private static final long MAX_SERIAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final int MIN_SERIAL_COUNT = 8;
+
   final MemoryBudget budget;
   final Scheduler scheduler;
   private final Consumer<Command> consumer;
@@ -26,6 +30,9 @@ final class CommandQueue {
 
   /** The bounded commands that have started and not completed. */
   private int runningCount;
+
+  private long lastStartTime;
+  private long serialCount;
 
   CommandQueue(Scheduler scheduler, MemoryBudget budget, Consumer<Command> consumer) {
     this.budget = budget;
@@ -177,10 +184,20 @@ final class CommandQueue {
       command.next = null;
       command.deadline = Scheduler.computeDeadline(now, command.timeoutNanos);
       scheduler.registerDeadline(command.deadline);
-      if (command.reservedBytes > 0 && ++runningCount > 1) {
-        scheduler.loop.reportConcurrency();
+      if (command.reservedBytes > 0) {
+        detectSerialCaller(now);
       }
       consumer.accept(command);
+    }
+  }
+
+  /** Avoids a wake-up for each result while one caller starts one command after another. */
+  private void detectSerialCaller(long now) {
+    boolean isSerial = ++runningCount == 1 && now - lastStartTime < MAX_SERIAL_INTERVAL_NANOS;
+    lastStartTime = now;
+    serialCount = isSerial ? serialCount + 1 : 0;
+    if (serialCount >= MIN_SERIAL_COUNT) {
+      scheduler.loop.requestSpinning();
     }
   }
 }

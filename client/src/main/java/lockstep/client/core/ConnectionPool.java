@@ -17,13 +17,18 @@ import lockstep.transport.Network;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one connection to each server that the client needs, reconnecting with backoff. While it
- * has no connection at all, it tries every address that it knows.
+ * Keeps a connection to the gateway, to its standby and to each server that a shard needs,
+ * reconnecting with backoff. Without a usable gateway it tries every address that it knows.
  */
 final class ConnectionPool {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final int TICKS_PER_HEARTBEAT = 4;
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int LANE_COUNT = 256;
+
+  /** Lane 0 is reserved for the servers' failure detectors. */
+  private static final int LANE = 1;
 
   /** The user of the connections. A connection is ready once its first cluster view has arrived. */
   interface Listener {
@@ -31,21 +36,27 @@ final class ConnectionPool {
 
     void handleMessage(ServerConnection source, ServerMessage message);
 
-    void handleReady(ServerConnection connection);
-
     void handleClosed(ServerConnection connection);
+
+    /** Reports that another connection may now be the best one for a shard. */
+    void handleConnectionsChanged();
   }
 
   private final EventLoop loop;
   private final Network network;
+  private final List<Address> seeds;
   private final RandomGenerator random;
   private final Listener listener;
-  private final int lane;
-  private final Map<Address, Server> serversByAddress = new LinkedHashMap<>();
-  private final Map<Integer, Server> serversByNodeId = new LinkedHashMap<>();
+  private final GatewaySelector gateways;
+  private final Map<Address, Dialer> dialersByAddress = new LinkedHashMap<>();
+  private final Map<Integer, Address> addressesByNode = new LinkedHashMap<>();
+  private final Map<Integer, ServerConnection> readyConnectionsByNode = new LinkedHashMap<>();
   private volatile long clusterId;
   private int shardCount;
-  private int readyCount;
+
+  /** Whether the last tick found no usable gateway. */
+  private boolean isSearching = true;
+
   private boolean isClosed;
 
   ConnectionPool(
@@ -56,10 +67,11 @@ final class ConnectionPool {
       Listener listener) {
     this.loop = loop;
     this.network = network;
+    this.seeds = seeds;
     this.random = random;
     this.listener = listener;
-    this.lane = random.nextInt(1, LANE_COUNT); // Lane 0 is reserved for servers.
-    seeds.forEach(address -> serversByAddress.put(address, new Server(address)));
+    gateways = new GatewaySelector(random, this::findConnection);
+    seeds.forEach(address -> dialersByAddress.put(address, new Dialer(address)));
   }
 
   /** Returns 0 until a server has accepted the client. Thread-safe. */
@@ -73,42 +85,53 @@ final class ConnectionPool {
   }
 
   @Nullable ServerConnection findConnection(int nodeId) {
-    Server server = serversByNodeId.get(nodeId);
-    ServerConnection connection = server != null && server.isReady ? server.connection : null;
-    return connection != null && connection.getNodeId() == nodeId ? connection : null;
+    return readyConnectionsByNode.get(nodeId);
+  }
+
+  @Nullable ServerConnection getGateway() {
+    return gateways.getGateway();
+  }
+
+  /** Returns whether messages should go to their leaders without a gateway. */
+  boolean isDirect() {
+    ServerConnection gateway = getGateway();
+    return gateway != null && gateway.getStatus().acceptsDirectTraffic();
+  }
+
+  boolean isUsable(ServerConnection connection) {
+    return gateways.isUsable(connection);
   }
 
   void connectToNeededServers() {
-    for (Server server : List.copyOf(serversByAddress.values())) {
-      server.connectIfNeeded();
+    for (Dialer dialer : List.copyOf(dialersByAddress.values())) {
+      dialer.connectIfNeeded();
     }
   }
 
   /** Ends the backoff for a node that is known to be up. */
   void endBackoff(int nodeId) {
-    Server server = serversByNodeId.get(nodeId);
-    if (server != null) {
-      server.finishBackoff();
+    Dialer dialer = dialersByAddress.get(addressesByNode.get(nodeId));
+    if (dialer != null) {
+      dialer.finishBackoff();
     }
   }
 
-  void sendHeartbeats() {
-    for (Server server : List.copyOf(serversByAddress.values())) {
-      if (server.connection == null) {
-        continue;
-      }
-      if (server.isReady && readyCount > 1 && !serversByNodeId.containsValue(server)) {
-        server.connection.close("the address is an alias of a node's address");
-      } else {
-        server.connection.handleHeartbeatInterval();
-      }
+  /** Called every {@link #TICK_NANOS}. */
+  void handleTick(boolean isHeartbeatDue) {
+    gateways.handleTick();
+    for (Dialer dialer : List.copyOf(dialersByAddress.values())) {
+      dialer.handleTick(isHeartbeatDue);
     }
+    dialersByAddress.values().removeIf(Dialer::isObsolete);
+    gateways.refresh();
+    isSearching = !gateways.hasUsableGateway();
+    refresh();
   }
 
   /** Lists each server with its last error. */
   String describeErrors() {
-    return serversByAddress.values().stream()
-        .map(server -> server.address + " (" + server.lastError + ")")
+    return dialersByAddress.values().stream()
+        .map(dialer -> dialer.address + " (" + dialer.lastError + ")")
         .collect(Collectors.joining(", "));
   }
 
@@ -120,37 +143,82 @@ final class ConnectionPool {
   /** Closes the connections that exist now, and returns their number. */
   int closeConnections(String reason) {
     List<ServerConnection> connections =
-        serversByAddress.values().stream()
-            .map(server -> server.connection)
+        dialersByAddress.values().stream()
+            .map(dialer -> dialer.connection)
             .filter(Objects::nonNull)
             .toList();
     connections.forEach(connection -> connection.close(reason));
     return connections.size();
   }
 
+  private void refresh() {
+    gateways.refresh();
+    isSearching &= !gateways.hasUsableGateway();
+    listener.handleConnectionsChanged();
+    connectToNeededServers();
+  }
+
+  private boolean needsNode(int nodeId) {
+    return gateways.needsNode(nodeId) || listener.needsNode(nodeId);
+  }
+
+  private void handleView(ServerMessage.ClusterView view) {
+    addressesByNode.clear();
+    for (NodeAddress node : view.nodes()) {
+      addressesByNode.put(node.nodeId(), node.address());
+      dialersByAddress
+          .computeIfAbsent(node.address(), Dialer::new)
+          .updateResolvedAddress(node.resolvedAddress());
+    }
+    gateways.setNodes(List.copyOf(addressesByNode.keySet()));
+  }
+
   /** An address, and the state of connecting to it. */
-  private final class Server implements ServerConnection.Listener {
+  private final class Dialer implements ServerConnection.Listener {
     final Address address;
+    @Nullable ServerConnection connection;
+    boolean isReady;
+    boolean isBackingOff;
+    int unneededTickCount;
+    long backoffNanos = MIN_BACKOFF_NANOS;
+    String lastError = "no answer";
 
     /** Where a server last reached {@link #address}. Failed attempts alternate between the two. */
     @Nullable Address resolvedAddress;
 
     boolean usesResolvedAddress;
-    @Nullable ServerConnection connection;
-    boolean isReady;
-    boolean isBackingOff;
-    long backoffNanos = MIN_BACKOFF_NANOS;
-    String lastError = "no answer";
 
-    Server(Address address) {
+    Dialer(Address address) {
       this.address = address;
+    }
+
+    boolean isObsolete() {
+      return connection == null
+          && !isBackingOff
+          && !seeds.contains(address)
+          && !addressesByNode.containsValue(address);
+    }
+
+    /** A connection outlasts its last use, so that its sessions are first attached elsewhere. */
+    void handleTick(boolean isHeartbeatDue) {
+      if (connection == null) {
+        return;
+      }
+      boolean isNeeded = !isReady || isSearching || needsNode(connection.getNodeId());
+      unneededTickCount = isNeeded ? 0 : unneededTickCount + 1;
+      if (unneededTickCount > 2 * TICKS_PER_HEARTBEAT) {
+        connection.close("it is not needed");
+      } else {
+        connection.handleTick(isHeartbeatDue);
+      }
     }
 
     void connectIfNeeded() {
       if (connection == null && !isBackingOff && !isClosed && isNeeded()) {
+        unneededTickCount = 0;
         connection = new ServerConnection(loop, clusterId, this);
         Address target = usesResolvedAddress && resolvedAddress != null ? resolvedAddress : address;
-        network.connect(target, lane, loop, connection);
+        network.connect(target, LANE, loop, connection);
       }
     }
 
@@ -162,17 +230,17 @@ final class ConnectionPool {
       }
     }
 
-    /** Returns whether the address belongs to another node than the one that answered at it. */
-    private boolean isConnectedToWrongNode() {
-      return connection != null
-          && serversByNodeId.containsValue(this)
-          && !equals(serversByNodeId.get(connection.getNodeId()));
+    private boolean isNeeded() {
+      return (isSearching && readyConnectionsByNode.isEmpty())
+          || findUnconnectedNodes().stream().anyMatch(nodeId -> isSearching || needsNode(nodeId));
     }
 
-    private boolean isNeeded() {
-      return readyCount == 0
-          || serversByNodeId.entrySet().stream()
-              .anyMatch(entry -> equals(entry.getValue()) && listener.needsNode(entry.getKey()));
+    /** Returns the nodes that are expected at this address and have no connection. */
+    private List<Integer> findUnconnectedNodes() {
+      return addressesByNode.entrySet().stream()
+          .filter(node -> node.getValue().equals(address) && findConnection(node.getKey()) == null)
+          .map(Map.Entry::getKey)
+          .toList();
     }
 
     @Override
@@ -190,32 +258,33 @@ final class ConnectionPool {
 
     @Override
     public void handleMessage(ServerConnection source, ServerMessage message) {
-      if (!(message instanceof ServerMessage.ClusterView view)) {
-        listener.handleMessage(source, message);
-        return;
-      }
-      for (NodeAddress node : view.nodes()) {
-        Server server = serversByAddress.computeIfAbsent(node.address(), Server::new);
-        server.updateResolvedAddress(node.resolvedAddress());
-        serversByNodeId.put(node.nodeId(), server);
-      }
-      listener.handleMessage(source, view);
-      for (Server server : List.copyOf(serversByAddress.values())) {
-        if ((server.isReady || equals(server)) && server.isConnectedToWrongNode()) {
-          Objects.requireNonNull(server.connection).close("another node answers at this address");
+      if (message instanceof ServerMessage.ClusterView view) {
+        handleView(view);
+        listener.handleMessage(source, view);
+        if (!isReady) {
+          register(source);
         }
+        refresh();
+      } else if (message instanceof ServerMessage.GatewayStatus status) {
+        gateways.handleStatus(status);
+        if (isReady) {
+          refresh();
+        }
+      } else {
+        listener.handleMessage(source, message);
       }
-      if (connection == null) {
-        connectToNeededServers();
-        return;
-      }
-      if (!isReady) {
+    }
+
+    private void register(ServerConnection ready) {
+      int nodeId = ready.getNodeId();
+      if (addressesByNode.containsValue(address) && !address.equals(addressesByNode.get(nodeId))) {
+        ready.close("node " + nodeId + " answers at the address of another node");
+      } else if (readyConnectionsByNode.putIfAbsent(nodeId, ready) != null) {
+        ready.close("node " + nodeId + " is already connected");
+      } else {
         isReady = true;
-        readyCount++;
         backoffNanos = MIN_BACKOFF_NANOS;
       }
-      listener.handleReady(source);
-      connectToNeededServers();
     }
 
     @Override
@@ -224,20 +293,21 @@ final class ConnectionPool {
       lastError = reason;
       if (isReady) {
         isReady = false;
-        readyCount--;
+        readyConnectionsByNode.remove(closed.getNodeId());
       } else {
         usesResolvedAddress = !usesResolvedAddress;
       }
       if (isClosed) {
         return;
       }
+      if (unneededTickCount == 0) {
+        findUnconnectedNodes().forEach(gateways::postpone);
+      }
       isBackingOff = true;
       loop.schedule(random.nextLong(backoffNanos / 2, backoffNanos), this::finishBackoff);
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
       listener.handleClosed(closed);
-      if (readyCount == 0) {
-        connectToNeededServers();
-      }
+      refresh();
     }
 
     private void finishBackoff() {

@@ -134,9 +134,11 @@ final class Router implements ConnectionPool.Listener {
     } else if (message instanceof ServerMessage.BusyKeys busyKeys) {
       keyLoads.record(busyKeys.loads(), commands.scheduler.getTime());
     } else if (message instanceof ServerMessage.RouteChanged changed) {
-      getCheckedShard(changed.route().shard()).handleRoute(source, changed.route(), false);
+      ShardClient shard = getCheckedShard(changed.route().shard());
+      shard.handleRoute(source, changed.route());
+      shard.connect();
     } else if (message instanceof ServerMessage.NotLeader refusal) {
-      getCheckedShard(refusal.route().shard()).handleRoute(source, refusal.route(), true);
+      getCheckedShard(refusal.shard()).handleRefusal(source);
     } else if (message instanceof ServerMessage.ClusterView view) {
       handleClusterView(source, view);
     }
@@ -150,7 +152,7 @@ final class Router implements ConnectionPool.Listener {
       defaultShardIndex = random.nextInt(shards.size());
     }
     for (ShardRoute route : view.routes()) {
-      getCheckedShard(route.shard()).handleRoute(source, route, false);
+      getCheckedShard(route.shard()).handleRoute(source, route);
     }
   }
 
@@ -162,9 +164,11 @@ final class Router implements ConnectionPool.Listener {
   }
 
   @Override
-  public void handleReady(ServerConnection connection) {
-    shards.forEach(shard -> shard.handleConnectionReady(connection));
-    progressListener.run();
+  public void handleConnectionsChanged() {
+    if (!shards.isEmpty()) {
+      shards.forEach(ShardClient::connect);
+      progressListener.run();
+    }
   }
 
   @Override

@@ -1,30 +1,36 @@
 package lockstep.client.core;
 
+import java.util.List;
 import java.util.Objects;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ServerMessage.GatewayStatus;
+import lockstep.protocol.ShardRoute;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
-import lockstep.transport.MessageSender;
 import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
-import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to connect to a server, and the connection that results. */
+/**
+ * One attempt to connect to a server, and the connection that results. Silence is counted in ticks
+ * and not in time, so that a pause of this process is not taken for a failure of the server.
+ */
 final class ServerConnection implements ConnectionHandler {
-  /** Heartbeat intervals without a frame after which the connection is replaced. */
-  static final int MAX_SILENT_INTERVALS = 4;
+  /** Ticks after an unanswered frame from which the server is avoided as a gateway. */
+  private static final int SUSPECT_TICK_COUNT = 3;
+
+  /** Ticks after an unanswered frame from which the connection is replaced. */
+  private static final int MAX_SILENT_TICK_COUNT = 4 * ConnectionPool.TICKS_PER_HEARTBEAT;
 
   /** The same for a socket that has not opened; a new attempt avoids TCP's growing backoff. */
-  private static final int MAX_CONNECTING_INTERVALS = 2;
+  private static final int MAX_CONNECTING_TICK_COUNT = 2 * ConnectionPool.TICKS_PER_HEARTBEAT;
 
-  private static final Codec<ClientMessage> CLIENT_CODEC = Codec.of(ClientMessage.class);
-  private static final Codec<ServerMessage> SERVER_CODEC = Codec.of(ServerMessage.class);
+  private static final Codec<ServerMessage> CODEC = Codec.of(ServerMessage.class);
 
   /** Receives the events of a connection. */
   interface Listener {
@@ -40,10 +46,14 @@ final class ServerConnection implements ConnectionHandler {
   private final long expectedClusterId;
   private final Listener listener;
   private @Nullable Connection connection;
-  private @Nullable MessageSender<ClientMessage> sender;
+  private @Nullable FrameWindow window;
   private HandshakeReply.@Nullable Accepted server;
-  private final FrameSpacing spacing = new FrameSpacing();
-  private int silentIntervalCount;
+
+  /** By shard, the last route that this server has announced. */
+  private @Nullable ShardRoute[] routes = {};
+
+  private GatewayStatus status = new GatewayStatus(false, List.of(), false);
+  private int silentTickCount;
   private long lastQueuedBytes;
   private boolean isClosed;
 
@@ -57,8 +67,31 @@ final class ServerConnection implements ConnectionHandler {
     return Objects.requireNonNull(server, "server").nodeId();
   }
 
+  GatewayStatus getStatus() {
+    return status;
+  }
+
+  boolean isSuspect() {
+    return silentTickCount >= SUSPECT_TICK_COUNT;
+  }
+
+  /** Returns the node to which the server forwards messages for {@code shard}, or null. */
+  @Nullable Integer findLeader(int shard) {
+    ShardRoute route = routes[shard];
+    return route == null ? null : route.leader();
+  }
+
+  /** Stores {@code route}, and returns whether its term or its leader is new. */
+  boolean updateRoute(ShardRoute route) {
+    ShardRoute previous = routes[route.shard()];
+    routes[route.shard()] = route;
+    return previous == null
+        || previous.term() != route.term()
+        || !Objects.equals(previous.leader(), route.leader());
+  }
+
   void send(ClientMessage message) {
-    Objects.requireNonNull(sender, "sender").send(message);
+    Objects.requireNonNull(window, "window").send(message);
   }
 
   @Override
@@ -68,25 +101,30 @@ final class ServerConnection implements ConnectionHandler {
       return;
     }
     connection = opened;
-    sender = new MessageSender<>(loop, opened, CLIENT_CODEC);
-    WireWriter frame = new WireWriter();
-    Handshake.CODEC.write(
-        frame, new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, expectedClusterId));
-    opened.send(frame.getBuffer(), frame.size());
+    window = new FrameWindow(loop, opened);
+    byte[] frame =
+        Handshake.CODEC.encode(
+            new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, expectedClusterId));
+    opened.send(frame, frame.length);
+  }
+
+  @Override
+  public void handlePartialFrame(int frameBytes) {
+    silentTickCount = 0;
   }
 
   @Override
   public void handleFrame(byte[] frame, int length) {
-    silentIntervalCount = 0;
+    silentTickCount = 0;
+    Objects.requireNonNull(window, "window").handleAnswer();
     WireReader reader = new WireReader(frame, 0, length);
     if (server == null && !isClosed) {
       handleHandshakeReply(HandshakeReply.CODEC.read(reader));
     }
     while (!isClosed && reader.hasRemaining()) {
-      ServerMessage message = SERVER_CODEC.read(reader);
-      if (message instanceof ServerMessage.HeartbeatReply reply && sender != null) {
-        sender.setMinFrameInterval(
-            spacing.handleReply(loop.nanoTime(), reply.frameSpacingMicros()));
+      ServerMessage message = CODEC.read(reader);
+      if (message instanceof GatewayStatus newStatus) {
+        status = newStatus;
       }
       listener.handleMessage(this, message);
     }
@@ -97,6 +135,7 @@ final class ServerConnection implements ConnectionHandler {
       String objection = listener.checkServer(accepted);
       if (objection == null) {
         server = accepted;
+        routes = new ShardRoute[accepted.shardCount()];
       } else {
         close(objection);
       }
@@ -105,23 +144,21 @@ final class ServerConnection implements ConnectionHandler {
     }
   }
 
-  /**
-   * Sends a heartbeat, or closes a silent connection. Silence is counted in calls and not in time,
-   * so that a pause of this process is not taken for a failure of the server.
-   */
-  void handleHeartbeatInterval() {
+  /** Asks a silent server for an answer, since not every message has one, or gives up on it. */
+  void handleTick(boolean isHeartbeatDue) {
     long queuedBytes = connection == null ? 0 : connection.getQueuedBytes();
     boolean isUploading = queuedBytes < lastQueuedBytes;
     lastQueuedBytes = queuedBytes;
-    silentIntervalCount = isUploading ? 0 : silentIntervalCount + 1;
-    if (connection == null && silentIntervalCount > MAX_CONNECTING_INTERVALS) {
+    FrameWindow readyWindow = server == null ? null : window;
+    boolean isWaiting = readyWindow == null || readyWindow.isFrameUnanswered();
+    silentTickCount = isWaiting && !isUploading ? silentTickCount + 1 : 0;
+    if (connection == null && silentTickCount > MAX_CONNECTING_TICK_COUNT) {
       close("the connection attempt timed out");
-    } else if (silentIntervalCount > MAX_SILENT_INTERVALS) {
+    } else if (silentTickCount > MAX_SILENT_TICK_COUNT) {
       close("the server does not answer");
-    } else if (server != null && sender != null) {
-      sender.send(new ClientMessage.Heartbeat());
-      sender.flush();
-      spacing.handleHeartbeat(loop.nanoTime());
+    } else if (readyWindow != null
+        && (isHeartbeatDue || silentTickCount == SUSPECT_TICK_COUNT - 1)) {
+      readyWindow.send(new ClientMessage.Heartbeat());
     }
   }
 
@@ -135,8 +172,8 @@ final class ServerConnection implements ConnectionHandler {
       return;
     }
     isClosed = true;
-    if (sender != null && connection != null) {
-      sender.flush();
+    if (window != null && connection != null) {
+      window.flush();
       connection.close();
     }
     listener.handleClosed(this, reason);

@@ -13,11 +13,16 @@ import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardRoute;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the leader of one shard, and carries that shard's reads and session to it. */
+/**
+ * Chooses the server that carries one shard's reads and session, and sends them again on a change.
+ */
 final class ShardClient {
   private static final int MAX_UNANSWERED_READS = 4096;
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
+
+  /** From this retry delay, which an election does not reach, the gateway may be the cause. */
+  private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
 
   final int index;
   private final ConnectionPool pool;
@@ -33,7 +38,7 @@ final class ShardClient {
   private List<Integer> replicas = List.of();
   private long replicasTerm = -1;
 
-  /** The connection to the leader, unless the leader is unreachable or has refused a message. */
+  /** The connection in use; null while no server reaches the leader, and after a refusal. */
   private @Nullable ServerConnection connection;
 
   private @Nullable Session session;
@@ -43,8 +48,11 @@ final class ShardClient {
 
   private long highestIndex;
   private long nextReadId = 1;
-  private boolean wasUsed;
-  private boolean isLeaderUntried;
+
+  /** Whether a message was refused, so that only a new route or the retry ends the wait. */
+  private boolean isRefused;
+
+  private boolean isRetrying;
   private boolean isRetryScheduled;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
@@ -81,66 +89,86 @@ final class ShardClient {
 
   /** Returns whether the leader is likely to answer. */
   boolean isReachable() {
-    return connection != null || (!isRetryScheduled && findLeaderConnection() != null);
+    return connection != null || (!isRefused && selectConnection() != null);
   }
 
-  /**
-   * Returns whether the client should stay connected to node {@code nodeId}. It does so with every
-   * replica, because a new leader announces itself. After a long search it tries all nodes.
-   */
+  /** Returns whether the client should be connected to node {@code nodeId} for this shard. */
   boolean needsNode(int nodeId) {
-    return wasUsed
-        && (replicas.contains(nodeId)
-            || Objects.equals(leader, nodeId)
-            || (isRetryScheduled && retryDelayNanos == MAX_RETRY_DELAY_NANOS));
+    boolean isLeader = Objects.equals(leader, nodeId);
+    return connection == null
+        ? (isLeader && isInUse() && (pool.isDirect() || isSearching()))
+            || (isSearching() && replicas.contains(nodeId))
+        : connection.getNodeId() == nodeId || (isLeader && pool.isDirect());
+  }
+
+  private boolean isSearching() {
+    return isRetryScheduled && retryDelayNanos >= SEARCH_DELAY_NANOS;
   }
 
   void send(ClientMessage message) {
     Objects.requireNonNull(connection, "connection").send(message);
   }
 
-  private @Nullable ServerConnection findLeaderConnection() {
-    return leader == null ? null : pool.findConnection(leader);
+  /**
+   * Returns the gateway if it reaches the leader. The leader's own node is used where the gateway
+   * asks for that, and where it has not reached the leader for a while.
+   */
+  private @Nullable ServerConnection selectConnection() {
+    ServerConnection gateway = pool.getGateway();
+    boolean isForwarded = gateway != null && gateway.findLeader(index) != null;
+    ServerConnection direct = leader == null ? null : pool.findConnection(leader);
+    if (direct == null || !Objects.equals(direct.findLeader(index), leader)) {
+      return isForwarded ? gateway : null;
+    } else if (isForwarded) {
+      return pool.isDirect() && pool.isUsable(direct) ? direct : gateway;
+    }
+    return pool.isDirect() || isSearching() || direct.equals(connection) ? direct : null;
   }
 
-  /** Starts using the leader, unless a retry is already scheduled. */
+  /** Moves to the best connection, unless a refusal delays that or nothing needs one. */
   void connect() {
-    if (!wasUsed) {
-      wasUsed = true;
-      pool.connectToNeededServers();
+    if (isRefused || (connection == null && !isInUse())) {
+      return;
     }
-    if (!isRetryScheduled) {
-      connectNow();
+    ServerConnection selected = selectConnection();
+    if (selected == null) {
+      dropConnection();
+      scheduleRetry();
+    } else if (!selected.equals(connection)) {
+      dropConnection();
+      connection = selected;
+      resendMessages();
+      if (pool.isDirect() && !Objects.equals(leader, selected.getNodeId())) {
+        pool.connectToNeededServers();
+      }
     }
   }
 
-  private void connectNow() {
-    if (connection != null || !isInUse()) {
-      return;
+  private void resendMessages() {
+    if (session != null && session.isInUse()) {
+      if (isRetrying) {
+        session.attach();
+      } else {
+        session.attachAndResend();
+      }
     }
-    connection = findLeaderConnection();
-    if (connection == null) {
-      scheduleRetry();
-      return;
-    }
-    if (session != null && session.isInUse() && isLeaderUntried) {
-      session.attachAndResend();
-    } else if (session != null && session.isInUse()) {
-      session.attach();
-    }
-    isLeaderUntried = false;
     unansweredReads.forEach(this::sendRead);
   }
 
-  /** Stops using the current connection, and looks for the leader again after a delay. */
+  /** Stops using the current connection, which has refused a message, until after a delay. */
   void disconnect() {
     if (connection != null) {
-      connection = null;
-      if (session != null) {
-        session.handleDisconnect();
-      }
+      dropConnection();
       scheduleRetry();
+      isRefused = isRetryScheduled;
     }
+  }
+
+  private void dropConnection() {
+    if (connection != null && session != null) {
+      session.handleDisconnect();
+    }
+    connection = null;
   }
 
   private void scheduleRetry() {
@@ -149,7 +177,7 @@ final class ShardClient {
     }
     isRetryScheduled = true;
     commands.scheduler.loop.schedule(retryDelayNanos, this::retry);
-    if (retryDelayNanos == MAX_RETRY_DELAY_NANOS) {
+    if (isSearching() || pool.isDirect()) {
       pool.connectToNeededServers();
     }
   }
@@ -158,10 +186,17 @@ final class ShardClient {
     if (index == ServerMessage.KeyLoad.COMMON_COORDINATOR && session != null && !isReachable()) {
       session.rerouteUnsentTransactions();
     }
+    boolean wasWaiting = connection == null;
+    isRetrying = isRefused;
+    isRefused = false;
+    connect();
+    isRetrying = false;
     isRetryScheduled = false;
-    if (connection == null) {
+    if (wasWaiting) {
       retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
-      connectNow();
+    }
+    if (connection == null) {
+      scheduleRetry();
     }
   }
 
@@ -169,47 +204,35 @@ final class ShardClient {
     retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   }
 
-  void handleConnectionReady(ServerConnection ready) {
-    if (ready.equals(findLeaderConnection())) {
-      connectNow();
+  void handleConnectionClosed(ServerConnection closed) {
+    if (closed.equals(connection)) {
+      dropConnection();
     }
   }
 
-  void handleConnectionClosed(ServerConnection closed) {
-    if (closed.equals(connection)) {
+  void handleRefusal(ServerConnection source) {
+    if (source.equals(connection)) {
       disconnect();
     }
   }
 
-  /** Learns {@code route} from {@code source}, which may have dropped a message for the shard. */
-  void handleRoute(ServerConnection source, ShardRoute route, boolean wasMessageDropped) {
-    boolean isSourceLeader = Objects.equals(route.leader(), source.getNodeId());
-    boolean hasSourceResigned = !isSourceLeader && route.term() >= leaderTerm;
-    boolean isNewLeader = route.leader() != null && route.term() > leaderTerm;
-    boolean areReplicasNew =
-        route.term() >= replicasTerm
-            && !route.replicas().isEmpty()
-            && !route.replicas().equals(replicas);
-    if (isNewLeader) {
-      leader = route.leader();
-      leaderTerm = route.term();
-      isLeaderUntried = true;
-    }
-    if (areReplicasNew) {
+  /** Learns where {@code source} now sends this shard's messages. {@link #connect} must follow. */
+  void handleRoute(ServerConnection source, ShardRoute route) {
+    if (route.term() >= replicasTerm && !route.replicas().isEmpty()) {
       replicas = route.replicas();
       replicasTerm = route.term();
     }
-    if (wasUsed && isNewLeader) {
-      pool.endBackoff(Objects.requireNonNull(leader));
+    if (!source.updateRoute(route)) {
+      return;
     }
-    if (wasUsed && areReplicasNew) {
-      pool.connectToNeededServers();
+    if (source.equals(connection)) {
+      dropConnection();
     }
-    if (isNewLeader || (source.equals(connection) && (wasMessageDropped || hasSourceResigned))) {
-      disconnect();
-    }
-    if (isNewLeader || (isSourceLeader && !wasMessageDropped)) {
-      connectNow();
+    isRefused &= route.leader() == null;
+    if (route.leader() != null && route.term() > leaderTerm) {
+      leader = route.leader();
+      leaderTerm = route.term();
+      pool.endBackoff(leader);
     }
   }
 

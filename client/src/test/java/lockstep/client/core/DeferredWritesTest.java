@@ -60,10 +60,10 @@ class DeferredWritesTest {
     assertThat(drainRequests(leader)).containsExactly("3: Ack after 0");
 
     leader.reply(2, NOT_APPLIED);
-    cluster.advanceMillis(20);
+    cluster.advanceMillis(30);
     assertThat(drainRequests(leader)).containsExactly("4: put 1 after 0");
     leader.reply(4, SHORTAGE);
-    cluster.advanceMillis(40);
+    cluster.advanceMillis(50);
     assertThat(drainRequests(leader)).containsExactly("5: put 1 after 0");
     assertThat(handler.events).isEmpty();
 
@@ -95,10 +95,10 @@ class DeferredWritesTest {
     assertThat(drainRequests(second)).containsExactly("2: put 2 after 0", "3: put 3 after 2");
 
     second.reply(2, SHORTAGE);
-    ScriptedCluster.Server third = cluster.servers.get(2);
-    third.announceLeadership(3);
-    third.acceptAttach();
-    assertThat(drainRequests(third)).containsExactly("3: put 3 after 2");
+    leader.drain();
+    leader.announceLeadership(3);
+    leader.acceptAttach();
+    assertThat(drainRequests(leader)).containsExactly("3: put 3 after 2");
   }
 
   @Test

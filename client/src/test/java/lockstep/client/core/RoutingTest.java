@@ -47,23 +47,23 @@ class RoutingTest {
   }
 
   @Test
-  void connectsToReplicasOnFirstUseAndRefusesAnotherCluster() {
-    assertThat(follower.isConnected()).isFalse();
-    cluster.servers.get(2).clusterId++;
-    client.read(NAME, NO_TIMEOUT, handler);
-    cluster.advanceMillis(0);
+  void refusesAServerOfAnotherCluster() {
+    leader.clusterId++;
+    leader.disconnect();
+    cluster.advanceMillis(1000);
+    assertThat(leader.isConnected()).isFalse();
     assertThat(follower.isConnected()).isTrue();
-    assertThat(cluster.servers.get(2).isConnected()).isFalse();
   }
 
   @Test
-  void resendsAReadAfterReconnectingAndAfterARedirect() {
+  void resendsAReadAfterReconnectingAndToANewLeader() {
     client.read(NAME, NO_TIMEOUT, handler);
     List<ClientMessage> read = leader.drain();
     leader.disconnect();
     cluster.advanceMillis(20);
     assertThat(leader.drain()).isEqualTo(read).hasSize(1);
-    leader.send(new ServerMessage.NotLeader(new ShardRoute(0, 2, 1, NODE_IDS)));
+    leader.send(new ServerMessage.RouteChanged(new ShardRoute(0, 2, 1, NODE_IDS)));
+    follower.announceLeadership(2);
     assertThat(follower.drain()).isEqualTo(read);
     follower.send(
         new ServerMessage.ReadReply(0, 1, 9, null), new ServerMessage.ReadReply(0, 1, 9, null));
@@ -73,10 +73,14 @@ class RoutingTest {
   @Test
   void connectsToANewLeaderWithoutWaitingForItsBackoff() {
     follower.isDown = true;
+    if (follower.isConnected()) {
+      follower.disconnect();
+    }
     client.read(NAME, NO_TIMEOUT, handler);
     cluster.advanceMillis(10_000);
     follower.isDown = false;
     leader.send(new ServerMessage.RouteChanged(new ShardRoute(0, 2, 1, NODE_IDS)));
+    follower.announceLeadership(2);
     assertThat(follower.drain()).hasExactlyElementsOfTypes(ClientMessage.Read.class);
   }
 
@@ -98,6 +102,7 @@ class RoutingTest {
     cluster.cachedHosts.put("server-0", "ip-2");
     cluster.servers.get(2).isDown = true;
     cluster.reportsResolvedAddresses = true;
+    follower.disconnect();
     leader.disconnect();
     client.read(NAME, NO_TIMEOUT, handler);
     cluster.advanceMillis(1000);
@@ -136,8 +141,8 @@ class RoutingTest {
     LongStream.rangeClosed(1, 1000).forEach(sequence -> leader.reply(sequence, DONE));
     long idleCount = cluster.getTaskCount();
     cluster.advanceMillis(100_000);
-    // Each second: the timer, and for each of three servers a heartbeat and its reply.
-    assertThat(cluster.getTaskCount() - idleCount).isLessThan(100 * 8);
+    // Each second: four ticks, and for each of three servers a heartbeat and its reply.
+    assertThat(cluster.getTaskCount() - idleCount).isLessThan(100 * 11);
   }
 
   @Test
@@ -282,7 +287,6 @@ class RoutingTest {
   @Test
   void transactionWithoutKeysAvoidsAShardWhoseLeaderIsDown() {
     ScriptedCluster sharded = ScriptedCluster.connect(2);
-    sharded.servers.get(1).isDown = true;
     ScriptedCluster.Server server = sharded.servers.get(0);
     Operation transact =
         new Operation.Transact(new Call(null, new byte[0]), List.of(), List.of(), List.of());
@@ -290,7 +294,7 @@ class RoutingTest {
       int term = 2 + shard;
       server.send(
           new ServerMessage.RouteChanged(new ShardRoute(shard, term, 0, NODE_IDS)),
-          new ServerMessage.RouteChanged(new ShardRoute(1 - shard, term, 1, NODE_IDS)));
+          new ServerMessage.RouteChanged(new ShardRoute(1 - shard, term, null, NODE_IDS)));
       sharded.client.submit(transact, null, NO_TIMEOUT, handler);
       assertThat(server.acceptAttach().shard()).isEqualTo(shard);
       server.drain();

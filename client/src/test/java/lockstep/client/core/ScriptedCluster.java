@@ -48,6 +48,11 @@ final class ScriptedCluster implements EventLoop, Network {
 
   boolean reportsResolvedAddresses;
 
+  /** Whether servers reach the leader. Otherwise only the leader itself accepts messages. */
+  boolean isForwarding;
+
+  boolean acceptsDirectTraffic = true;
+
   /** Node 0 leads every shard in term 1, and is the only seed. */
   ScriptedCluster(int shardCount) {
     this.shardCount = shardCount;
@@ -122,6 +127,7 @@ final class ScriptedCluster implements EventLoop, Network {
     boolean isSilent;
     long clusterId = CLUSTER_ID;
     int connectCount;
+    int frameCount;
 
     Server(int nodeId) {
       this.nodeId = nodeId;
@@ -162,7 +168,7 @@ final class ScriptedCluster implements EventLoop, Network {
 
     /** Returns and removes the messages received so far. */
     List<ClientMessage> drain() {
-      advanceMillis(0);
+      advanceMillis(1);
       List<ClientMessage> messages = List.copyOf(inbox);
       inbox.clear();
       return messages;
@@ -181,7 +187,7 @@ final class ScriptedCluster implements EventLoop, Network {
 
     /** Answers the next message, which must be an attach. */
     ClientMessage.Attach acceptAttach(long sessionId, long takerEpoch) {
-      advanceMillis(0);
+      advanceMillis(1);
       ClientMessage.Attach attach = (ClientMessage.Attach) inbox.remove();
       send(new ServerMessage.Attached(attach.shard(), attach.attachId(), sessionId, takerEpoch));
       return attach;
@@ -216,11 +222,12 @@ final class ScriptedCluster implements EventLoop, Network {
           answerHandshake();
           return;
         }
+        frameCount++;
         WireReader reader = new WireReader(frame, 0, length);
         while (!isClosed && reader.hasRemaining()) {
           ClientMessage message = Codec.of(ClientMessage.class).read(reader);
           if (message instanceof ClientMessage.Heartbeat) {
-            deliver(Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply(0)));
+            deliver(Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply()));
           } else {
             inbox.add(message);
           }
@@ -230,6 +237,9 @@ final class ScriptedCluster implements EventLoop, Network {
       private void answerHandshake() {
         HandshakeReply reply = new HandshakeReply.Accepted(clusterId, nodeId, shardCount);
         deliver(HandshakeReply.CODEC.encode(reply));
+        deliver(
+            Codec.of(ServerMessage.class)
+                .encode(new ServerMessage.GatewayStatus(true, NODE_IDS, acceptsDirectTraffic)));
         ServerMessage view =
             new ServerMessage.ClusterView(
                 NODE_IDS.stream()
@@ -241,7 +251,10 @@ final class ScriptedCluster implements EventLoop, Network {
                                 reportsResolvedAddresses ? new Address("ip-" + id, 7400) : null))
                     .toList(),
                 IntStream.range(0, shardCount)
-                    .mapToObj(shard -> new ShardRoute(shard, 1, 0, NODE_IDS))
+                    .mapToObj(
+                        shard ->
+                            new ShardRoute(
+                                shard, 1, isForwarding || nodeId == 0 ? 0 : null, NODE_IDS))
                     .toList());
         deliver(Codec.of(ServerMessage.class).encode(view));
       }

@@ -4,7 +4,6 @@ import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.RequestFailure.Kind.LIMIT_EXCEEDED;
 import static lockstep.client.core.RequestFailure.Kind.OUTCOME_UNKNOWN;
 import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
-import static lockstep.client.core.ScriptedCluster.NODE_IDS;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,7 +21,6 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
-import lockstep.protocol.ShardRoute;
 import org.junit.jupiter.api.Test;
 
 class SessionTest {
@@ -120,7 +118,7 @@ class SessionTest {
   void retriesALeaderThatRefusedBeforeItWasReady() {
     submit(CLOSE, 1);
     leader.drain();
-    leader.send(new ServerMessage.NotLeader(new ShardRoute(0, 1, null, NODE_IDS)));
+    leader.send(new ServerMessage.NotLeader(0));
     assertThat(leader.drain()).isEmpty();
     cluster.advanceMillis(10);
     leader.acceptAttach();

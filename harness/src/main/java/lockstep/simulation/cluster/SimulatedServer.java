@@ -197,9 +197,8 @@ public final class SimulatedServer {
     NodeEnvironment environment =
         new NodeEnvironment(
             started.createLoop(),
+            started.createLoop(),
             shardLoops,
-            shardLoops.size() > 1 ? List.of(started.createLoop()) : List.of(),
-            /* clientLoopThreshold= */ 1,
             disk.createSyncingThread(started),
             background,
             network.attachProcess(host, started),

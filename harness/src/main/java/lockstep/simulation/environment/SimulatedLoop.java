@@ -17,6 +17,7 @@ public final class SimulatedLoop implements EventLoop {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Runnable turnTask = this::runTurn;
   private boolean isTurnPending;
+  private boolean isPollingPaused;
 
   SimulatedLoop(SimulatedProcess process, LongSupplier wakeUpDelay) {
     this.process = process;
@@ -53,6 +54,18 @@ public final class SimulatedLoop implements EventLoop {
         });
   }
 
+  @Override
+  public void pausePolling(long durationNanos, Runnable onResumed) {
+    isPollingPaused = true;
+    schedule(
+        durationNanos,
+        () -> {
+          isPollingPaused = false;
+          runQueued(socketEvents, socketEvents.size());
+          execute(onResumed);
+        });
+  }
+
   void addSocketEvent(Runnable event) {
     socketEvents.add(event);
     requestTurn();
@@ -68,12 +81,12 @@ public final class SimulatedLoop implements EventLoop {
   private void runTurn() {
     // A loop that was interrupted after its poll runs its timers before it sees newer frames.
     int choice = process.scheduler.getRandom().nextInt(8 * MAX_TASKS_PER_TURN);
-    if (tasks.isEmpty() || choice >= MAX_TASKS_PER_TURN) {
+    if (!isPollingPaused && (tasks.isEmpty() || choice >= MAX_TASKS_PER_TURN)) {
       runQueued(socketEvents, socketEvents.size());
     }
     runQueued(tasks, 1 + choice % MAX_TASKS_PER_TURN);
     isTurnPending = false;
-    if (!tasks.isEmpty() || !socketEvents.isEmpty()) {
+    if (!tasks.isEmpty() || (!isPollingPaused && !socketEvents.isEmpty())) {
       requestTurn();
     }
   }

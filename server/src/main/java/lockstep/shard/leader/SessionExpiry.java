@@ -80,7 +80,7 @@ final class SessionExpiry {
   private boolean checkTaker(Taker taker) {
     LeaderSession session = requireNonNull(gateway.findSession(taker.getSessionId()));
     clearSilenceIfActive(session);
-    boolean isClosed = session.client != null && !session.client.isOpen();
+    boolean isClosed = session.client != null && session.client.hasDisconnected();
     long timeoutNanos = isClosed ? reconnectTimeoutNanos : takerTimeoutNanos;
     long silenceNanos = measureSilence(session);
     if (silenceNanos <= Math.min(timeoutNanos, MIN_SILENCE_NANOS) || !taker.hasExpirableState()) {

@@ -1,0 +1,97 @@
+package lockstep.client.core;
+
+import java.util.concurrent.TimeUnit;
+import lockstep.protocol.ClientMessage;
+import lockstep.transport.Connection;
+import lockstep.transport.EventLoop;
+import lockstep.wire.Codec;
+import lockstep.wire.WireWriter;
+
+/**
+ * Packs a client's messages into frames, with a window of one frame: after a frame, messages wait
+ * until the server has sent something, or for a short timeout. A caller that waits for each result
+ * is never delayed, and concurrent callers share frames. journal/data-path.md has the measurements.
+ */
+final class FrameWindow {
+  static final long MAX_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("x.hold", 1000));
+
+  /** A frame of this size costs little per message, and does not wait. */
+  private static final int FULL_FRAME_BYTES = 16 * 1024;
+
+  private static final Codec<ClientMessage> CODEC = Codec.of(ClientMessage.class);
+
+  private final EventLoop loop;
+  private final Connection connection;
+  private final WireWriter frame = new WireWriter();
+  private final Runnable endOfCycleTask = this::handleEndOfCycle;
+  private final Runnable timeoutTask = this::handleTimeout;
+  private long lastFrameNanos;
+  private boolean isFrameUnanswered;
+  private boolean isEndOfCycleQueued;
+  private boolean isTimeoutScheduled;
+
+  FrameWindow(EventLoop loop, Connection connection) {
+    this.loop = loop;
+    this.connection = connection;
+  }
+
+  /** Returns whether the server has sent nothing since the last frame. */
+  boolean isFrameUnanswered() {
+    return isFrameUnanswered;
+  }
+
+  void send(ClientMessage message) {
+    boolean isFirst = frame.size() == 0;
+    CODEC.write(frame, message);
+    if (frame.size() >= FULL_FRAME_BYTES) {
+      flush();
+    } else if (isFirst) {
+      queueEndOfCycle();
+    }
+  }
+
+  /** Reports a frame from the server. */
+  void handleAnswer() {
+    isFrameUnanswered = false;
+    if (frame.size() > 0) {
+      queueEndOfCycle();
+    }
+  }
+
+  /** Sends the waiting messages now. */
+  void flush() {
+    if (frame.size() > 0) {
+      connection.send(frame.getBuffer(), frame.size());
+      frame.clear();
+      isFrameUnanswered = true;
+      lastFrameNanos = loop.nanoTime();
+    }
+  }
+
+  private void queueEndOfCycle() {
+    if (!isEndOfCycleQueued) {
+      isEndOfCycleQueued = true;
+      loop.executeAtEndOfCycle(endOfCycleTask);
+    }
+  }
+
+  private void handleEndOfCycle() {
+    isEndOfCycleQueued = false;
+    flushIfAllowed();
+  }
+
+  private void handleTimeout() {
+    isTimeoutScheduled = false;
+    flushIfAllowed();
+  }
+
+  private void flushIfAllowed() {
+    long delayNanos = isFrameUnanswered ? lastFrameNanos + MAX_DELAY_NANOS - loop.nanoTime() : 0;
+    if (delayNanos <= 0) {
+      flush();
+    } else if (!isTimeoutScheduled && frame.size() > 0) {
+      isTimeoutScheduled = true;
+      loop.schedule(delayNanos, timeoutTask);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package lockstep.client.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import lockstep.protocol.ServerMessage.GatewayStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the server that forwards a client's messages, and a standby. Each client ranks the nodes
+ * at random, which spreads clients evenly. A node that has failed or is new ranks last for a random
+ * delay, so clients come to it gradually.
+ */
+final class GatewaySelector {
+  private static final int MIN_DELAY_TICKS = 10 * ConnectionPool.TICKS_PER_HEARTBEAT;
+  private static final int MAX_DELAY_TICKS = 40 * ConnectionPool.TICKS_PER_HEARTBEAT;
+
+  /** The gateway and the standby. */
+  private static final int PREFERRED_COUNT = 2;
+
+  private static final class Candidate {
+    final int nodeId;
+    final long rank;
+    long eligibleTick;
+
+    Candidate(int nodeId, long rank) {
+      this.nodeId = nodeId;
+      this.rank = rank;
+    }
+  }
+
+  private final RandomGenerator random;
+  private final IntFunction<@Nullable ServerConnection> findConnection;
+  private final int delayTicks;
+
+  /** In order of preference, as of the last {@link #refresh}. */
+  private final List<Candidate> candidates = new ArrayList<>();
+
+  /** From the latest status of a server that reaches a majority; null before the first. */
+  private @Nullable List<Integer> liveNodeIds;
+
+  private @Nullable ServerConnection gateway;
+  private long tickCount;
+
+  GatewaySelector(RandomGenerator random, IntFunction<@Nullable ServerConnection> findConnection) {
+    this.random = random;
+    this.findConnection = findConnection;
+    delayTicks = random.nextInt(MIN_DELAY_TICKS, MAX_DELAY_TICKS);
+  }
+
+  /** Returns null only if no server is connected. */
+  @Nullable ServerConnection getGateway() {
+    return gateway;
+  }
+
+  boolean hasUsableGateway() {
+    return isUsable(gateway);
+  }
+
+  boolean isUsable(@Nullable ServerConnection connection) {
+    return connection != null
+        && !connection.isSuspect()
+        && connection.getStatus().isAvailable()
+        && isLive(connection.getNodeId());
+  }
+
+  /** Returns whether the client should stay connected to {@code nodeId}. */
+  boolean needsNode(int nodeId) {
+    return (gateway != null && gateway.getNodeId() == nodeId)
+        || candidates.stream().limit(PREFERRED_COUNT).anyMatch(node -> node.nodeId == nodeId);
+  }
+
+  void setNodes(List<Integer> nodeIds) {
+    boolean isFirstView = candidates.isEmpty();
+    candidates.removeIf(candidate -> !nodeIds.contains(candidate.nodeId));
+    for (int nodeId : nodeIds) {
+      if (candidates.stream().noneMatch(candidate -> candidate.nodeId == nodeId)) {
+        candidates.add(new Candidate(nodeId, random.nextLong()));
+        if (!isFirstView) {
+          postpone(nodeId);
+        }
+      }
+    }
+  }
+
+  void handleStatus(GatewayStatus status) {
+    if (status.isAvailable()) {
+      liveNodeIds = status.liveNodeIds();
+    }
+  }
+
+  /** Reports that a connection to {@code nodeId} has failed. */
+  void postpone(int nodeId) {
+    for (Candidate candidate : candidates) {
+      if (candidate.nodeId == nodeId) {
+        candidate.eligibleTick = tickCount + delayTicks;
+      }
+    }
+  }
+
+  void handleTick() {
+    tickCount++;
+  }
+
+  /** Chooses again, after any change of a connection or a status. */
+  void refresh() {
+    for (Candidate candidate : candidates) {
+      ServerConnection connection = findConnection.apply(candidate.nodeId);
+      if (connection == null ? !isLive(candidate.nodeId) : !isUsable(connection)) {
+        candidate.eligibleTick = tickCount + delayTicks;
+      }
+    }
+    candidates.sort(
+        Comparator.<Candidate>comparingLong(node -> Math.max(node.eligibleTick, tickCount))
+            .thenComparingLong(node -> node.rank));
+    // Among equally unusable servers it keeps the gateway, because a change resends every request.
+    gateway =
+        candidates.stream()
+            .map(candidate -> findConnection.apply(candidate.nodeId))
+            .filter(Objects::nonNull)
+            .min(Comparator.comparingInt(this::rateConnection))
+            .orElse(null);
+  }
+
+  /** Lower is better. */
+  private int rateConnection(ServerConnection connection) {
+    if (isUsable(connection)) {
+      return 0;
+    }
+    return (connection.isSuspect() ? 3 : 1) + (connection.equals(gateway) ? 0 : 1);
+  }
+
+  private boolean isLive(int nodeId) {
+    return liveNodeIds == null || liveNodeIds.contains(nodeId);
+  }
+}

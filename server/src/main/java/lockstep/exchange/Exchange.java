@@ -1,0 +1,283 @@
+package lockstep.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+import lockstep.storage.WriteAheadLog;
+import lockstep.transport.Connection;
+import lockstep.transport.EventLoop;
+import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
+import lockstep.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves envelopes between the node's connections, its gateway and its shard loops, in cycles. A
+ * cycle reads every socket, hands each loop its input, and once the loops have finished sends one
+ * frame per connection and requests one sync. The next cycle starts with the next input, but not
+ * before {@link CyclePacer} allows it; a loop that is late never delays it.
+ *
+ * <p>A frame between nodes is a sequence of envelopes, and then the sender's synced WAL position as
+ * 8 bytes. Runs on the network loop, unless noted.
+ */
+public final class Exchange {
+  /** The gateway. */
+  public interface Listener {
+    void handleMessage(int sourceNodeId, MessageKind kind, int address, WireReader body);
+
+    /** Reports that messages to and from {@code nodeId} may have been lost. */
+    void handleConnectionChange(int nodeId, boolean isConnected);
+
+    /** Sends the frames for clients. */
+    void flushClients();
+  }
+
+  /** Flushes when the loops that one cycle has woken have published their output. Thread-safe. */
+  final class Barrier {
+    private final AtomicInteger pendingCount = new AtomicInteger(1);
+
+    void register() {
+      pendingCount.incrementAndGet();
+    }
+
+    void arrive() {
+      if (pendingCount.decrementAndGet() == 0) {
+        loop.execute(flushTask);
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final WriteAheadLog wal;
+  private final InputSplitter splitter;
+  private final CyclePacer pacer;
+  private final Outlet ownOutlet;
+  private final Map<Integer, Outlet> outletsByNode = new ConcurrentHashMap<>();
+  private final List<Outlet> peerOutlets = new ArrayList<>();
+  private final Outbox outbox = new Outbox(this::requestCycle);
+  private final Runnable cycleTask = this::runCycle;
+  private final Runnable flushTask = this::flush;
+  private final Runnable resumeTask = this::resume;
+  private final Runnable outputTask = this::collectOutput;
+  private final AtomicBoolean isOutputTaskQueued = new AtomicBoolean();
+  private @Nullable Listener listener;
+
+  /** While true, output and wake-ups wait for the end of the cycle instead of waking a thread. */
+  private volatile boolean isPaused;
+
+  private volatile boolean hasOutput;
+  private volatile boolean needsSync;
+  private boolean isCycleRequested;
+  private boolean isFlushDue;
+  private long lastOutletId;
+
+  /** {@code getLoopIndex} maps a shard to its loop, or throws {@link MalformedDataException}. */
+  public Exchange(int ownNodeId, EventLoop loop, WriteAheadLog wal, IntUnaryOperator getLoopIndex) {
+    this.loop = loop;
+    this.wal = wal;
+    splitter = new InputSplitter(getLoopIndex);
+    pacer = new CyclePacer(loop.nanoTime());
+    ownOutlet = new Outlet(++lastOutletId, ownNodeId, null);
+    outbox.setOutlet(ownNodeId, ownOutlet);
+  }
+
+  /** Adds the next shard loop. Called before the first cycle, like {@link #setListener}. */
+  public LoopPort addPort(EventLoop shardLoop, LoopPort.Receiver receiver) {
+    LoopPort port = new LoopPort(this, shardLoop, receiver, ownOutlet);
+    splitter.addPort(port);
+    return port;
+  }
+
+  public void setListener(Listener gateway) {
+    listener = gateway;
+  }
+
+  /** Returns the outbox of the network loop. */
+  public Outbox getOutbox() {
+    return outbox;
+  }
+
+  public CyclePacer getPacer() {
+    return pacer;
+  }
+
+  /** Replaces the connection to {@code nodeId}, and closes the previous one. */
+  public void setConnection(int nodeId, @Nullable Connection connection) {
+    Outlet outlet = connection == null ? null : new Outlet(++lastOutletId, nodeId, connection);
+    Outlet previous = outletsByNode.remove(nodeId);
+    if (previous != null) {
+      previous.close();
+      peerOutlets.remove(previous);
+      announceOutlet(nodeId, null);
+    }
+    if (outlet != null) {
+      outletsByNode.put(nodeId, outlet);
+      peerOutlets.add(outlet);
+      announceOutlet(nodeId, outlet);
+    }
+  }
+
+  private void announceOutlet(int nodeId, @Nullable Outlet outlet) {
+    outbox.setOutlet(nodeId, outlet);
+    splitter.addConnectionChange(nodeId, outlet == null ? 0 : outlet.id);
+    getListener().handleConnectionChange(nodeId, outlet != null);
+    requestCycle();
+  }
+
+  /**
+   * Handles a frame from the current connection to {@code nodeId}. {@code witness} gets the peer's
+   * synced position before any message that depends on it is handled.
+   */
+  public void handleFrame(int nodeId, WireReader frame, LongConsumer witness) {
+    int length = frame.getRemainingBytes() - Long.BYTES;
+    WireReader envelopes = new WireReader(frame.getBuffer(), frame.skip(length), length);
+    witness.accept(frame.readFixedLong());
+    Outlet outlet = outletsByNode.get(nodeId);
+    if (length > 0 && outlet != null) {
+      pacer.countPeer(outlet.mark);
+      splitter.splitEnvelopes(nodeId, envelopes, getListener());
+      requestCycle();
+    }
+  }
+
+  /** Sends a frame without envelopes, which makes a half-open {@code connection} fail. */
+  public void sendEmptyFrame(Connection connection) {
+    sendFrame(connection, new WireWriter(Long.BYTES));
+  }
+
+  /** Makes sure that {@link Listener#flushClients} is called. */
+  public void requestFlush() {
+    if (!isFlushDue) {
+      requestCycle();
+    }
+  }
+
+  /** Runs a cycle once the network loop has handled the frames that are waiting. */
+  private void requestCycle() {
+    if (!isCycleRequested) {
+      isCycleRequested = true;
+      if (!isPaused) {
+        loop.executeAtEndOfCycle(cycleTask);
+      }
+    }
+  }
+
+  /** Thread-safe. */
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Returns the outlet of {@code nodeId}, or null unless it has {@code outletId}. Thread-safe. */
+  @Nullable Outlet findOutlet(int nodeId, long outletId) {
+    Outlet outlet = outletsByNode.get(nodeId);
+    return outlet != null && outlet.id == outletId ? outlet : null;
+  }
+
+  /** Reports the end of a shard loop's cycle. Thread-safe. */
+  void handleOutput(boolean hasMessages, boolean hasRecords) {
+    // The flags are set before the pause is read, and resume reads them after it has ended it.
+    if (hasMessages) {
+      hasOutput = true;
+    }
+    if (hasRecords) {
+      needsSync = true;
+    }
+    if (!isPaused) {
+      syncIfNeeded();
+      if (hasMessages && isOutputTaskQueued.compareAndSet(false, true)) {
+        loop.execute(outputTask);
+      }
+    }
+  }
+
+  private void collectOutput() {
+    isOutputTaskQueued.set(false);
+    requestCycle();
+  }
+
+  private void runCycle() {
+    long cycleNanos = pacer.startCycle(loop.nanoTime());
+    if (pacer.isServingOneCaller()) {
+      loop.requestSpinning();
+    }
+    isFlushDue = true;
+    outbox.publish();
+    receiveOwnMessages();
+    isCycleRequested = false;
+    if (cycleNanos == 0) {
+      splitter.startLoops(null);
+      flush();
+      return;
+    }
+    isPaused = true;
+    loop.pausePolling(cycleNanos, resumeTask);
+    Barrier barrier = new Barrier();
+    splitter.startLoops(barrier);
+    barrier.arrive();
+  }
+
+  private void resume() {
+    if (isFlushDue) {
+      flush();
+    }
+    isPaused = false;
+    if (isCycleRequested || hasOutput || needsSync || splitter.hasWork()) {
+      isCycleRequested = true;
+      loop.executeAtEndOfCycle(cycleTask);
+    }
+  }
+
+  private void flush() {
+    isFlushDue = true;
+    hasOutput = false;
+    syncIfNeeded();
+    outbox.publish();
+    for (int index = 0; index < peerOutlets.size(); index++) {
+      Outlet outlet = peerOutlets.get(index);
+      if (outlet.connection != null && outlet.mailbox.getQueuedBytes() > 0) {
+        for (WireWriter chunk = null; (chunk = outlet.mailbox.poll(chunk)) != null; ) {
+          sendFrame(outlet.connection, chunk);
+        }
+      }
+    }
+    if (receiveOwnMessages()) {
+      requestCycle();
+    }
+    getListener().flushClients();
+    isFlushDue = false;
+  }
+
+  private void syncIfNeeded() {
+    if (needsSync) {
+      needsSync = false;
+      wal.requestSync();
+    }
+  }
+
+  private void sendFrame(Connection connection, WireWriter envelopes) {
+    envelopes.writeFixedLong(wal.getSyncedPosition());
+    connection.send(envelopes.getBuffer(), envelopes.size());
+  }
+
+  /** Returns whether there were any. */
+  private boolean receiveOwnMessages() {
+    if (ownOutlet.mailbox.getQueuedBytes() == 0) {
+      return false;
+    }
+    for (WireWriter chunk = null; (chunk = ownOutlet.mailbox.poll(chunk)) != null; ) {
+      splitter.splitEnvelopes(
+          ownOutlet.nodeId, new WireReader(chunk.getBuffer(), 0, chunk.size()), getListener());
+    }
+    return splitter.hasWork();
+  }
+
+  private Listener getListener() {
+    return Objects.requireNonNull(listener);
+  }
+}

@@ -1,0 +1,113 @@
+package lockstep.gateway;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.function.Consumer;
+import lockstep.exchange.MessageKind;
+import lockstep.exchange.Outbox;
+import lockstep.memory.MemoryBudget;
+import lockstep.protocol.ClientMessage;
+import lockstep.shard.ClientEndpoint;
+import lockstep.wire.Codec;
+import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
+
+/** The clients whose messages gateways forward to one shard loop. Confined to that loop. */
+public final class ForwardedClients {
+  private static final Codec<ClientMessage> CODEC = Codec.of(ClientMessage.class);
+
+  /** The shard loop. */
+  public interface Host {
+    int getIndex();
+
+    int getOwnNodeId();
+
+    Outbox getOutbox();
+
+    MemoryBudget getMemory();
+
+    /** Returns the time at which the current message or task started. */
+    long nanoTime();
+
+    /** Updates and returns {@link #nanoTime}. */
+    long readClock();
+
+    void schedule(long delayNanos, Runnable task);
+
+    /** Passes {@code message} to its shard. Returns false if it has to wait there. */
+    boolean dispatch(ClientEndpoint client, ClientMessage.ShardMessage message);
+
+    /** Runs {@code task} once the messages that wait in {@code shard} are handled or dropped. */
+    void runAfterWaitingInputs(int shard, Runnable task);
+  }
+
+  private final Host host;
+  private final Int2ObjectMap<Long2ObjectMap<ForwardedClient>> clientsByGateway =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  public ForwardedClients(Host host) {
+    this.host = host;
+  }
+
+  public void handleMessage(int gatewayNodeId, MessageKind kind, int shard, WireReader body) {
+    if (kind == MessageKind.CLIENT_EVENT) {
+      handleEvent(gatewayNodeId, ClientEvent.CODEC.read(body));
+      return;
+    }
+    ForwardedClient client = getClient(gatewayNodeId, body.readVarLong());
+    if (kind == MessageKind.OUTPUT_CREDIT) {
+      client.output.addCredit(body.readVarLong());
+      return;
+    }
+    int cost = body.readVarInt();
+    if (!(CODEC.read(body) instanceof ClientMessage.ShardMessage message)
+        || message.shard() != shard) {
+      throw new MalformedDataException("expected a client's message for shard " + shard);
+    }
+    client.addMessage(message, cost);
+  }
+
+  /** Forgets the clients of a gateway whose connection has changed. They may still be alive. */
+  public void removeGateway(int gatewayNodeId) {
+    Long2ObjectMap<ForwardedClient> clients = clientsByGateway.remove(gatewayNodeId);
+    if (clients != null) {
+      clients.values().forEach(client -> client.close(/* hasDisconnected= */ false));
+    }
+  }
+
+  public void handleTick() {
+    forEachClient(ForwardedClient::handleTick);
+  }
+
+  public void forEachClient(Consumer<ForwardedClient> action) {
+    clientsByGateway.values().forEach(clients -> clients.values().forEach(action));
+  }
+
+  private void handleEvent(int gatewayNodeId, ClientEvent event) {
+    if (event instanceof ClientEvent.Opened opened) {
+      clientsByGateway
+          .computeIfAbsent(gatewayNodeId, (int unused) -> new Long2ObjectLinkedOpenHashMap<>())
+          .put(
+              opened.clientId(),
+              new ForwardedClient(host, gatewayNodeId, opened.clientId(), opened.host()));
+    } else if (event instanceof ClientEvent.Closed closed) {
+      getClient(gatewayNodeId, closed.clientId()).close(/* hasDisconnected= */ true);
+      clientsByGateway.get(gatewayNodeId).remove(closed.clientId());
+    } else {
+      for (long clientId : ((ClientEvent.Active) event).clientIds()) {
+        getClient(gatewayNodeId, clientId).markActive();
+      }
+    }
+  }
+
+  private ForwardedClient getClient(int gatewayNodeId, long clientId) {
+    Long2ObjectMap<ForwardedClient> clients = clientsByGateway.get(gatewayNodeId);
+    ForwardedClient client = clients == null ? null : clients.get(clientId);
+    if (client == null) {
+      throw new MalformedDataException("client " + clientId + " has not been opened");
+    }
+    return client;
+  }
+}

@@ -1,0 +1,155 @@
+package lockstep.peer;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import java.util.function.LongConsumer;
+import lockstep.exchange.Exchange;
+import lockstep.peer.PeerHello.Boot;
+import lockstep.transport.Connection;
+import lockstep.transport.EventLoop;
+import lockstep.transport.Network;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one connection to each live peer, for the {@link Exchange}. The node with the lower id
+ * opens it. Both directions share it, so TCP's acknowledgements travel with the messages. Runs on
+ * the network loop.
+ */
+public final class DataConnections {
+  /** The lane of these connections, and of clients. */
+  public static final int LANE = 1;
+
+  /** Unsent bytes at which a connection is closed; Raft, the links and clients then resend. */
+  static final long MAX_QUEUED_BYTES = 256L << 20;
+
+  private static final Codec<Boot> BOOT_CODEC = Codec.of(Boot.class);
+
+  /** Receives the frames of an accepted connection, and its end. */
+  public interface Receiver {
+    void handleFrame(WireReader frame);
+
+    void handleClose();
+  }
+
+  private final EventLoop loop;
+  private final Network network;
+  private final PeerDirectory directory;
+  private final Witness witness;
+  private final Exchange exchange;
+  private final Int2ObjectMap<DataConnection> connectionsByNode =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  public DataConnections(
+      EventLoop loop,
+      Network network,
+      PeerDirectory directory,
+      Witness witness,
+      Exchange exchange) {
+    this.loop = loop;
+    this.network = network;
+    this.directory = directory;
+    this.witness = witness;
+    this.exchange = exchange;
+  }
+
+  /** Takes over a connection that {@code peer} has opened, in place of any earlier one. */
+  public Receiver addAccepted(Connection connection, Peer peer, Boot peerBoot) {
+    byte[] ownBoot = BOOT_CODEC.encode(directory.createHello(peer.getNodeId()).boot());
+    connection.send(ownBoot, ownBoot.length);
+    DataConnection accepted = new DataConnection(peer);
+    accepted.handleReady(connection);
+    accepted.start(peerBoot);
+    return accepted;
+  }
+
+  /** Closes outdated connections and opens missing ones. */
+  public void refresh() {
+    List.copyOf(connectionsByNode.values()).forEach(DataConnection::closeIfOutdated);
+    for (Peer peer : directory.getPeers()) {
+      if (peer.getNodeId() > directory.getOwnNodeId()
+          && peer.isAlive()
+          && !connectionsByNode.containsKey(peer.getNodeId())) {
+        DataConnection opened = new DataConnection(peer);
+        opened.outbound = new PeerConnection(directory, peer, opened).open(network, loop, LANE);
+      }
+    }
+  }
+
+  /** Called regularly. A peer that has lost a connection cannot open the next one itself. */
+  public void probe() {
+    for (DataConnection open : connectionsByNode.values()) {
+      if (open.outbound != null && open.connection != null) {
+        exchange.sendEmptyFrame(open.connection);
+      }
+    }
+  }
+
+  private final class DataConnection implements PeerConnection.Listener, Receiver {
+    final Peer peer;
+    final long epoch;
+    @Nullable PeerConnection outbound;
+    @Nullable Connection connection;
+    private @Nullable LongConsumer positionObserver;
+    private boolean isClosed;
+
+    DataConnection(Peer peer) {
+      this.peer = peer;
+      epoch = peer.getConnectionEpoch();
+      DataConnection previous = connectionsByNode.get(peer.getNodeId());
+      if (previous != null) {
+        previous.handleClose();
+      }
+      connectionsByNode.put(peer.getNodeId(), this);
+    }
+
+    void closeIfOutdated() {
+      if (epoch != peer.getConnectionEpoch()
+          || !peer.equals(directory.findPeer(peer.getNodeId()))
+          || (connection != null && connection.getQueuedBytes() > MAX_QUEUED_BYTES)) {
+        handleClose();
+      }
+    }
+
+    void start(Boot peerBoot) {
+      positionObserver = witness.getRecord(peerBoot)::observe;
+      exchange.setConnection(peer.getNodeId(), connection);
+    }
+
+    @Override
+    public void handleReady(Connection ready) {
+      connection = ready;
+    }
+
+    @Override
+    public void handleFrame(WireReader frame) {
+      if (isClosed) {
+        return;
+      }
+      if (positionObserver == null) {
+        start(BOOT_CODEC.read(frame));
+      } else {
+        exchange.handleFrame(peer.getNodeId(), frame, positionObserver);
+      }
+    }
+
+    @Override
+    public void handleClose(String reason) {
+      handleClose();
+    }
+
+    @Override
+    public void handleClose() {
+      if (!isClosed) {
+        isClosed = true;
+        connectionsByNode.remove(peer.getNodeId());
+        exchange.setConnection(peer.getNodeId(), null);
+        if (outbound != null) {
+          outbound.close();
+        }
+      }
+    }
+  }
+}
