@@ -15,7 +15,7 @@
            [java.util.function Consumer]
            [lockstep.client LockstepClient]
            [lockstep.client.channel ChannelConsumer ConsumerOptions DeliveryHandler RemoteChannel]
-           [lockstep.handle ChannelHandle]))
+           [lockstep.handle ChannelHandle Store]))
 
 (set! *warn-on-reflection* true)
 
@@ -27,14 +27,21 @@
                   "a delay of 0 or more milliseconds" delay-ms)
   (Duration/ofMillis (long (Math/ceil (double delay-ms)))))
 
-(defn- open-channel [^LockstepClient client name buffer xform ex-handler]
+(defn- open-remote-channel
+  "LockstepClient/openChannel calls this, so that code that calls chan does not reach it and can ship."
+  [^LockstepClient client name buffer xform ex-handler]
+  (let [channel-buffer (if (= ::promise buffer) adapter/promise-buffer (adapter/convert-buffer buffer))]
+    (cond-> (.openChannel (.getChannels client) name channel-buffer)
+      xform (.withTransducer xform ex-handler))))
+
+(defn- open-channel [^Store client name buffer xform ex-handler]
   (check-client-and-name client name)
-  (cond-> (.openChannel (.getChannels client) name buffer)
-    xform (.withTransducer xform ex-handler)))
+  (.openChannel client name buffer xform ex-handler))
 
 (defn chan
   "Returns the channel called name, creating it unless it exists. An existing channel keeps its
-  buffer. buffer is nil (unbuffered), a size, or a fixed, dropping or sliding buffer.
+  buffer. buffer is nil (unbuffered), a size, or a fixed, dropping or sliding buffer. Inside
+  ls/dosync it creates nothing, and a put on an absent channel throws :lockstep/not-found.
 
   The transducer xform runs in this process, on the puts made through the returned handle.
   ex-handler is as in clojure.core.async/chan.
@@ -46,7 +53,7 @@
   ([client name buffer xform] (chan client name buffer xform nil))
   ([client name buffer xform ex-handler]
    (when xform (assert buffer "buffer must be supplied when transducer is"))
-   (open-channel client name (adapter/convert-buffer buffer) xform ex-handler)))
+   (open-channel client name buffer xform ex-handler)))
 
 (defn promise-chan
   "Returns the promise channel called name, creating it unless it exists. Every take gets the first
@@ -54,7 +61,7 @@
   ([client name] (promise-chan client name nil))
   ([client name xform] (promise-chan client name xform nil))
   ([client name xform ex-handler]
-   (open-channel client name adapter/promise-buffer xform ex-handler)))
+   (open-channel client name ::promise xform ex-handler)))
 
 (defn ack!
   "Finishes the delivery of value that this client holds: the one taken as this very object, or else

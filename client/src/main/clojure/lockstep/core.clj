@@ -138,7 +138,7 @@
 
 (defn swap-async!
   "As `swap!`, but returns a `CompletableFuture` of the new value. The calls of one thread on one
-  atom take effect in order."
+  atom take effect in order, unless they fail."
   ^CompletableFuture [handle f & arguments]
   (check-atom handle)
   (execute-async handle Procedure/SWAP (cons f arguments)))

@@ -39,7 +39,15 @@ final class Calls {
       @Nullable Object[] arguments,
       boolean isBlocking) {
     try {
-      return ENCODER.encodeCall(procedure.toCallValues(target, arguments), isBlocking);
+      @Nullable Object[] values = procedure.toCallValues(target, arguments);
+      if (procedure != Procedure.DOSYNC) {
+        return ENCODER.encodeCall(values, isBlocking);
+      }
+      RefReads reads = RefReads.getCurrent();
+      long readCount = reads.getReadCount();
+      CapturedCall call = ENCODER.encodeCall(values, isBlocking);
+      reads.requireNoReadSince(readCount);
+      return call;
     } catch (ValueLimitException e) {
       // The limit of a value is the lower one, and so the one to report.
       LockstepClient client = findClient(target);

@@ -3,7 +3,7 @@ package lockstep.client;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
-import clojure.lang.Var;
+import clojure.lang.RT;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -20,9 +20,8 @@ import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.SharedEventLoops;
-import lockstep.function.CapturedCall;
-import lockstep.function.ClassRequests;
 import lockstep.handle.AtomHandle;
+import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
@@ -34,7 +33,6 @@ import lockstep.handle.TransactionBody;
 import lockstep.handle.Transactions;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.Operation;
 import lockstep.protocol.StoredObject;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
@@ -64,6 +62,7 @@ public final class LockstepClient implements Store, Closeable {
   private final ClientRuntime runtime;
   private final Channels channels;
   private final Watches watches;
+  private final CallSequence.Table callSequences;
   private final FailFast failFast;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -83,6 +82,7 @@ public final class LockstepClient implements Store, Closeable {
             options.timeout().toNanos());
     channels = new Channels(runtime, this);
     watches = new Watches(runtime);
+    callSequences = new CallSequence.Table(runtime.getPortExecutor());
   }
 
   private static NettyNetwork createNetwork(ClientOptions options) {
@@ -159,8 +159,11 @@ public final class LockstepClient implements Store, Closeable {
   @Override
   public @Nullable Object readValue(ReferenceHandle<?> target) {
     LocalTransaction.checkClusterAccess(target);
-    if (target.getKind() == ObjectKind.REF && LockingTransaction.isRunning()) {
-      throw Transactions.createNoTransactionException(target);
+    if (target.getKind() == ObjectKind.REF) {
+      if (LockingTransaction.isRunning()) {
+        throw Transactions.createNoTransactionException(target);
+      }
+      RefReads.getCurrent().recordRead(target);
     }
     return read(target, object -> runtime.decodeValue(object.value())).await();
   }
@@ -194,6 +197,16 @@ public final class LockstepClient implements Store, Closeable {
   public CompletableFuture<@Nullable Object> executeAsync(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
     return submit(procedure, target, arguments, /* isBlocking= */ false).toFuture();
+  }
+
+  @Override
+  public ChannelHandle openChannel(
+      String name,
+      @Nullable Object buffer,
+      @Nullable IFn transducer,
+      @Nullable IFn exceptionHandler) {
+    IFn opener = RT.var("lockstep.async", "open-remote-channel");
+    return (ChannelHandle) opener.invoke(this, name, buffer, transducer, exceptionHandler);
   }
 
   @Override
@@ -249,31 +262,10 @@ public final class LockstepClient implements Store, Closeable {
     if (procedure.requiresDosync()) {
       throw Transactions.createNoTransactionException(target);
     }
-    CapturedCall captured = Calls.encode(procedure, target, arguments, isBlocking);
-    List<Var> settableVars = captured.settableVars();
-    ClassRequests.Inclusion includedClasses = captured.requestedClasses();
-    Object bindingFrame = Var.getThreadBindingFrame();
-    Calls.requireOneCluster(this, captured);
-    // Further handles in the call are more likely to be stored than used.
-    Operation operation =
-        new Operation.Transact(captured.call(), List.of(target.getName()), List.of(), List.of());
-    return runtime.submit(
-        operation,
-        captured.bundle(),
-        shouldFailFast(isBlocking && HeldDeliveries.isHandlingUnsettledValue()),
-        () -> Calls.describe(target),
-        result -> {
-          Object returned = Calls.decodeResult(runtime, settableVars, result);
-          return switch (procedure) {
-            case RESET, RESET_METADATA -> arguments[0];
-            default -> returned;
-          };
-        },
-        result ->
-            Calls.ENCODER.acceptClassRequest(includedClasses, result)
-                ? Calls.callWithBindings(
-                    bindingFrame, () -> submit(procedure, target, arguments, isBlocking))
-                : null);
+    boolean failsFast = shouldFailFast(isBlocking && HeldDeliveries.isHandlingUnsettledValue());
+    ObjectCall call = new ObjectCall(this, procedure, target, arguments, isBlocking, failsFast);
+    callSequences.submitCall(target.getName(), call, isBlocking);
+    return call.pending;
   }
 
   private final class Resolver implements HandleResolver {

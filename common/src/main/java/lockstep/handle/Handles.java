@@ -47,7 +47,7 @@ public final class Handles {
     return RT.seqToArray(RT.cons(function, arguments));
   }
 
-  static ObjectName parseName(@Nullable String name) {
+  public static ObjectName parseName(@Nullable String name) {
     if (name == null) {
       throw new IllegalArgumentException("an object name must be a string, not nil");
     }

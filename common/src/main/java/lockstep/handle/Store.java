@@ -36,6 +36,16 @@ public interface Store extends StoreMarker {
   CompletableFuture<@Nullable Object> executeAsync(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments);
 
+  /**
+   * Implements {@code lockstep.async/chan}. A client creates the channel unless it exists. A
+   * shipped function only gets its handle.
+   */
+  ChannelHandle openChannel(
+      String name,
+      @Nullable Object buffer,
+      @Nullable IFn transducer,
+      @Nullable IFn exceptionHandler);
+
   void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback);
 
   void removeWatch(ReferenceHandle<?> target, @Nullable Object key);

@@ -56,6 +56,29 @@
            (catch-error-type (ls/dosync (alter local inc) (alter stock inc)))))
     (is (= [1 0 1] [@local @stock @counter]))))
 
+(deftest a-captured-lazy-value-cannot-read-a-ref-outside-the-transaction
+  (let [stock (create-ref 0)]
+    (doseq [counts [(map deref [stock]) (delay [@stock])]]
+      (is (thrown-with-msg? clojure.lang.ExceptionInfo #"lazy sequence or delay, which read ref"
+                            (ls/dosync (alter stock inc) (first (force counts)))))
+      (is (= [0] (force counts))))
+    (is (= 0 @stock))
+    (testing "but may create one"
+      (let [stocks (map create-ref [1 2])]
+        (is (= [2 3] (ls/dosync (mapv #(alter % inc) stocks))))))))
+
+(deftest a-body-finds-a-channel-by-name
+  (let [[inbox-name result-name absent-name] (repeatedly 3 generate-name)
+        inbox (lsa/chan client inbox-name 4)
+        result (lsa/promise-chan client result-name)]
+    (is (true? (ls/dosync (lsa/put! (lsa/promise-chan client result-name) :done)
+                          (lsa/put! (lsa/chan client inbox-name 4) :task))))
+    (is (= :lockstep/not-found
+           (catch-error-type (ls/dosync (lsa/put! (lsa/chan client absent-name 4) :task)))))
+    (is (= :lockstep/function-rejected
+           (catch-error-type (ls/dosync (lsa/put! (lsa/chan client inbox-name 4 (map str)) :task)))))
+    (is (= [:task nil :done] (mapv a/poll! [inbox inbox result])))))
+
 (def ^:dynamic *conflict-count* 0)
 
 (defn- record-conflict [value]

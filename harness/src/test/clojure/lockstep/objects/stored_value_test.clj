@@ -37,6 +37,23 @@
     (is (= (->Bin 12) (ls/dosync (alter bin update :total * 1.25)))))
   (is (= (->Bin 2) @(ls/swap-async! (create-atom (->Bin 1)) #(assoc % :total 2.5)))))
 
+(deftest repeated-asynchronous-calls-keep-their-order
+  (testing "if all of them need the class"
+    (let [bin (create-atom (assoc (->Bin 0) :history []))
+          append (fn [bin index] (-> bin (assoc :total 0.5) (update :history conj index)))
+          results (mapv #(ls/swap-async! bin append %) (range 2000))]
+      (is (= (range 2001) (:history (swap! bin append 2000))))
+      (is (= (range 2000) (map (comp peek :history deref) results)))))
+  (testing "if a later one does not"
+    (let [bin (create-atom (assoc (->Bin 0) :history []))
+          append (fn [bin index]
+                   (-> bin (assoc :total (if (even? index) 0.5 1)) (update :history conj index)))
+          results (mapv #(ls/swap-async! bin append %) (range 200))
+          error-types (mapv (fn [result] (:type (ex-data (ex-cause (catch-exception @result))))) results)]
+      (is (every? #{:lockstep/function-rejected} (remove nil? error-types)))
+      (is (every? even? (filter error-types (range 200))))
+      (is (= (remove error-types (range 200)) (:history @bin))))))
+
 (deftest records-keep-their-interfaces
   (let [route (create-atom [(->Stop 2) (->Stop 1)])]
     (is (true? (ls/dosync (instance? Comparable (first @route)))))

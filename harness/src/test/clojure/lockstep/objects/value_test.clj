@@ -47,6 +47,10 @@
 
 (deftest deletion-frees-the-state
   (testing/with-cluster [cluster {:shards 1}]
+    ;; A call installs a bundle if an earlier test has made built-in functions need a class.
+    (with-open [client (ls/connect (testing/servers cluster))]
+      (ls/delete! (ls/atom client "warm-up" 0)))
+    (is (wait-until #(zero? (.sessionCount (read-statistics cluster)))))
     (let [empty-bytes (.stateBytes (read-statistics cluster))]
       (with-open [client (ls/connect (testing/servers cluster))]
         (let [handles (mapv #(ls/atom client (str "object/" %) (byte-array 10000) :meta {:index %})

@@ -97,19 +97,6 @@ public final class ClientRuntime {
       byte @Nullable [] bundle,
       Supplier<String> subject,
       Function<Result, T> decoder) {
-    return submit(operation, bundle, /* failsFast= */ false, subject, decoder, result -> null);
-  }
-
-  /**
-   * {@code resubmitter} sees each result first, and may return a request that replaces this one.
-   */
-  public <T extends @Nullable Object> PendingResult<T> submit(
-      Operation operation,
-      byte @Nullable [] bundle,
-      boolean failsFast,
-      Supplier<String> subject,
-      Function<Result, T> decoder,
-      Function<Result, @Nullable PendingResult<T>> resubmitter) {
     PendingResult<T> pending = createPendingResult();
     submitInterruptibly(
         operation,
@@ -117,20 +104,9 @@ public final class ClientRuntime {
         pending,
         new ResultHandler() {
           @Override
-          public boolean failsFast() {
-            return failsFast;
-          }
-
-          @Override
           public void handleResult(Result result) {
             pending.complete(
-                () -> {
-                  PendingResult<T> resubmission = resubmitter.apply(result);
-                  return resubmission != null
-                      ? resubmission.await()
-                      : decoder.apply(requireSuccess(result));
-                },
-                result.countPayloadBytes());
+                () -> decoder.apply(requireSuccess(result)), result.countPayloadBytes());
           }
 
           @Override

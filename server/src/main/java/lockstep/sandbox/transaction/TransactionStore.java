@@ -95,6 +95,19 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   }
 
   @Override
+  public ChannelHandle openChannel(
+      String name,
+      @Nullable Object buffer,
+      @Nullable IFn transducer,
+      @Nullable IFn exceptionHandler) {
+    Channel channel = new Channel(this, Handles.parseName(name), false);
+    if (transducer != null) {
+      throw createRefusal("adding a transducer", channel);
+    }
+    return channel;
+  }
+
+  @Override
   public void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
     throw createRefusal("adding a watch", target);
   }

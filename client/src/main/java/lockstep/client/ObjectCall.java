@@ -1,0 +1,171 @@
+package lockstep.client;
+
+import clojure.lang.Util;
+import clojure.lang.Var;
+import java.util.List;
+import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.PendingResult;
+import lockstep.function.CapturedCall;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
+import lockstep.handle.Procedure;
+import lockstep.handle.ReferenceHandle;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write to an atom or a ref outside a transaction. It is encoded and sent again if a server
+ * requests a class. One thread at a time uses it.
+ */
+final class ObjectCall implements ResultHandler {
+  final PendingResult<@Nullable Object> pending;
+
+  private final LockstepClient client;
+  private final ClientRuntime runtime;
+  private final Procedure procedure;
+  private final ReferenceHandle<?> target;
+  private final @Nullable Object[] arguments;
+  private final boolean isBlocking;
+  private final boolean failsFast;
+  private final Object bindingFrame = Var.getThreadBindingFrame();
+  private CapturedCall captured;
+  private @Nullable CallSequence sequence;
+  private long sequenceIndex;
+
+  /** The bytes charged to the budget while it is held before its first submission, or 0. */
+  private long reservedBytes;
+
+  /** Encodes the call, or throws {@link LockstepException}. */
+  ObjectCall(
+      LockstepClient client,
+      Procedure procedure,
+      ReferenceHandle<?> target,
+      @Nullable Object[] arguments,
+      boolean isBlocking,
+      boolean failsFast) {
+    this.client = client;
+    this.runtime = client.getRuntime();
+    this.procedure = procedure;
+    this.target = target;
+    this.arguments = arguments;
+    this.isBlocking = isBlocking;
+    this.failsFast = failsFast;
+    this.pending = runtime.createPendingResult();
+    this.captured = encode();
+  }
+
+  private CapturedCall encode() {
+    CapturedCall call = Calls.encode(procedure, target, arguments, isBlocking);
+    Calls.requireOneCluster(client, call);
+    return call;
+  }
+
+  void joinSequence(CallSequence joined, long index) {
+    sequence = joined;
+    sequenceIndex = index;
+  }
+
+  void send() {
+    // Further handles in the call are more likely to be stored than used.
+    Operation operation =
+        new Operation.Transact(captured.call(), List.of(target.getName()), List.of(), List.of());
+    runtime.submitInterruptibly(operation, captured.bundle(), pending, this);
+  }
+
+  /** Charges this unsent call to the budget, or fails it and returns false. */
+  boolean tryReserveMemory() {
+    MemoryBudget.Share share = runtime.getCore().getBudget().requests;
+    RequestFailure refusal = share.findRefusal();
+    if (refusal != null) {
+      completeWithFailure(refusal);
+      return false;
+    }
+    reservedBytes = (long) MemoryBudget.OVERHEAD_BYTES + captured.call().payload().length;
+    share.addUsage(reservedBytes);
+    return true;
+  }
+
+  /** Sends this held call, or fails it if a later call of its sequence has taken effect. */
+  void resume(boolean isOvertaken) {
+    try {
+      if (reservedBytes > 0) {
+        runtime.getCore().getBudget().requests.addUsage(-reservedBytes);
+        reservedBytes = 0;
+      } else if (isOvertaken) {
+        throw new LockstepException(
+            ErrorType.FUNCTION_REJECTED,
+            Calls.describe(target)
+                + " had no effect: the server needed the class of a stored value for it, and a"
+                + " later call of this thread has taken effect meanwhile; repeat it, which now"
+                + " includes the class");
+      } else {
+        captured = Calls.callWithBindings(bindingFrame, this::encode);
+      }
+    } catch (Throwable e) {
+      finishInSequence(/* mayHaveEffect= */ false);
+      pending.complete(
+          () -> {
+            throw Util.sneakyThrow(e);
+          });
+      return;
+    }
+    send();
+  }
+
+  @Override
+  public boolean failsFast() {
+    return failsFast;
+  }
+
+  @Override
+  public void handleResult(Result result) {
+    if (!Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)) {
+      finishInSequence(/* mayHaveEffect= */ !(result instanceof Result.Failed));
+      pending.complete(
+          () -> decodeResult(runtime.requireSuccess(result)), result.countPayloadBytes());
+    } else if (sequence != null) {
+      sequence.holdRefusedCall(sequenceIndex, this);
+    } else {
+      pending.complete(this::repeatInCaller);
+    }
+  }
+
+  /** Only the blocked caller can encode the bindings that the call may set. */
+  private @Nullable Object repeatInCaller() {
+    ObjectCall repeated =
+        new ObjectCall(client, procedure, target, arguments, isBlocking, failsFast);
+    repeated.send();
+    return repeated.pending.await();
+  }
+
+  @Override
+  public void handleFailure(RequestFailure failure) {
+    finishInSequence(/* mayHaveEffect= */ failure.resolution() != null);
+    completeWithFailure(failure);
+  }
+
+  private void completeWithFailure(RequestFailure failure) {
+    pending.complete(
+        () -> {
+          throw runtime.createException(failure, Calls.describe(target), this::decodeResult);
+        });
+  }
+
+  private void finishInSequence(boolean mayHaveEffect) {
+    if (sequence != null) {
+      sequence.finishCall(sequenceIndex, mayHaveEffect);
+    }
+  }
+
+  private @Nullable Object decodeResult(Result result) {
+    Object returned = Calls.decodeResult(runtime, captured.settableVars(), result);
+    return switch (procedure) {
+      case RESET, RESET_METADATA -> arguments[0];
+      default -> returned;
+    };
+  }
+}
