@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import lockstep.peer.PeerHello;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
@@ -132,28 +133,18 @@ final class ClusterNode implements ShardLoops {
     return owners[shard];
   }
 
-  Session openControlSession(Connection connection, Boot peerBoot) {
+  Session openControlSession(Connection connection, PeerHello hello) {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
     ControlSession session =
         new ControlSession(
-            sender,
-            peerBoot,
+            sender, hello.boot(),
             witness,
             services.directory(),
             control,
             controlLoop::nanoTime,
             services.timeouts().failureNanos());
-    return new Session() {
-      @Override
-      public void handleFrame(WireReader frame) {
-        session.handleFrame(frame);
-      }
-
-      @Override
-      public void handleClose() {
-        session.handleClose();
-      }
-    };
+    // The end of a relayed connection may be that of the relay, and says nothing about the peer.
+    return Session.of(session::handleFrame, hello.path() == PeerHello.Path.DIRECT ? session::handleClose : () -> {});
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import lockstep.peer.Tunnel;
 import java.time.Duration;
 import java.util.Objects;
 import lockstep.cluster.ClusterDescriptor;
@@ -122,7 +123,7 @@ final class InboundConnection implements ConnectionHandler {
     session = cluster.getNetworkLoop().openClientSession(getConnection());
   }
 
-  private void handlePeerHello(PeerHello hello) {
+  private void handlePeerHello(PeerHello hello) { if (hello.path() == PeerHello.Path.TO_RELAY) { openTunnel(hello); return; }
     String refusal = checkPeerHello(hello);
     ClusterNode cluster = node.getCluster();
     if (refusal != null || cluster == null) {
@@ -137,8 +138,21 @@ final class InboundConnection implements ConnectionHandler {
     accept();
     session =
         lane == ControlMessage.LANE
-            ? cluster.openControlSession(getConnection(), hello.boot())
+            ? cluster.openControlSession(getConnection(), hello)
             : cluster.getNetworkLoop().openPeerSession(getConnection(), peer, hello.boot());
+  }
+
+  private void openTunnel(PeerHello hello) {
+    ClusterNode cluster = node.getCluster();
+    Peer target = cluster == null ? null : cluster.getServices().directory().findPeer(hello.targetNodeId());
+    if (target == null || !target.isAliveDirectly()) {
+      refuse("the relay does not reach node " + hello.targetNodeId());
+      return;
+    }
+    isAccepted = true;
+    Tunnel tunnel = new Tunnel(getConnection(), hello);
+    tunnel.open(node.getEnvironment().network(), loop, lane, target);
+    session = Session.of(tunnel::forwardFrame, tunnel::close);
   }
 
   /** Returns why the peer is refused, or null. A node without a cluster joins the peer's. */

@@ -100,20 +100,10 @@ final class NetworkLoop {
 
   Session openPeerSession(Connection connection, Peer peer, Boot peerBoot) {
     DataConnections.Receiver receiver = peers.addAccepted(connection, peer, peerBoot);
-    return new Session() {
-      @Override
-      public void handleFrame(WireReader frame) {
-        receiver.handleFrame(frame);
-      }
+    return Session.of(receiver::handleFrame, receiver::handleClose);
+}
 
-      @Override
-      public void handleClose() {
-        receiver.handleClose();
-      }
-    };
-  }
-
-  private void handleTick() {
+private void handleTick() {
     if (!lifecycle.isStopped()) {
       peers.refresh();
       if (++tickCount % TICKS_PER_PROBE == 0) {

@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import java.util.function.Consumer;
 import lockstep.wire.WireReader;
 
 /** The accepting side of a connection after its handshake. Runs on the connection's loop. */
@@ -10,4 +11,9 @@ interface Session {
   default void handlePartialFrame(int frameBytes) {}
 
   default void handleClose() {}
+
+static Session of(Consumer<WireReader> onFrame, Runnable onClose) { return new Session() {
+ @Override public void handleFrame(WireReader frame) { onFrame.accept(frame); }
+
+ @Override public void handleClose() { onClose.run(); } }; }
 }

@@ -1,5 +1,7 @@
 package lockstep.peer;
 
+import java.util.function.Consumer;
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a control connection to every peer and pings it. A peer fails when its connection closes or
- * its answers stop. Silence is counted in ticks, so a pause of this process blames nobody else.
+ * its answers stop. If another node still reaches it, that node relays until the direct
+ * connection answers again. Silence is counted in ticks, so a pause of this process blames nobody else.
  * Runs on the control loop.
  */
 public final class FailureDetector {
@@ -26,8 +29,7 @@ public final class FailureDetector {
 
   private static final int TICKS_PER_PING = 2;
 
-  /** Silence after which connections are reopened, rather than left to TCP's growing backoff. */
-  private static final int TICKS_BEFORE_RECONNECT = 8 * TICKS_PER_TIMEOUT;
+
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
 
@@ -67,11 +69,15 @@ public final class FailureDetector {
     monitors.values().forEach(monitor -> monitor.send(message));
   }
 
-  private final class Monitor implements PeerConnection.Listener {
+  private final class Monitor implements ControlLink.Listener {
     private final Peer peer;
-    private @Nullable PeerConnection connection;
-    private @Nullable MessageSender<ControlMessage> sender;
-    private int silentTickCount;
+    private @Nullable ControlLink direct;
+    private @Nullable ControlLink relayed;
+
+    /** The link by which the peer counts as alive. */
+    private @Nullable ControlLink active;
+
+    private int relayAttemptCount;
     private String lastFailureReason = "";
 
     Monitor(Peer peer) {
@@ -82,90 +88,88 @@ public final class FailureDetector {
     boolean closeIfRemoved() {
       boolean isRemoved = directory.findPeer(peer.getNodeId()) != peer;
       if (isRemoved) {
-        handleClose("it was removed from the cluster");
+        forEachLink(ControlLink::close);
+        handleFailure("it was removed from the cluster");
       }
       return isRemoved;
     }
 
     void handleTick() {
-      silentTickCount++;
-      if (silentTickCount == TICKS_PER_TIMEOUT + 1) {
-        markFailed("it does not answer");
-      } else if (silentTickCount > TICKS_BEFORE_RECONNECT) {
-        handleClose("it does not answer");
-      }
+      forEachLink(ControlLink::handleTick);
       if (tickCount % TICKS_PER_PING != 0) {
         return;
       }
-      if (connection == null) {
-        silentTickCount = 0;
-        connection =
-            new PeerConnection(directory, peer, this).open(network, loop, ControlMessage.LANE);
-      } else {
-        send(events.createPing());
+      send(events.createPing());
+      if (direct == null || direct.isClosed()) {
+        direct = openLink(null);
+      }
+      if (active == null && (relayed == null || relayed.isClosed()) && !lastFailureReason.isEmpty()) {
+        tryRelay();
       }
     }
 
     void send(ControlMessage message) {
-      if (sender != null) {
-        sender.send(message);
+      forEachLink(link -> link.send(message));
+    }
+
+    private void forEachLink(Consumer<ControlLink> action) {
+      if (direct != null && !direct.isClosed()) {
+        action.accept(direct);
+      }
+      if (relayed != null && !relayed.isClosed()) {
+        action.accept(relayed);
+      }
+    }
+
+    private ControlLink openLink(@Nullable Peer relay) {
+      return new ControlLink(loop, directory, peer, relay, events, this).open(network);
+    }
+
+    private void tryRelay() {
+      List<Peer> relays =
+          directory.getPeers().stream()
+              .filter(other -> other.isAliveDirectly() && other.reachesNode(peer.getNodeId()))
+              .toList();
+      if (!relays.isEmpty()) {
+        // Pairs of nodes start with different relays.
+        int index = directory.getOwnNodeId() + peer.getNodeId() + relayAttemptCount++;
+        relayed = openLink(relays.get(Math.floorMod(index, relays.size())));
       }
     }
 
     @Override
-    public void handleReady(Connection ready) {
-      sender = new MessageSender<>(loop, ready, ControlMessage.CODEC);
-      peer.setIpAddress(ready.getPeerIpAddress());
-      send(events.createPing());
-      send(new ControlMessage.DescriptorChanged(directory.getDescriptor()));
-      send(new Routes(events.getRoutes()));
-    }
-
-    @Override
-    public void handleFrame(WireReader frame) {
-      PeerConnection source = Objects.requireNonNull(connection);
-      while (frame.hasRemaining() && !source.isClosed()) {
-        handleMessage(ControlMessage.CODEC.read(frame));
-      }
-    }
-
-    private void handleMessage(ControlMessage message) {
-      if (!(message instanceof Pong pong)) {
-        events.handleMessage(peer.getNodeId(), message);
+    public void handlePong(ControlLink link, Pong pong) {
+      peer.markAlive(pong, loop.nanoTime());
+      if (link.equals(active)) {
         return;
       }
-      for (Observation observation : pong.observations()) {
-        if (!events.checkObservation(peer.getNodeId(), observation)) {
-          return;
-        }
+      if (link.relay == null && relayed != null) {
+        relayed.close();
       }
-      silentTickCount = 0;
-      boolean wasAlive = peer.isAlive();
-      peer.markAlive(pong, loop.nanoTime());
-      if (!wasAlive) {
-        lastFailureReason = "";
-        LOGGER.info("node {} is up", peer.getNodeId());
-        events.handleLivenessChange(peer);
+      if (active != null) {
+        peer.setConnectionEpoch(peer.getConnectionEpoch() + 1);
       }
+      active = link;
+      peer.setRelay(link.relay);
+      lastFailureReason = "";
+      LOGGER.info(
+          "node {} is up{}",
+          peer.getNodeId(),
+          link.relay == null ? "" : ", but reachable only through node " + link.relay.getNodeId());
+      events.handleLivenessChange(peer);
     }
 
     @Override
-    public void handleClose(String reason) {
-      if (connection != null) {
-        connection.close();
-        connection = null;
-        sender = null;
+    public void handleFailure(String reason) {
+      if (active != null && active.isAnswering()) {
+        return;
       }
-
-      markFailed(reason);
-    }
-
-    private void markFailed(String reason) {
-      if (!reason.equals(lastFailureReason)) {
-        lastFailureReason = reason;
+      if (!reason.equals(lastFailureReason) && (active != null || relayed == null || relayed.isClosed())) {
         LOGGER.warn("node {} at {} is down: {}", peer.getNodeId(), peer.getAddress(), reason);
       }
-      if (peer.isAlive()) {
+      lastFailureReason = reason;
+      if (active != null) {
+        active = null;
         peer.setConnectionEpoch(peer.getConnectionEpoch() + 1);
         peer.markFailed(loop.nanoTime());
         events.handleLivenessChange(peer);

@@ -1,5 +1,6 @@
 package lockstep.peer;
 
+import lockstep.transport.Address;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
@@ -22,7 +23,7 @@ final class PeerConnection implements ConnectionHandler {
     void handleClose(String reason);
   }
 
-  private final Peer peer;
+  private final Address address;
   private final Listener listener;
   private final PeerHello hello;
 
@@ -30,15 +31,15 @@ final class PeerConnection implements ConnectionHandler {
   private boolean isReady;
   private boolean isClosed;
 
-  PeerConnection(PeerDirectory directory, Peer peer, Listener listener) {
-    this.peer = peer;
+  /** Connects through {@code relay} unless that is null. */
+PeerConnection(PeerDirectory directory, Peer peer, @Nullable Peer relay, Listener listener) { address = (relay == null ? peer : relay).getAddress();
     this.listener = listener;
-    this.hello = directory.createHello(peer.getNodeId());
+    this.hello = directory.createHello(peer.getNodeId()).withPath(relay == null ? PeerHello.Path.DIRECT : PeerHello.Path.TO_RELAY);
   }
 
   /** Starts connecting, and returns this. */
   PeerConnection open(Network network, EventLoop loop, int lane) {
-    network.connect(peer.getAddress(), lane, loop, this);
+    network.connect(address, lane, loop, this);
     return this;
   }
 
@@ -59,9 +60,9 @@ final class PeerConnection implements ConnectionHandler {
     connection = opened;
     if (isClosed) {
       opened.close();
-      return;
-    }
-    long clusterId = hello.descriptor().clusterId();
+      return; } sendGreeting(opened, hello); }
+
+static void sendGreeting(Connection opened, PeerHello hello) { long clusterId = hello.descriptor().clusterId();
     byte[] handshake =
         Handshake.CODEC.encode(
             new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.NODE, clusterId));

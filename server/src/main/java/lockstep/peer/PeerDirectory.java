@@ -120,6 +120,6 @@ public final class PeerDirectory {
   }
 
   PeerHello createHello(int targetNodeId) {
-    return new PeerHello(clusterName, descriptor, targetNodeId, boot);
+    return new PeerHello(clusterName, descriptor, targetNodeId, boot, PeerHello.Path.DIRECT);
   }
 }
