@@ -1,6 +1,5 @@
 package lockstep.node;
 
-import lockstep.peer.PeerHello;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
@@ -10,6 +9,7 @@ import lockstep.cluster.RoutingTable;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.ControlSession;
 import lockstep.peer.PeerDirectory;
+import lockstep.peer.PeerHello;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.peer.Witness;
 import lockstep.raft.RaftTimeouts;
@@ -22,7 +22,6 @@ import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.MessageSender;
 import lockstep.wire.MalformedDataException;
-import lockstep.wire.WireReader;
 
 /** The parts of a node that exist once it belongs to a cluster. */
 final class ClusterNode implements ShardLoops {
@@ -138,13 +137,16 @@ final class ClusterNode implements ShardLoops {
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
     ControlSession session =
         new ControlSession(
-            sender, hello.boot(),
+            sender,
+            hello.boot(),
             witness,
             services.directory(),
             control,
             controlLoop::nanoTime,
             services.timeouts().failureNanos());
     // The end of a relayed connection may be that of the relay, and says nothing about the peer.
-    return Session.of(session::handleFrame, hello.path() == PeerHello.Path.DIRECT ? session::handleClose : () -> {});
+    return Session.of(
+        session::handleFrame,
+        hello.path() == PeerHello.Path.DIRECT ? session::handleClose : () -> {});
   }
 }

@@ -1,12 +1,12 @@
 package lockstep.node;
 
-import lockstep.peer.Tunnel;
 import java.time.Duration;
 import java.util.Objects;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerHello;
+import lockstep.peer.Tunnel;
 import lockstep.protocol.Authorization;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
@@ -123,7 +123,11 @@ final class InboundConnection implements ConnectionHandler {
     session = cluster.getNetworkLoop().openClientSession(getConnection());
   }
 
-  private void handlePeerHello(PeerHello hello) { if (hello.path() == PeerHello.Path.TO_RELAY) { openTunnel(hello); return; }
+  private void handlePeerHello(PeerHello hello) {
+    if (hello.path() == PeerHello.Path.TO_RELAY) {
+      openTunnel(hello);
+      return;
+    }
     String refusal = checkPeerHello(hello);
     ClusterNode cluster = node.getCluster();
     if (refusal != null || cluster == null) {
@@ -144,7 +148,8 @@ final class InboundConnection implements ConnectionHandler {
 
   private void openTunnel(PeerHello hello) {
     ClusterNode cluster = node.getCluster();
-    Peer target = cluster == null ? null : cluster.getServices().directory().findPeer(hello.targetNodeId());
+    Peer target =
+        cluster == null ? null : cluster.getServices().directory().findPeer(hello.targetNodeId());
     if (target == null || !target.isAliveDirectly()) {
       refuse("the relay does not reach node " + hello.targetNodeId());
       return;

@@ -101,9 +101,9 @@ final class NetworkLoop {
   Session openPeerSession(Connection connection, Peer peer, Boot peerBoot) {
     DataConnections.Receiver receiver = peers.addAccepted(connection, peer, peerBoot);
     return Session.of(receiver::handleFrame, receiver::handleClose);
-}
+  }
 
-private void handleTick() {
+  private void handleTick() {
     if (!lifecycle.isStopped()) {
       peers.refresh();
       if (++tickCount % TICKS_PER_PROBE == 0) {

@@ -12,8 +12,17 @@ interface Session {
 
   default void handleClose() {}
 
-static Session of(Consumer<WireReader> onFrame, Runnable onClose) { return new Session() {
- @Override public void handleFrame(WireReader frame) { onFrame.accept(frame); }
+  static Session of(Consumer<WireReader> onFrame, Runnable onClose) {
+    return new Session() {
+      @Override
+      public void handleFrame(WireReader frame) {
+        onFrame.accept(frame);
+      }
 
- @Override public void handleClose() { onClose.run(); } }; }
+      @Override
+      public void handleClose() {
+        onClose.run();
+      }
+    };
+  }
 }

@@ -51,8 +51,10 @@ public final class ControlSession {
       ControlMessage message = ControlMessage.CODEC.read(frame);
       if (message instanceof Ping ping) {
         witness.getRecord(boot).observePing(ping);
-Peer peer = directory.findPeer(boot.nodeId());
-if (peer != null) { peer.setLivePeerIds(ping.livePeerIds()); }
+        Peer peer = directory.findPeer(boot.nodeId());
+        if (peer != null) {
+          peer.setLivePeerIds(ping.livePeerIds());
+        }
         contactNanos =
             ping.livePeerIds().contains(directory.getOwnNodeId()) ? nanoClock.getAsLong() : null;
         if (!hasSentRoutes) {

@@ -73,7 +73,8 @@ public final class DataConnections {
           && peer.isAlive()
           && !connectionsByNode.containsKey(peer.getNodeId())) {
         DataConnection opened = new DataConnection(peer);
-        opened.outbound = new PeerConnection(directory, peer, peer.getRelay(), opened).open(network, loop, LANE);
+        opened.outbound =
+            new PeerConnection(directory, peer, peer.getRelay(), opened).open(network, loop, LANE);
       }
     }
   }

@@ -1,35 +1,27 @@
 package lockstep.peer;
 
-import java.util.function.Consumer;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import lockstep.peer.ControlMessage.Observation;
+import java.util.function.Consumer;
 import lockstep.peer.ControlMessage.Pong;
-import lockstep.peer.ControlMessage.Routes;
-import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
-import lockstep.transport.MessageSender;
 import lockstep.transport.Network;
-import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a control connection to every peer and pings it. A peer fails when its connection closes or
- * its answers stop. If another node still reaches it, that node relays until the direct
- * connection answers again. Silence is counted in ticks, so a pause of this process blames nobody else.
- * Runs on the control loop.
+ * its answers stop. If another node still reaches it, that node relays until the direct connection
+ * answers again. Silence is counted in ticks, so a pause of this process blames nobody else. Runs
+ * on the control loop.
  */
 public final class FailureDetector {
   /** {@link #handleTick} must be called this many times per failure timeout. */
   public static final int TICKS_PER_TIMEOUT = 10;
 
   private static final int TICKS_PER_PING = 2;
-
-
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
 
@@ -103,7 +95,9 @@ public final class FailureDetector {
       if (direct == null || direct.isClosed()) {
         direct = openLink(null);
       }
-      if (active == null && (relayed == null || relayed.isClosed()) && !lastFailureReason.isEmpty()) {
+      if (active == null
+          && (relayed == null || relayed.isClosed())
+          && !lastFailureReason.isEmpty()) {
         tryRelay();
       }
     }
@@ -164,7 +158,8 @@ public final class FailureDetector {
       if (active != null && active.isAnswering()) {
         return;
       }
-      if (!reason.equals(lastFailureReason) && (active != null || relayed == null || relayed.isClosed())) {
+      if (!reason.equals(lastFailureReason)
+          && (active != null || relayed == null || relayed.isClosed())) {
         LOGGER.warn("node {} at {} is down: {}", peer.getNodeId(), peer.getAddress(), reason);
       }
       lastFailureReason = reason;

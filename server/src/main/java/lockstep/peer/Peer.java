@@ -12,8 +12,8 @@ public final class Peer {
   private final Address address;
 
   private volatile boolean isAlive;
-private volatile @Nullable Peer relay;
-private List<Integer> livePeerIds = List.of();
+  private volatile @Nullable Peer relay;
+  private List<Integer> livePeerIds = List.of();
   private volatile ControlMessage.@Nullable Attestation attestation;
   private volatile boolean reachesThisNode;
   private volatile @Nullable Address resolvedAddress;
@@ -55,20 +55,34 @@ private List<Integer> livePeerIds = List.of();
     return reachesThisNode;
   }
 
-  public boolean isAlive() { return isAlive; }
+  public boolean isAlive() {
+    return isAlive;
+  }
 
   /** Returns whether the peer is alive, and this node's own link to it works. */
-  public boolean isAliveDirectly() { return isAlive && relay == null; }
+  public boolean isAliveDirectly() {
+    return isAlive && relay == null;
+  }
 
   /** Returns the node through which the peer last answered, or null if it did so directly. */
-  @Nullable Peer getRelay() { return relay; }
+  @Nullable Peer getRelay() {
+    return relay;
+  }
 
-  void setRelay(@Nullable Peer newRelay) { relay = newRelay; }
+  void setRelay(@Nullable Peer newRelay) {
+    relay = newRelay;
+  }
 
-  /** Returns whether the peer's last ping listed {@code otherNodeId} as alive. Control loop only. */
-  boolean reachesNode(int otherNodeId) { return livePeerIds.contains(otherNodeId); }
+  /**
+   * Returns whether the peer's last ping listed {@code otherNodeId} as alive. Control loop only.
+   */
+  boolean reachesNode(int otherNodeId) {
+    return livePeerIds.contains(otherNodeId);
+  }
 
-  void setLivePeerIds(List<Integer> nodeIds) { livePeerIds = nodeIds; }
+  void setLivePeerIds(List<Integer> nodeIds) {
+    livePeerIds = nodeIds;
+  }
 
   /** Returns what the peer lacks, or null if it lacks nothing or is down. */
   public @Nullable Shortage getShortage() {

@@ -1,9 +1,9 @@
 package lockstep.peer;
 
-import lockstep.transport.Address;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
+import lockstep.transport.Address;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
@@ -32,9 +32,13 @@ final class PeerConnection implements ConnectionHandler {
   private boolean isClosed;
 
   /** Connects through {@code relay} unless that is null. */
-PeerConnection(PeerDirectory directory, Peer peer, @Nullable Peer relay, Listener listener) { address = (relay == null ? peer : relay).getAddress();
+  PeerConnection(PeerDirectory directory, Peer peer, @Nullable Peer relay, Listener listener) {
+    address = (relay == null ? peer : relay).getAddress();
     this.listener = listener;
-    this.hello = directory.createHello(peer.getNodeId()).withPath(relay == null ? PeerHello.Path.DIRECT : PeerHello.Path.TO_RELAY);
+    this.hello =
+        directory
+            .createHello(peer.getNodeId())
+            .withPath(relay == null ? PeerHello.Path.DIRECT : PeerHello.Path.TO_RELAY);
   }
 
   /** Starts connecting, and returns this. */
@@ -60,9 +64,13 @@ PeerConnection(PeerDirectory directory, Peer peer, @Nullable Peer relay, Listene
     connection = opened;
     if (isClosed) {
       opened.close();
-      return; } sendGreeting(opened, hello); }
+      return;
+    }
+    sendGreeting(opened, hello);
+  }
 
-static void sendGreeting(Connection opened, PeerHello hello) { long clusterId = hello.descriptor().clusterId();
+  static void sendGreeting(Connection opened, PeerHello hello) {
+    long clusterId = hello.descriptor().clusterId();
     byte[] handshake =
         Handshake.CODEC.encode(
             new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.NODE, clusterId));

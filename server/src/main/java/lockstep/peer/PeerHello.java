@@ -15,10 +15,15 @@ public record PeerHello(
   /** One run of a node on one data directory. */
   public record Boot(int nodeId, long incarnation, long bootCounter, long bootId) {}
 
-  PeerHello withPath(Path newPath) { return new PeerHello(clusterName, descriptor, targetNodeId, boot, newPath); }
+  PeerHello withPath(Path newPath) {
+    return new PeerHello(clusterName, descriptor, targetNodeId, boot, newPath);
+  }
 
   /** Which part of the way to the target a connection is. */
-  public enum Path { DIRECT,
-  /** Asks the accepting node for a {@link Tunnel}. */
-  TO_RELAY, FROM_RELAY }
+  public enum Path {
+    DIRECT,
+    /** Asks the accepting node for a {@link Tunnel}. */
+    TO_RELAY,
+    FROM_RELAY
+  }
 }

@@ -9,11 +9,15 @@ import lockstep.wire.WireWriter;
 
 /**
  * Packs a client's messages into frames, with a window of one frame: after a frame, messages wait
- * until the server has sent something, or for a short timeout. A caller that waits for each result
- * is never delayed, and concurrent callers share frames. journal/data-path.md has the measurements.
+ * for one round trip. A caller that waits for each result is never delayed, concurrent callers
+ * share frames, and a slow or congested network gets fewer packets. journal/data-path.md has the
+ * measurements.
  */
 final class FrameWindow {
-  static final long MAX_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("x.hold", 1000));
+  /** Timers are no finer than this, so a shorter round trip ends with the server's next frame. */
+  private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A frame of this size costs little per message, and does not wait. */
   private static final int FULL_FRAME_BYTES = 16 * 1024;
@@ -26,6 +30,13 @@ final class FrameWindow {
   private final Runnable endOfCycleTask = this::handleEndOfCycle;
   private final Runnable timeoutTask = this::handleTimeout;
   private long lastFrameNanos;
+
+  /** The shorter of the last two heartbeats' round trips, which ignores a pause of either side. */
+  private long roundTripNanos;
+
+  private long lastSampleNanos;
+  private long heartbeatNanos;
+  private boolean isHeartbeatUnanswered;
   private boolean isFrameUnanswered;
   private boolean isEndOfCycleQueued;
   private boolean isTimeoutScheduled;
@@ -47,6 +58,24 @@ final class FrameWindow {
       flush();
     } else if (isFirst) {
       queueEndOfCycle();
+    }
+  }
+
+  void sendHeartbeat() {
+    send(new ClientMessage.Heartbeat());
+    flush();
+    if (!isHeartbeatUnanswered) {
+      isHeartbeatUnanswered = true;
+      heartbeatNanos = lastFrameNanos;
+    }
+  }
+
+  void handleHeartbeatReply() {
+    if (isHeartbeatUnanswered) {
+      isHeartbeatUnanswered = false;
+      long sampleNanos = Math.min(loop.nanoTime() - heartbeatNanos, MAX_ROUND_TRIP_NANOS);
+      roundTripNanos = Math.min(sampleNanos, lastSampleNanos);
+      lastSampleNanos = sampleNanos;
     }
   }
 
@@ -86,7 +115,11 @@ final class FrameWindow {
   }
 
   private void flushIfAllowed() {
-    long delayNanos = isFrameUnanswered ? lastFrameNanos + MAX_DELAY_NANOS - loop.nanoTime() : 0;
+    boolean isWindowFull = isFrameUnanswered || roundTripNanos > TIMER_RESOLUTION_NANOS;
+    long delayNanos =
+        isWindowFull
+            ? lastFrameNanos + Math.max(roundTripNanos, TIMER_RESOLUTION_NANOS) - loop.nanoTime()
+            : 0;
     if (delayNanos <= 0) {
       flush();
     } else if (!isTimeoutScheduled && frame.size() > 0) {

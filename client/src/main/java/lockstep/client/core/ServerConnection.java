@@ -116,7 +116,8 @@ final class ServerConnection implements ConnectionHandler {
   @Override
   public void handleFrame(byte[] frame, int length) {
     silentTickCount = 0;
-    Objects.requireNonNull(window, "window").handleAnswer();
+    FrameWindow openWindow = Objects.requireNonNull(window, "window");
+    openWindow.handleAnswer();
     WireReader reader = new WireReader(frame, 0, length);
     if (server == null && !isClosed) {
       handleHandshakeReply(HandshakeReply.CODEC.read(reader));
@@ -125,6 +126,8 @@ final class ServerConnection implements ConnectionHandler {
       ServerMessage message = CODEC.read(reader);
       if (message instanceof GatewayStatus newStatus) {
         status = newStatus;
+      } else if (message instanceof ServerMessage.HeartbeatReply) {
+        openWindow.handleHeartbeatReply();
       }
       listener.handleMessage(this, message);
     }
@@ -158,7 +161,7 @@ final class ServerConnection implements ConnectionHandler {
       close("the server does not answer");
     } else if (readyWindow != null
         && (isHeartbeatDue || silentTickCount == SUSPECT_TICK_COUNT - 1)) {
-      readyWindow.send(new ClientMessage.Heartbeat());
+      readyWindow.sendHeartbeat();
     }
   }
 

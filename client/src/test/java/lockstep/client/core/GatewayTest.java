@@ -133,4 +133,18 @@ class GatewayTest {
     assertThat(gateway.frameCount).isEqualTo(frameCount + 2);
     assertThat(gateway.drain()).hasSize(10);
   }
+
+  @Test
+  void sendsOneFramePerRoundTripOnASlowNetwork() {
+    cluster.roundTripMillis = 10;
+    cluster.advanceMillis(3100);
+    int frameCount = gateway.frameCount;
+    for (int millis = 0; millis < 100; millis++) {
+      cluster.client.read(NAME, NO_TIMEOUT, handler);
+      gateway.send(new ServerMessage.HeartbeatReply());
+      cluster.advanceMillis(1);
+    }
+    assertThat(gateway.frameCount - frameCount).isBetween(10, 11);
+    assertThat(gateway.drain()).hasSize(100);
+  }
 }

@@ -52,6 +52,7 @@ final class ScriptedCluster implements EventLoop, Network {
   boolean isForwarding;
 
   boolean acceptsDirectTraffic = true;
+  long roundTripMillis;
 
   /** Node 0 leads every shard in term 1, and is the only seed. */
   ScriptedCluster(int shardCount) {
@@ -227,7 +228,12 @@ final class ScriptedCluster implements EventLoop, Network {
         while (!isClosed && reader.hasRemaining()) {
           ClientMessage message = Codec.of(ClientMessage.class).read(reader);
           if (message instanceof ClientMessage.Heartbeat) {
-            deliver(Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply()));
+            byte[] reply = Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply());
+            if (roundTripMillis == 0) {
+              deliver(reply);
+            } else {
+              schedule(TimeUnit.MILLISECONDS.toNanos(roundTripMillis), () -> deliver(reply));
+            }
           } else {
             inbox.add(message);
           }
