@@ -38,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallEncoder {
   private static final int MAX_CACHED_BUNDLE_COUNT = 4096;
-  private static final long MAX_CACHED_BUNDLE_BYTES = 64L << 20;
+
+  /** A cached bundle also keeps the objects that it encodes, so the limit is far below the heap. */
+  private static final long MAX_CACHED_BUNDLE_BYTES =
+      Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
 
   /** Up to this many roots, a linear search is faster than a hash table. */
   private static final int MAX_SCANNED_ROOT_COUNT = 16;

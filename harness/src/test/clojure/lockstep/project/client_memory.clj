@@ -41,6 +41,28 @@
   (let [channel (lsa/chan client "deliveries" 1)]
     (repeat-until-refused "deliveries:" (fn [_] (a/>!! channel large-value) (a/<!! channel)))))
 
+(defn- overload-decoded-values [client]
+  (let [channel (lsa/chan client "decoded" 1)
+        value (mapv (fn [index] {:ids [index]}) (range 10000))]
+    (repeat-until-refused "decoded values:" (fn [_] (a/>!! channel value) (a/<!! channel)))))
+
+(defn- overload-consumer [client]
+  (let [channel (lsa/chan client "prefetched" 1200)
+        indexes (atom [])]
+    (dotimes [index 1200] (a/>!! channel [index large-value]))
+    (a/close! channel)
+    @(.getCompletion (lsa/consume channel
+                                  (fn [[index]] (Thread/sleep 2) (swap! indexes conj index))
+                                  {:prefetch 4800}))
+    (println "consumed in order:" (= (range 1200) @indexes))))
+
+(defn- overload-bundles [client]
+  (let [size (ls/atom client "size" 0)]
+    (dotimes [index 200]
+      (intern 'lockstep.project.client-memory 'table (str index (.repeat "x" 400000)))
+      (swap! size (eval '(fn [_] (count lockstep.project.client-memory/table)))))
+    (println "last table:" @size)))
+
 (defn- overload-watches [client]
   (let [release (promise)
         last-index (promise)
@@ -57,7 +79,8 @@
     (mapv #(.getUsedBytes ^MemoryBudget$Share %)
           [(.puts budget) (.requests budget) (.deliveries budget) (.watches budget)])))
 
-(doseq [overload [overload-puts overload-takes overload-deliveries overload-watches]]
+(doseq [overload [overload-puts overload-takes overload-deliveries overload-decoded-values
+                  overload-consumer overload-bundles overload-watches]]
   (with-open [^Closeable client (ls/connect servers)]
     (overload client))
   (let [deadline (+ (System/nanoTime) (* 30 1000000000))]

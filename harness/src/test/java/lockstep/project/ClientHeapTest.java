@@ -27,6 +27,9 @@ class ClientHeapTest {
               "small puts: :lockstep/limit-exceeded",
               "takes: :lockstep/limit-exceeded",
               "deliveries: :lockstep/limit-exceeded",
+              "decoded values: :lockstep/limit-exceeded",
+              "consumed in order: true",
+              "last table: 400003",
               "last event: 1500",
               "watches: :lockstep/limit-exceeded",
               "used after closing: [0 0 0 0]");

@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.MemoryBudget;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.ErrorType;
@@ -106,10 +107,15 @@ public final class ChannelConsumer implements Closeable {
     while (!prefetched.isEmpty() && (isStopping || runningCount < options.concurrency())) {
       TakeOutcome.Taken taken = prefetched.remove();
       if (isStopping) {
+        chargeBudget(taken, -1);
         settle(new Operation.Nack(taken.delivered().id(), false), this::handleSettled);
       } else {
         runningCount++;
-        executor.execute(() -> processor.process(taken, executor, new Work(taken)));
+        executor.execute(
+            () -> {
+              chargeBudget(taken, -1);
+              processor.process(taken, executor, new Work(taken));
+            });
       }
     }
     int capacity = options.concurrency() + options.prefetch();
@@ -144,6 +150,7 @@ public final class ChannelConsumer implements Closeable {
   private synchronized void handleTake(PendingTake take, TakeOutcome outcome) {
     takes.remove(take);
     if (outcome instanceof TakeOutcome.Taken taken) {
+      chargeBudget(taken, 1);
       prefetched.add(taken);
     } else if (outcome instanceof TakeOutcome.Drained) {
       isDrained = true;
@@ -156,6 +163,12 @@ public final class ChannelConsumer implements Closeable {
       }
     }
     advance();
+  }
+
+  /** Counts a value until its handler starts, after which {@link HeldDeliveries} does. */
+  private void chargeBudget(TakeOutcome.Taken taken, int sign) {
+    long byteCount = MemoryBudget.OVERHEAD_BYTES + (long) taken.countPayloadBytes();
+    channel.channels.core.getBudget().deliveries.addUsage(sign * byteCount);
   }
 
   /** Keeps a take's share of the capacity unused for one second. */

@@ -28,7 +28,8 @@ public final class Delivery<T> {
   /** Acknowledgements and transactions in progress; guarded by {@link HeldDeliveries}. */
   int claimCount;
 
-  final int encodedBytes;
+  /** The estimated memory of the decoded value. */
+  final long heapBytes;
 
   // Set by DeliveryIndex.
   long arrivalNumber;
@@ -43,11 +44,16 @@ public final class Delivery<T> {
   /** Whether its handler has failed on an unreachable shard. Set before the verdict. */
   boolean isPostponed;
 
-  Delivery(RemoteChannel<T> channel, DeliveredValue delivered, TakerEpoch epoch, T value) {
+  Delivery(
+      RemoteChannel<T> channel,
+      DeliveredValue delivered,
+      TakerEpoch epoch,
+      T value,
+      long heapBytes) {
     this.channel = channel;
     this.id = delivered.id();
     this.deliveryCount = delivered.deliveryCount();
-    this.encodedBytes = delivered.value().length;
+    this.heapBytes = heapBytes;
     this.epoch = epoch;
     this.value = value;
   }

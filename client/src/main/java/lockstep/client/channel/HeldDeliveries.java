@@ -51,7 +51,7 @@ public final class HeldDeliveries {
 
   private void addUsage(Delivery<?> delivery, int sign) {
     if (!isClosed) {
-      long byteCount = sign * (MemoryBudget.OVERHEAD_BYTES + (long) delivery.encodedBytes);
+      long byteCount = sign * (MemoryBudget.OVERHEAD_BYTES + delivery.heapBytes);
       chargedBytes += byteCount;
       memory.addUsage(byteCount);
     }

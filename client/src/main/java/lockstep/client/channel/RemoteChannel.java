@@ -267,8 +267,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   Delivery<T> decode(TakeOutcome.Taken taken) {
     DeliveredValue delivered = taken.delivered();
+    AllocationMeter meter = new AllocationMeter(delivered.value().length);
     T value = Handles.castValue(channels.runtime.decodeValue(delivered.value()));
-    Delivery<T> delivery = new Delivery<>(this, delivered, taken.epoch(), value);
+    Delivery<T> delivery =
+        new Delivery<>(this, delivered, taken.epoch(), value, meter.estimateDecodedBytes());
     if (delivered.id().isPromised()) {
       isPromise = true;
       delivery.isSettled = true;

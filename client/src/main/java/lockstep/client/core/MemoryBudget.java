@@ -53,6 +53,12 @@ public final class MemoryBudget {
       return usedBytes.get();
     }
 
+    /** Returns how many items with a payload of {@code payloadBytes} it takes to fill the share. */
+    long countFreeItems(int payloadBytes) {
+      long itemBytes = OVERHEAD_BYTES + (long) payloadBytes;
+      return Math.max(0, limitBytes - usedBytes.get() + itemBytes - 1) / itemBytes;
+    }
+
     public boolean isFull() {
       return usedBytes.get() >= limitBytes;
     }

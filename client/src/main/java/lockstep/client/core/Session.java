@@ -66,7 +66,7 @@ final class Session {
     this.scheduler = commands.scheduler;
     this.random = random;
     this.nonce = createNonce(random);
-    this.takers = new Takers(this, scheduler);
+    this.takers = new Takers(this, scheduler, commands.budget.deliveries);
     this.watches = new Watches(this, scheduler, commands.budget.watches);
   }
 

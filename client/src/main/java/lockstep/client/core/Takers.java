@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The takes of one session. Each waiting take is one unit of demand, so the client holds no value
  * that the application has not asked for. A value that arrives for a cancelled take is given back.
+ *
+ * <p>The size of a value is unknown until it arrives. So one that finds the budget full is given
+ * back too, and demand is limited to as many values as fit if each has the size of the last one.
  */
 final class Takers {
   /** Stands for the first epoch in demand that is submitted before the session is open. */
@@ -25,7 +29,13 @@ final class Takers {
   /** Bounds the deliveries that one log command makes. */
   private static final int MAX_DEMAND_PER_REQUEST = 4096;
 
+  private static final long BUDGET_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Takes fail after this long with a full budget, which their own callers may be holding. */
+  private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Session session;
+  private final MemoryBudget.Share memory;
   private final Scheduler scheduler;
   private final Map<ObjectName, Taker> takers = new LinkedHashMap<>();
 
@@ -40,7 +50,8 @@ final class Takers {
   private long lastDeliveryNumber;
   private boolean isSendingDemand;
 
-  Takers(Session session, Scheduler scheduler) {
+  Takers(Session session, Scheduler scheduler, MemoryBudget.Share memory) {
+    this.memory = memory;
     this.session = session;
     this.scheduler = scheduler;
   }
@@ -109,6 +120,12 @@ final class Takers {
     if (taker != null) {
       taker.demand = Math.max(0, taker.demand - 1);
       taker.mayBePromise = delivery.id().isPromised();
+      taker.lastValueBytes = delivery.value().length;
+      if (!taker.mayBePromise && (taker.isGivingBack || memory.isFull())) {
+        taker.startGivingBack();
+        giveBack(delivery);
+        return;
+      }
     }
     handOver(delivery, deliveryEpoch);
   }
@@ -215,6 +232,15 @@ final class Takers {
     /** False once a delivery has shown that the shard holds this channel's deliveries. */
     boolean mayBePromise = true;
 
+    int lastValueBytes;
+
+    /** Whether values are given back until the demand is cancelled, which keeps their order. */
+    boolean isGivingBack;
+
+    /** When the takes fail if the budget stays full; NEVER unless they wait for it. */
+    long budgetDeadline = Scheduler.NEVER;
+
+    boolean isRetryScheduled;
     boolean isCancelling;
     boolean isChanged;
 
@@ -229,11 +255,43 @@ final class Takers {
       if (takes.size() < demand || hasStaleDemand) {
         cancelDemand();
       } else if (takes.size() > demand) {
-        while (takes.size() > demand) {
-          addDemand(Math.min(takes.size() - demand, MAX_DEMAND_PER_REQUEST));
+        int expectedDemand = (int) Math.min(takes.size(), memory.countFreeItems(lastValueBytes));
+        while (expectedDemand > demand) {
+          addDemand(Math.min(expectedDemand - demand, MAX_DEMAND_PER_REQUEST));
+        }
+        if (demand == 0) {
+          awaitBudget();
         }
       } else if (takes.isEmpty()) {
         takers.remove(channel, this);
+      }
+    }
+
+    void startGivingBack() {
+      isGivingBack = true;
+      if (!isCancelling) {
+        cancelDemand();
+      }
+    }
+
+    private void awaitBudget() {
+      long now = scheduler.getTime();
+      budgetDeadline = Math.min(budgetDeadline, now + BUDGET_TIMEOUT_NANOS);
+      RequestFailure refusal = now < budgetDeadline ? null : memory.findRefusal();
+      if (refusal != null) {
+        budgetDeadline = Scheduler.NEVER;
+        for (int count = takes.size(); count > 0; count--) {
+          takes.remove().fail(refusal);
+        }
+        markChanged(this);
+      } else if (!isRetryScheduled) {
+        isRetryScheduled = true;
+        scheduler.loop.schedule(
+            BUDGET_RETRY_NANOS,
+            () -> {
+              isRetryScheduled = false;
+              markChanged(this);
+            });
       }
     }
 
@@ -249,6 +307,7 @@ final class Takers {
 
     private void addDemand(int count) {
       demand += count;
+      budgetDeadline = Scheduler.NEVER;
       session.submitInternal(
           new Operation.AddDemand(channel, epoch.number, count),
           Scheduler.NEVER,
@@ -276,6 +335,7 @@ final class Takers {
 
     private void finishCancelling() {
       isCancelling = false;
+      isGivingBack = false;
       hasStaleDemand = false;
       demand = 0;
       markChanged(this);

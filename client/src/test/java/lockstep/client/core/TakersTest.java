@@ -50,6 +50,41 @@ class TakersTest {
         .startsWith(new Operation.AddDemand(CHANNEL, 7, 2));
   }
 
+  /** Fills the budget while three takes wait, and returns the bytes that it has charged. */
+  private long deliverToAFullBudget() {
+    IntStream.range(0, 3).forEach(index -> client.take(CHANNEL, handler));
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    leader.drain();
+    long chargedBytes = Long.MAX_VALUE / 2;
+    client.getBudget().deliveries.addUsage(chargedBytes);
+    leader.send(createDelivered(1));
+    assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND, createGiveBack(1));
+    return chargedBytes;
+  }
+
+  @Test
+  void givesValuesBackInOrderWhileTheBudgetIsFull() {
+    client.getBudget().deliveries.addUsage(-deliverToAFullBudget());
+    leader.send(createDelivered(2));
+    leader.reply(2, DONE);
+    assertThat(leader.drainOperations())
+        .containsExactly(createGiveBack(2), new Operation.AddDemand(CHANNEL, 1, 3));
+    assertThat(handler.events).isEmpty();
+  }
+
+  @Test
+  void failsTakesIfTheBudgetStaysFull() {
+    deliverToAFullBudget();
+    leader.reply(2, DONE);
+    leader.reply(3, DONE);
+    cluster.advanceMillis(9000);
+    assertThat(leader.drainOperations()).isEmpty();
+    assertThat(handler.events).isEmpty();
+    cluster.advanceMillis(2000);
+    assertThat(handler.events).hasSize(3).containsOnly(RequestFailure.Kind.LIMIT_EXCEEDED);
+  }
+
   @Test
   void resumesDeliveriesAfterTheLastNumberAndDropsDuplicates() {
     IntStream.range(0, 3).forEach(index -> client.take(CHANNEL, handler));
