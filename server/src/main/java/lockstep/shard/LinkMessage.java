@@ -1,30 +1,30 @@
 package lockstep.shard;
 
-import java.util.List;
+import lockstep.shard.ordering.Affinity;
 import lockstep.protocol.BundleId;
+import lockstep.shard.ordering.BusyKey;
+import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.ObjectName;
-import lockstep.protocol.ServerMessage.KeyLoad;
-import lockstep.protocol.StoredObject;
-import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
-import lockstep.wire.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.channel.Reservation;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import lockstep.wire.Tag;
 
 /**
- * A message from the leader of one shard to the leader of another. Only {@link Deliver} is logged
- * and applied exactly once; the others describe current state, and their requester repeats them.
+ * A message from the leader of one shard to the leader of another. Only {@link Deliver} is applied
+ * exactly once; the others are idempotent, and a timer repeats them.
  */
 public sealed interface LinkMessage {
   /** A message that also acknowledges the first {@code receivedCount} commands of the link. */
   sealed interface Acknowledgement extends LinkMessage {
     long receivedCount();
-  }
-
-  /** A participant's report on an attempt, as of {@code receivedCount} commands. */
-  sealed interface Report extends Acknowledgement {
-    long attemptId();
   }
 
   /** Command number {@code sequence} of the sender's outbox, counted from 0. */
@@ -39,32 +39,68 @@ public sealed interface LinkMessage {
   @Tag(2)
   record Resend(long receivedCount) implements Acknowledgement {}
 
-  /** Asks for a {@link Report}. */
-  @Tag(3)
-  record Query(long attemptId) implements LinkMessage {}
+  /**
+   * Asks a participant to queue an attempt. It waits for no commit.
+   *
+   * @param epoch the epoch of the link
+   * @param clock see {@link lockstep.shard.ordering.PositionClock}
+   * @param affinity the strongest one among the attempt's keys, if several of them are busy
+   */
+  @Tag(30)
+  record Propose(int epoch, long clock, Proposal proposal, @Nullable Affinity affinity)
+      implements LinkMessage {}
 
   /**
-   * The participant has the attempt.
-   *
-   * @param clock the highest timestamp that the participant has seen
-   * @param values present if the attempt is released; otherwise it waits for a key
+   * The participant has the attempt at {@code position}. If that exceeds the proposed one, it needs
+   * a new proposal. It waits for no commit.
    */
-  @Tag(4)
-  record Status(
-      long receivedCount,
-      long attemptId,
-      long clock,
-      @Nullable ReleasedValues values,
-      List<KeyLoad> busyKeys)
-      implements Report {}
+  @Tag(31)
+  record Vote(long attemptId, long position, long clock) implements LinkMessage {}
 
-  /** The participant does not hold the attempt. */
-  @Tag(5)
-  record Refused(long receivedCount, long attemptId) implements Report {}
+  /**
+   * The participant has logged proposal {@code step}, and only the coordinator can end the claim.
+   *
+   * @param values null if they exceed {@link lockstep.protocol.Limits#MAX_TRANSACTION_BYTES}
+   */
+  @Tag(32)
+  record Granted(long receivedCount, long attemptId, int step, @Nullable GrantedValues values)
+      implements Acknowledgement {}
 
-  /** The released values exceed {@link lockstep.protocol.Limits#MAX_TRANSACTION_BYTES}. */
-  @Tag(6)
-  record Oversized(long receivedCount, long attemptId) implements Report {}
+  /** The participant has dropped the attempt: a key is stuck, or the request is not pending. */
+  @Tag(33)
+  record Refused(long attemptId) implements LinkMessage {}
+
+  /**
+   * Asks the receiver to coordinate a transaction. It waits for no commit.
+   *
+   * @param forwardNumber tells this copy from the request's earlier ones
+   * @param isRetry whether the transaction has been parked or declined
+   */
+  @Tag(34)
+  record Forward(
+      RequestId request,
+      int forwardNumber,
+      Call call,
+      Footprint footprint,
+      boolean canOverflow,
+      boolean isRetry)
+      implements LinkMessage {}
+
+  /** Answers a {@link Forward} whose attempt has ended with no effect. */
+  @Tag(35)
+  record Declined(RequestId request, int forwardNumber, AbortCause cause) implements LinkMessage {}
+
+  /** Asks for {@link PutsAppended} on an attempt whose puts are among the first commands. */
+  @Tag(36)
+  record QueryPuts(long attemptId, long commandCount) implements LinkMessage {}
+
+  /** The puts of the attempt on the sender's shard are in their channels. */
+  @Tag(37)
+  record PutsAppended(long attemptId) implements LinkMessage {}
+
+  /** Announces busy keys of the sender's shard. It is a hint, and waits for no commit. */
+  @Tag(38)
+  record BusyKeys(List<BusyKey> keys) implements LinkMessage {}
 
   /**
    * Asks for a {@link ProbeReply} once no key of {@code footprint} is stuck and {@code fullChannel}
@@ -78,7 +114,7 @@ public sealed interface LinkMessage {
   @Tag(8)
   record ProbeReply(long transactionId, boolean canOverflow) implements LinkMessage {}
 
-  /** Asks for the code of a validator that a {@link Status} carried. */
+  /** Asks for the code of a forwarded call, or of a validator that {@link Granted} carried. */
   @Tag(9)
   record FetchBundle(BundleId id) implements LinkMessage {}
 
@@ -90,32 +126,36 @@ public sealed interface LinkMessage {
   @Tag(20)
   record Restart(int epoch) implements LinkMessage {}
 
-  /** An older attempt waits for a released key, so this one must execute or yield. */
-  @Tag(11)
-  record Recall(long receivedCount, long attemptId) implements Report {}
-
-  /** What an attempt may read on a participant. Only its coordinator can change the objects. */
-  record ReleasedValues(
+  /**
+   * What an attempt may read on a participant.
+   *
+   * @param objects one per key of the proposal, in its order
+   */
+  record GrantedValues(
       List<KeyState> objects,
       List<DeliveryId> revokedDeliveries,
       List<Reservation> reservations,
-      List<DeliverySize> deliverySizes) {
-    public long countBytes() {
-      long byteCount = 0;
-      for (KeyState key : objects) {
-        byteCount += key.countBytes();
-      }
-      return byteCount;
-    }
-  }
+      List<DeliverySize> deliverySizes) {}
 
   /** The size of the value that acknowledging {@code delivery} would free. */
   record DeliverySize(DeliveryId delivery, int valueBytes) {}
 
-  /** The object called {@code name}, or null if none exists. */
-  record KeyState(ObjectName name, @Nullable StoredObject object) {
-    public int countBytes() {
-      return object == null ? 0 : object.countBytes();
-    }
-  }
+  /**
+   * The state of a key.
+   *
+   * @param object null if the key has no object, or if it is omitted
+   * @param isOmitted whether the value is large, and another attempt of the coordinator has it
+   */
+  record KeyState(@Nullable StoredObject object, boolean isOmitted) {}
+
+  /**
+   * Why an attempt ended with no effect.
+   *
+   * @param failure the result of the request, or null if the transaction must start again
+   * @param discovered what its runs needed beyond the prediction
+   * @param fullChannel the channel in which it found no room
+   * @param isRerouted whether a discovered key is busy, and has another coordinator
+   */
+  record AbortCause(
+      Result.@Nullable Failed failure, Footprint discovered, @Nullable ObjectName fullChannel, boolean isRerouted) {}
 }

@@ -61,6 +61,12 @@ public final class ContentionCommand implements Runnable {
       description = "Cut the power of the channel's leader as second S begins; 0 is never.")
   int powerLossSecond;
 
+  @Option(
+      names = "--new-keys-at",
+      paramLabel = "S",
+      description = "Replace the hot keys as second S begins; 0 is never.")
+  int newKeysSecond;
+
   @Option(names = "--seed", paramLabel = "S", description = "The seed.")
   long seed = 1;
 
@@ -92,6 +98,9 @@ public final class ContentionCommand implements Runnable {
     for (int rate : rates) {
       if (windows.size() + 1 == powerLossSecond) {
         run.stopServer();
+      }
+      if (windows.size() + 1 == newKeysSecond) {
+        run.replaceHotKeys();
       }
       windows.add(run.runSecond(rate));
       pendingCounts.add(run.getPendingCount());

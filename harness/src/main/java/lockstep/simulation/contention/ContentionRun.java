@@ -54,6 +54,7 @@ final class ContentionRun {
   /** The transactions that wait until fewer than {@link Size#maxInFlightCount} are in flight. */
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
 
+  private int keyGeneration;
   private long submittedCount;
   private long completedCount;
 
@@ -119,6 +120,10 @@ final class ContentionRun {
                 .forEach(node -> cluster.getServers().get(node.nodeId()).startOutage(true)));
   }
 
+  void replaceHotKeys() {
+    keyGeneration++;
+  }
+
   /** Submits transactions at Poisson times for one second. The latencies fill in later. */
   Window runSecond(int rate) {
     Histogram latencies = new Histogram(3);
@@ -159,7 +164,7 @@ final class ContentionRun {
   }
 
   private void submitTransaction(Histogram latencies) {
-    List<ObjectName> keys = pattern.drawKeys(random, submittedCount++);
+    List<ObjectName> keys = pattern.drawKeys(random, submittedCount++, keyGeneration);
     Call call =
         new Call(
             null, CounterEvaluator.Increment.CODEC.encode(new CounterEvaluator.Increment(keys)));

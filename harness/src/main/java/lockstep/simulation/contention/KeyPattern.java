@@ -25,7 +25,15 @@ public enum KeyPattern {
   private static final ZipfDistribution DRIVERS = new ZipfDistribution(200_000, 0.8);
   private static final ZipfDistribution ACCOUNTS = new ZipfDistribution(ACCOUNT_COUNT, 0.99);
 
-  List<ObjectName> drawKeys(SplittableRandom random, long index) {
+  /** Each {@code generation} has other names, and so other hot keys. */
+  List<ObjectName> drawKeys(SplittableRandom random, long index, int generation) {
+    List<ObjectName> keys = drawKeys(random, index);
+    return generation == 0
+        ? keys
+        : keys.stream().map(key -> ObjectName.of(key + "/" + generation)).toList();
+  }
+
+  private List<ObjectName> drawKeys(SplittableRandom random, long index) {
     return switch (this) {
       case SWAP -> List.of(getAccount(random.nextInt(ACCOUNT_COUNT)));
       case DISPATCH -> drawDispatchKeys(random, index);

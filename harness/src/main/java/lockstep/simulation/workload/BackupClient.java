@@ -1,5 +1,8 @@
 package lockstep.simulation.workload;
 
+import lockstep.shard.transaction.Claim;
+import lockstep.shard.link.LinkCommand;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
@@ -192,6 +195,7 @@ final class BackupClient {
 
     private void recordCut() {
       states.forEach(this::deliverOutboxes);
+      states.forEach(this::abortClaims);
       List<HistoryEvent.Access> accesses = new ArrayList<>();
       for (Key key : keys) {
         StoredObject object =
@@ -199,15 +203,23 @@ final class BackupClient {
         accesses.add(new HistoryEvent.Access(ProgramRun.decodeVersion(key, object), false));
       }
       for (ShardState state : states) {
-        if (state.claims.getClaimCount() + state.channels.countHeldDeliveries() > 0) {
+        if (state.channels.countHeldDeliveries() > 0) {
           throw new ViolationException(
-              "backup", "shard " + state.shard + " keeps a claim or a delivery");
+              "backup", "shard " + state.shard + " keeps a delivery");
         }
       }
       if (!isStopped) {
         long id = history.takeId();
         history.addEvent(new HistoryEvent.Invoked(id, CLIENT_ID, startTime, List.of()));
         history.addEvent(new HistoryEvent.Committed(id, captureTime, accesses, List.of()));
+      }
+    }
+
+    /** Does what the coordinators of a restored cluster do with attempts that never executed. */
+    private void abortClaims(ShardState state) {
+      for (Claim claim : state.claims.copyClaims()) {
+        new Command.Receive(claim.getCoordinator(), LinkCommand.Apply.createAbort(claim.getId()))
+            .applyTo(state);
       }
     }
 

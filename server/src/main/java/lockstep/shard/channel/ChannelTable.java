@@ -243,6 +243,13 @@ public final class ChannelTable {
     return new Reservation(name, channel.id, access);
   }
 
+  /** Reserves room for puts that have committed, even if the channel is full. */
+  public Reservation forceReservation(ObjectName name) {
+    Channel channel = requireNonNull(channels.get(name), "channel");
+    channel.transactionReservationCount++;
+    return new Reservation(name, channel.id, PutAccess.OPEN);
+  }
+
   public void endReservation(Reservation reservation) {
     Channel channel = channels.get(reservation.channel());
     if (channel != null && channel.id == reservation.channelId()) {

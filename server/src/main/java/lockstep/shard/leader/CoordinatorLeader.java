@@ -1,388 +1,313 @@
 package lockstep.shard.leader;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.List;
-import java.util.Map;
+import lockstep.protocol.BundleId;
+import lockstep.shard.ordering.BusyKeyTable;
+import lockstep.shard.state.Command;
 import java.util.function.Consumer;
 import lockstep.evaluation.Evaluation;
-import lockstep.evaluation.Evaluator;
-import lockstep.protocol.BundleId;
-import lockstep.protocol.Call;
-import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
-import lockstep.protocol.Limits;
-import lockstep.protocol.ObjectName;
-import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
-import lockstep.protocol.ServerMessage.KeyLoad;
-import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
-import lockstep.shard.state.Command;
-import lockstep.shard.state.ShardState;
-import lockstep.shard.transaction.Claim;
-import lockstep.shard.transaction.Outcome;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.protocol.Limits;
+import lockstep.shard.LinkMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.transaction.Outcome;
+import lockstep.protocol.Result;
+import lockstep.shard.state.ShardState;
 
-/** Drives the transactions that this shard coordinates, and runs their calls. */
+/** Begins and ends the attempts that this shard coordinates, and runs their calls. */
 final class CoordinatorLeader {
+  /** Discoveries after which an attempt keeps its position, so that a moving pointer cannot starve it. */
+  private static final int MAX_REQUEUED_DISCOVERIES = 2;
+
+  private static final int MAX_BUNDLE_FETCHES = 4;
 
   private final LeaderLog log;
   private final ShardState state;
-  private final Evaluator evaluator;
+  private final CallRunner runner;
   private final BundleManager bundles;
-
-  private final WithheldResults withheldResults;
   private final KeyScheduler scheduler;
-  private final KeyLoadTracker loads;
-  private final RemoteWrites remoteWrites;
-  private final RunningAttempts attempts;
-  private final ParkedTransactions parked;
-  private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
+  private final Sequencer sequencer;
+  private final CoordinatorSelector selector;
 
-  private long lastTransactionId;
+  /** Takes what another origin would receive as a message. */
+  private final Consumer<LinkMessage.Declined> localOrigin;
+
+  private final Consumer<Attempt> advancer = this::advanceAttempt;
 
   CoordinatorLeader(
       LeaderLog log,
-      Evaluator evaluator,
+      CallRunner runner,
       BundleManager bundles,
-      LinkTransport transport,
-      ProbeResponder probeResponder,
-      WithheldResults withheldResults,
       KeyScheduler scheduler,
-      KeyLoadTracker loads) {
+      Sequencer sequencer,
+      CoordinatorSelector selector,
+      Consumer<LinkMessage.Declined> localOrigin) {
     this.log = log;
-    this.evaluator = evaluator;
+    this.runner = runner;
     this.bundles = bundles;
-
-    this.withheldResults = withheldResults;
     this.scheduler = scheduler;
-    this.loads = loads;
+    this.sequencer = sequencer;
+    this.selector = selector;
+    this.localOrigin = localOrigin;
     state = log.state;
-    remoteWrites = new RemoteWrites(state);
-    attempts =
-        new RunningAttempts(
-            log, transport, remoteWrites, stalled -> parkTransaction(stalled, null));
-    parked = new ParkedTransactions(log, probeResponder, attempts::canBegin);
   }
 
-  /** Cancels the attempts of earlier terms, whose calls were not logged. */
-  void cancelInheritedAttempts() {
-    for (long attemptId : state.coordinator.copyAttemptIds()) {
-      log.appendCommand(new Command.Cancel(attemptId));
-    }
-  }
-
-  /** Admits or resumes request {@code sequence}, whose bundle is installed. */
-  void startTransaction(LeaderSession session, long sequence, Operation.Transact operation) {
-    Evaluation evaluation = null;
-    if (isLocalAndFree(operation)) {
-      TransactionView view =
-          new TransactionView(state, scheduler, operation.deliveries(), null, List.of(), Map.of());
-      evaluation = evaluateCall(operation.call(), view);
-      if (evaluation instanceof Evaluation.Completed completed) {
-        log.appendCommand(
-            Outcomes.createCommit(
-                session.getId(), sequence, Outcomes.createOutcome(completed, view)));
-        return;
-      } else if (evaluation instanceof Evaluation.Failed failed) {
-        log.appendCommand(new Command.Reject(session.getId(), sequence, failed.failure()));
-        return;
-      }
-    }
-    RunningTransaction transaction =
-        new RunningTransaction(++lastTransactionId, session, sequence, operation, state, onStopped);
-    transaction.hasRun = evaluation != null;
-    if (evaluation instanceof Evaluation.NeedsKeys needs) {
-      transaction.growFootprint(needs);
-    }
-    session.addRunningRequest(sequence, transaction);
-    beginAttempt(transaction);
-  }
-
-  private boolean isLocalAndFree(Operation.Transact operation) {
-    for (int index = 0; index < operation.keys().size(); index++) {
-      ObjectName key = operation.keys().get(index);
-      if (!state.isLocal(key) || !scheduler.isAvailable(key, null)) {
+  /**
+   * Returns whether the shards of {@code parts} can take a transaction. One on a single key may wait
+   * for a stuck key, which keeps a session's writes in order and delays nobody else.
+   */
+  boolean canBegin(Int2ObjectMap<Footprint> parts) {
+    for (IntIterator shards = parts.keySet().iterator(); shards.hasNext(); ) {
+      if (!sequencer.canInvolve(shards.nextInt())) {
         return false;
       }
     }
-    for (int index = 0; index < operation.deliveries().size(); index++) {
-      DeliveryId delivery = operation.deliveries().get(index);
-      if (!state.isLocal(delivery.channel()) || !scheduler.isAvailable(delivery, null)) {
-        return false;
-      }
-    }
-    return operation.putChannels().isEmpty()
-        || operation.putChannels().stream().allMatch(state::isLocal);
+    Footprint local = parts.get(state.shard);
+    return local == null
+        || (parts.size() == 1 && local.countNames() == 1)
+        || !StuckKeys.hasStuckKey(log, scheduler, local);
   }
 
-  private Evaluation evaluateCall(Call call, TransactionView view) {
-    Evaluation evaluation = evaluator.evaluate(call, view);
-    if (!(evaluation instanceof Evaluation.Completed completed)) {
-      return evaluation;
-    }
-    Result.Failed violation = Outcomes.findViolation(completed, call, view);
-    if (violation == null) {
-      violation = ShortageChecks.findViolation(log, completed, view);
-    }
-    return violation == null ? evaluation : new Evaluation.Failed(violation);
-  }
-
-  private void beginAttempt(RunningTransaction transaction) {
-    LeaderSession session = transaction.session;
-    if (!attempts.canBegin(transaction)) {
-      if (transaction.sequence == session.session.getNextSequence()) {
-        log.appendCommand(new Command.Defer(session.getId(), transaction.sequence));
-      }
-      parked.parkTransaction(transaction, null);
-      return;
-    }
-    log.appendCommand(
-        new Command.Begin(
-            session.getId(),
-            transaction.sequence,
-            scheduler.takeTimestamp(),
-            transaction.getFootprint(),
-            transaction.canOverflow));
-    Claim claim = state.coordinator.getLastClaim();
-    attempts.addAttempt(transaction, claim);
-    transaction.clearBusyKeys();
-    loads.countCoordination(claim.getFootprint().keys());
-    transaction.addBusyKeys(loads.findBusyKeys(claim.getFootprint().keys()));
-
-    if (!transaction.parts.isEmpty()) {
-      if (transaction.hasRun) {
-        scheduler.waitLocally(claim, false);
-      }
-    } else if (claim.getLockKeys().length == 0) {
-      scheduleAttempt(transaction);
+  void handleForward(LinkMessage.Forward job) {
+    Footprint footprint =
+        job.isRetry() ? job.footprint() : runner.addPredictions(job.call(), job.footprint());
+    Int2ObjectMap<Footprint> parts = footprint.splitByShard(state.shardCount);
+    if (canBegin(parts) && sequencer.canInvolve(job.request().origin())) {
+      beginAttempt(job, footprint, parts, selector.findMatch(footprint));
     } else {
-      // Enqueued at once, so that the session's next request cannot overtake it.
-      scheduler.waitLocally(claim, true);
+      declineJob(job, new LinkMessage.AbortCause(null, Footprint.EMPTY, null, false));
     }
   }
 
-  void handleReport(int source, LinkMessage.Report report) {
-    RunningTransaction transaction = attempts.findTransaction(report.attemptId());
-    RunningTransaction.Part part = transaction == null ? null : transaction.parts.get(source);
-    if (transaction == null
-        || part == null
-        || report.receivedCount() < part.commandCount
-        || log.context.getCommitIndex() < part.entryIndex) {
-      return;
+  /** Proposes a position for {@code job} on {@code footprint}, and returns the attempt's id. */
+  long beginAttempt(
+      LinkMessage.Forward job,
+      Footprint footprint,
+      Int2ObjectMap<Footprint> parts,
+      BusyKeyTable.@Nullable Match match) {
+    Attempt attempt = new Attempt(state.shard, log.takeAttemptId(), job, advancer);
+    BundleId bundleId = job.call().bundleId();
+    attempt.bundle = bundleId == null ? null : state.bundles.findContent(bundleId);
+    attempt.affinity = match != null && match.hasSeveralKeys() ? match.affinity() : null;
+    sequencer.addAttempt(attempt);
+    sequencer.extendAttempt(attempt, footprint, parts, false);
+    selector.countAttempt(attempt.localPart.keys(), attempt.affinity);
+    return attempt.getId();
+  }
+
+  void handleVote(int source, LinkMessage.Vote vote) {
+    Attempt attempt = sequencer.findAttempt(vote.attemptId());
+    Attempt.Part part = attempt == null ? null : attempt.findPart(source);
+    if (attempt != null && part != null) {
+      sequencer.handleVote(attempt, part, vote.position());
+      advanceAttempt(attempt);
+    } else if (attempt == null
+        && state.coordinator.findWithheldResult(vote.attemptId()) == null
+        && sequencer.canInvolve(source)) {
+      // If the attempt has executed, its decision precedes this one on the link.
+      log.appendCommand(new Command.Abort(vote.attemptId(), List.of(source)));
     }
-    if (report instanceof LinkMessage.Recall) {
-      part.isRecalled = true;
-      advanceAttempt(transaction);
-    } else if (part.values != null) {
+  }
+
+  void handleGranted(int source, LinkMessage.Granted granted) {
+    Attempt attempt = sequencer.findAttempt(granted.attemptId());
+    Attempt.Part part = attempt == null ? null : attempt.findPart(source);
+    if (attempt == null || part == null || part.step != granted.step() || part.values != null) {
       return;
-    } else if (report instanceof LinkMessage.Status status) {
-      scheduler.raiseClock(status.clock());
-      part.hasReported = true;
-      transaction.addBusyKeys(status.busyKeys());
-      part.values = status.values();
-      part.valuesReceivedCount = status.receivedCount();
-      part.isBlocked = status.values() == null;
-      advanceAttempt(transaction);
-    } else if (report instanceof LinkMessage.Oversized) {
-      rejectTransaction(transaction, Outcomes.createReadLimitFailure());
+    } else if (granted.values() == null) {
+      abortAttempt(attempt, Outcomes.createReadLimitFailure());
     } else {
-      parkTransaction(transaction, null);
+      sequencer.handleGrant(attempt, part, granted.values(), granted.receivedCount());
+      advanceAttempt(attempt);
     }
   }
 
-  void handleProbeReply(int source, LinkMessage.ProbeReply reply) {
-    RunningTransaction transaction = parked.handleReply(source, reply);
-    if (transaction != null) {
-      beginAttempt(transaction);
+  void handleRefused(long attemptId) {
+    Attempt attempt = sequencer.findAttempt(attemptId);
+    if (attempt != null) {
+      abortAttempt(attempt, null);
     }
   }
 
-  void handleRunnable(Claim claim) {
-    advanceAttempt(requireNonNull(attempts.findTransaction(claim.getAttemptId())));
-  }
-
-  private void scheduleAttempt(RunningTransaction transaction) {
-    if (!transaction.isScheduled) {
-      transaction.isScheduled = true;
-      log.scheduleTask(
-          () -> {
-            transaction.isScheduled = false;
-            advanceAttempt(transaction);
-          });
-    }
-  }
-
-  /** Takes the next step of the current attempt, if there is one and it can. */
-  private void advanceAttempt(RunningTransaction transaction) {
-    Claim claim = transaction.claim;
-    if (claim == null || transaction.isAwaitingBundle) {
+  private void advanceAttempt(Attempt attempt) {
+    if (!attempt.isQueued()
+        || attempt.isAwaitingBundle
+        || !attempt.isGranted()
+        || !scheduler.isTurnOf(attempt)) {
       return;
-    }
-    List<LinkMessage.ReleasedValues> remoteValues = transaction.findRemoteValues();
-    if (remoteValues != null && scheduler.canRun(claim)) {
-      runCall(transaction, claim, remoteValues);
-      return;
-    }
-    if ((remoteValues != null || transaction.isBlockedRemotely()) && isMisrouted(transaction)) {
-      transaction.addBusyKeys(loads.findBusyKeys(claim.getFootprint().keys()));
-      rejectTransaction(transaction, new Result.Redirected());
-      return;
-    }
-    // An attempt that waits only for reports in transit keeps its recalled keys.
-    boolean hasYielded =
-        (remoteValues != null || transaction.isBlockedRemotely())
-            && attempts.yieldKeys(transaction, claim);
-    boolean isReady = remoteValues != null && !hasYielded;
-    if (isReady || transaction.hasRun) {
-      scheduler.waitLocally(claim, isReady);
-    } else {
-      scheduler.removeWaiter(claim);
-    }
-  }
-
-  /** Returns whether the attempt would make a contended key take turns between coordinators. */
-  private boolean isMisrouted(RunningTransaction transaction) {
-    return transaction.operation.canRedirect()
-        && !transaction.hasRun
-        && state.shard != KeyLoad.COMMON_COORDINATOR
-        && transaction.hasAllLoads()
-        && transaction.getBusyKeys().stream()
-            .anyMatch(key -> key.isContended() && !state.isLocal(key.name()));
-  }
-
-  private void runCall(
-      RunningTransaction transaction, Claim claim, List<LinkMessage.ReleasedValues> remoteValues) {
-    long remoteBytes = 0;
-    for (LinkMessage.ReleasedValues values : remoteValues) {
-      remoteBytes += values.countBytes();
-    }
-    if (remoteBytes > Limits.MAX_TRANSACTION_BYTES) {
-      rejectTransaction(transaction, Outcomes.createReadLimitFailure());
+    } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
+      abortAttempt(attempt, Outcomes.createReadLimitFailure());
       return;
     }
     TransactionView view =
-        new TransactionView(
-            state,
-            scheduler,
-            transaction.operation.deliveries(),
-            claim,
-            remoteValues,
-            attempts.collectRemoteObjects(transaction));
-    transaction.hasRun = true;
-    Evaluation evaluation = evaluateCall(transaction.operation.call(), view);
+        new TransactionView(state, scheduler, attempt.footprint.deliveries(), attempt);
+    Evaluation evaluation = runner.evaluateCall(attempt.job.call(), view);
     if (evaluation instanceof Evaluation.Completed completed) {
-      Outcome outcome = Outcomes.createOutcome(completed, view);
-      if (outcome.validatorBundle() != null) {
-        bundles.installBundle(outcome.validatorBundle(), requireNonNull(transaction.bundle));
-      }
-      if (!remoteValues.isEmpty()) {
-        scheduler.closeTimestamp(claim.getTimestamp());
-      }
-      attempts.forgetAttempt(transaction);
-      log.appendCommand(new Command.Execute(claim.getAttemptId(), outcome));
-      remoteWrites.recordWrites(completed.writes());
-      withheldResults.trackAttempt(claim.getAttemptId());
+      executeAttempt(attempt, completed, view);
     } else if (evaluation instanceof Evaluation.Failed failed) {
-      rejectTransaction(transaction, failed.failure());
+      abortAttempt(attempt, failed.failure());
     } else if (evaluation instanceof Evaluation.NeedsKeys needs) {
-      extendAttempt(transaction, claim, needs);
+      extendAttempt(attempt, needs);
     } else {
-      awaitBundle(transaction, ((Evaluation.NeedsBundle) evaluation).id(), view);
+      BundleId id = ((Evaluation.NeedsBundle) evaluation).id();
+      awaitBundle(attempt, id, view.findBundleSource(id));
     }
   }
 
-  private void extendAttempt(
-      RunningTransaction transaction, Claim claim, Evaluation.NeedsKeys needs) {
+  private void executeAttempt(Attempt attempt, Evaluation.Completed completed, TransactionView view) {
+    Outcome outcome = Outcomes.createOutcome(completed, view);
+    BundleId validatorBundle = outcome.validatorBundle();
+    if (validatorBundle != null && attempt.bundle != null) {
+      bundles.installBundle(validatorBundle, attempt.bundle);
+    } else if (validatorBundle != null && !bundles.markUsed(validatorBundle)) {
+      awaitBundle(attempt, validatorBundle, null);
+      return;
+    }
+    // The reply stops the request, which must find the attempt ended.
+    attempt.hasEnded = true;
+    runner.executeTransaction(
+        new Command.Execute(
+            attempt.getId(),
+            attempt.getPosition(),
+            attempt.job.request(),
+            attempt.listParticipants(),
+            outcome),
+        completed,
+        view);
+    scheduler.recordExecution(attempt);
+    sequencer.removeAttempt(attempt);
+  }
+
+  private void extendAttempt(Attempt attempt, Evaluation.NeedsKeys needs) {
+    Footprint addition = attempt.footprint.findAddition(needs.keys(), needs.putChannels());
+    attempt.discovered =
+        attempt.discovered.merge(attempt.discovered.findAddition(needs.keys(), needs.putChannels()));
     for (ObjectName channel : needs.putChannels()) {
       // The attempt asked for this channel and got no reservation, so the channel is full.
-      if (transaction.getFootprint().putChannels().contains(channel)) {
-        transaction.growFootprint(needs);
-        parkTransaction(transaction, channel);
+      if (attempt.footprint.putChannels().contains(channel)) {
+        abortAttempt(attempt, null, channel, false);
         return;
       }
     }
-    Footprint addition = transaction.growFootprint(needs);
-    Int2ObjectMap<Footprint> additionsByShard = addition.splitByShard(state.shardCount);
     if (addition.isEmpty()) {
-      rejectTransaction(transaction, Outcomes.createKeyLimitFailure());
-    } else if (!attempts.canBegin(transaction)) {
-      parkTransaction(transaction, null);
+      abortAttempt(attempt, Outcomes.createKeyLimitFailure());
+      return;
+    }
+    runner.recordDiscovery(attempt.job.call(), addition);
+    Int2ObjectMap<Footprint> additionsByShard = addition.splitByShard(state.shardCount);
+    BusyKeyTable.Match match = selector.findMatch(attempt.footprint.merge(addition));
+    if (!attempt.job.isRetry() && match != null && match.affinity().coordinator() != state.shard) {
+      abortAttempt(attempt, null, null, true);
+    } else if (!canBegin(additionsByShard)) {
+      abortAttempt(attempt, null);
     } else {
-      log.appendCommand(new Command.Extend(claim.getAttemptId(), addition));
-      remoteWrites.addKeys(addition.keys(), transaction.remoteKeys);
-      scheduler.waitLocally(claim, false);
-      attempts.awaitReports(transaction, additionsByShard.keySet());
-      scheduleAttempt(transaction);
+      attempt.affinity = match != null && match.hasSeveralKeys() ? match.affinity() : null;
+      selector.countAttempt(
+          additionsByShard.getOrDefault(state.shard, Footprint.EMPTY).keys(), attempt.affinity);
+      sequencer.extendAttempt(
+          attempt, addition, additionsByShard, ++attempt.discoveryCount > MAX_REQUEUED_DISCOVERIES);
     }
   }
 
-  private void awaitBundle(RunningTransaction transaction, BundleId id, TransactionView view) {
-    if (id.equals(transaction.operation.call().bundleId())) {
-      bundles.installBundle(id, requireNonNull(transaction.bundle));
+  /** {@code validatorShard} has an object whose validator uses {@code id}, if it is not null. */
+  private void awaitBundle(Attempt attempt, BundleId id, @Nullable Integer validatorShard) {
+    Integer source = validatorShard;
+    if (id.equals(attempt.job.call().bundleId())) {
+      source = attempt.job.request().origin();
+      if (attempt.bundle != null) {
+        bundles.installBundle(id, attempt.bundle);
+      }
     }
     Runnable resume =
         () -> {
-          transaction.isAwaitingBundle = false;
-          scheduleAttempt(transaction);
+          attempt.isAwaitingBundle = false;
+          scheduler.scheduleTicket(attempt);
         };
-    Integer source = view.findBundleSource(id);
-    transaction.isAwaitingBundle = true;
-    scheduler.waitLocally(requireNonNull(transaction.claim), false);
+    attempt.isAwaitingBundle = true;
     if (bundles.markUsed(id)) {
+      attempt.fetchCount = 0;
       bundles.loadBundle(id, resume);
     } else if (source == null) {
-      rejectTransaction(
-          transaction,
+      abortAttempt(
+          attempt,
           new Result.Failed(
               FailureKind.FUNCTION_REJECTED,
               "the call needs bundle " + id + ", which none of its objects has"));
-    } else if (log.context.isShardReachable(source)) {
+    } else if (log.context.isShardReachable(source) && ++attempt.fetchCount <= MAX_BUNDLE_FETCHES) {
       bundles.fetchBundle(id, source, resume);
     } else {
-      parkTransaction(transaction, null);
+      abortAttempt(attempt, null);
     }
   }
 
-  private void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
-    cancelAttempt(transaction);
-    parked.parkTransaction(transaction, fullChannel);
+  private void abortAttempt(Attempt attempt, Result.@Nullable Failed failure) {
+    abortAttempt(attempt, failure, null, false);
   }
 
-  private void cancelAttempt(RunningTransaction transaction) {
-    long attemptId = requireNonNull(transaction.claim).getAttemptId();
-    attempts.forgetAttempt(transaction);
-    log.appendCommand(new Command.Cancel(attemptId));
+  /** The origin learns the cause before its claim ends. */
+  private void abortAttempt(
+      Attempt attempt,
+      Result.@Nullable Failed failure,
+      @Nullable ObjectName fullChannel,
+      boolean isRerouted) {
+    sequencer.removeAttempt(attempt);
+    declineJob(
+        attempt.job, new LinkMessage.AbortCause(failure, attempt.discovered, fullChannel, isRerouted));
+    appendAbort(attempt);
   }
 
-  private void rejectTransaction(RunningTransaction transaction, Result result) {
-    log.appendCommand(
-        new Command.Reject(transaction.session.getId(), transaction.sequence, result));
+  private void declineJob(LinkMessage.Forward job, LinkMessage.AbortCause cause) {
+    LinkMessage.Declined declined =
+        new LinkMessage.Declined(job.request(), job.forwardNumber(), cause);
+    if (job.request().origin() == state.shard) {
+      localOrigin.accept(declined);
+    } else {
+      log.context.sendToShard(job.request().origin(), declined);
+    }
   }
 
-  private void forgetTransaction(RunningTransaction transaction) {
-    attempts.forgetAttempt(transaction);
-    parked.removeTransaction(transaction);
+  private void appendAbort(Attempt attempt) {
+    if (!attempt.parts.isEmpty()) {
+      log.appendCommand(new Command.Abort(attempt.getId(), attempt.listParticipants()));
+    }
   }
 
-  /** Cancels the attempts in which {@code shard} participates. They begin again after a probe. */
-  void parkAttempts(int shard) {
-    for (RunningTransaction transaction : attempts.copyTransactions()) {
-      if (transaction.parts.containsKey(shard)) {
-        parkTransaction(transaction, null);
+  /** Ends the attempt of a request of this shard that has ended. Appends nothing at once. */
+  void stopAttempt(long attemptId) {
+    Attempt attempt = sequencer.findAttempt(attemptId);
+    if (attempt != null && !attempt.hasEnded) {
+      sequencer.removeAttempt(attempt);
+      log.scheduleTask(() -> appendAbort(attempt));
+    }
+  }
+
+  /** Aborts the attempts in which {@code shard} participates. */
+  void abortAttempts(int shard) {
+    for (Attempt attempt : sequencer.copyAttempts()) {
+      if (!attempt.hasEnded && attempt.findPart(shard) != null) {
+        abortAttempt(attempt, null);
       }
     }
   }
 
-  void handleReset(int shard) {
-    parked.expediteProbes();
-    attempts.handleReset(shard);
+  void handleTick() {
+    sequencer.handleTick(this::abortIfStalled);
   }
 
-  void handleTick() {
-    attempts.handleTick();
-    parked.handleTick();
+  private boolean abortIfStalled(Attempt attempt) {
+    boolean isStalled =
+        attempt.parts.stream()
+                .anyMatch(part -> part.values == null && !log.context.isShardReachable(part.shard))
+            || ((attempt.footprint.countNames() > 1 || !attempt.parts.isEmpty())
+                && StuckKeys.hasStuckKey(log, scheduler, attempt.localPart));
+    if (isStalled) {
+      abortAttempt(attempt, null);
+    }
+    return isStalled;
   }
 }

@@ -20,62 +20,40 @@ import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
-import lockstep.shard.transaction.Claim;
-import lockstep.shard.transaction.ClaimTable;
 import lockstep.wire.FormatVersion;
 
 /** Routes the inputs of one term to the components that handle them. */
 public final class Leader implements ShardLeader {
   private final LeaderLog log;
-  private final KeyLoadTracker loads;
-  private final KeyScheduler scheduler;
   private final SessionGateway gateway;
   private final SessionExpiry expiry;
   private final DelayTimer delayTimer;
   private final BundleManager bundles;
-  private final ReleaseWaiters releaseWaiters;
   private final ReadResponder reads;
   private final KeySampler keySampler;
   private final WatchStreams watches;
-  private final LinkTransport transport;
-  private final ProbeResponder probeResponder;
-  private final ParticipantLeader participant;
-  private final CoordinatorLeader coordinator;
-  private final WithheldResults withheldResults;
+  private final TransactionLeader transactions;
   private final RequestAdmission admission;
-  private final LinkRestarts linkRestarts;
   private boolean isStarted;
 
   public Leader(
       ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
     log = new LeaderLog(state, context);
-    loads = new KeyLoadTracker(context, state.shardCount);
-    scheduler = new KeyScheduler(log, new SchedulerEvents());
-    gateway = new SessionGateway(log, loads);
+    gateway = new SessionGateway(log);
     expiry = new SessionExpiry(log, gateway, options);
     delayTimer = new DelayTimer(log);
     bundles = new BundleManager(log, evaluator);
-    releaseWaiters = new ReleaseWaiters(log);
+    transactions = new TransactionLeader(log, gateway, bundles, evaluator);
     keySampler = new KeySampler(context::nanoTime);
     watches = new WatchStreams(log, gateway);
-    reads = new ReadResponder(log, releaseWaiters, watches);
-    transport = new LinkTransport(log);
-    probeResponder = new ProbeResponder(log, this::sendProbeReply);
-    participant = new ParticipantLeader(log, transport, scheduler, loads);
-    withheldResults = new WithheldResults(log, transport);
-    coordinator =
-        new CoordinatorLeader(
-            log, evaluator, bundles, transport, probeResponder, withheldResults, scheduler, loads);
+    reads = new ReadResponder(log, transactions.releaseWaiters, watches);
     admission =
         new RequestAdmission(
-            log, gateway, bundles, releaseWaiters, watches, coordinator, delayTimer);
+            log, gateway, bundles, transactions.releaseWaiters, watches, transactions.origin, delayTimer);
 
-    linkRestarts = new LinkRestarts(log, transport, coordinator);
     state.sessions.setListener(gateway::sendResult);
     state.watches.setListener(watches);
-    state.links.setListener(transport::sendNewCommand);
-    state.channels.setListener(new ChannelEvents(gateway, probeResponder, state.shard));
-    state.claims.setListener(new ClaimEvents());
+    state.channels.setListener(new ChannelEvents(gateway, transactions.probeResponder, state.shard));
     log.executeInput(this::startTerm);
   }
 
@@ -86,10 +64,7 @@ public final class Leader implements ShardLeader {
       if (log.state.channels.getLogFormatVersion() < FormatVersion.CURRENT) {
         log.appendCommand(new Command.SetFormatVersion(FormatVersion.CURRENT));
       }
-      transport.start();
-      coordinator.cancelInheritedAttempts();
-      withheldResults.start();
-      participant.start();
+      transactions.start();
     }
   }
 
@@ -114,29 +89,7 @@ public final class Leader implements ShardLeader {
   @Override
   public void handleLinkMessage(int sourceShard, LinkMessage message) {
     startTerm();
-    if (linkRestarts.consumeMessage(sourceShard, message)) {
-      log.finishInput();
-      return;
-    }
-    if (message instanceof LinkMessage.Deliver deliver) {
-      participant.handleDeliver(sourceShard, deliver);
-    } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
-      transport.handleAcknowledgement(sourceShard, acknowledgement);
-      withheldResults.revealResults(sourceShard);
-      if (message instanceof LinkMessage.Report report) {
-        coordinator.handleReport(sourceShard, report);
-      }
-    } else if (message instanceof LinkMessage.Query query) {
-      participant.sendReport(sourceShard, query.attemptId());
-    } else if (message instanceof LinkMessage.Probe probe) {
-      probeResponder.handleProbe(sourceShard, probe);
-    } else if (message instanceof LinkMessage.ProbeReply reply) {
-      coordinator.handleProbeReply(sourceShard, reply);
-    } else if (message instanceof LinkMessage.FetchBundle fetch) {
-      bundles.handleFetch(sourceShard, fetch.id());
-    } else {
-      bundles.handleContent((LinkMessage.BundleContent) message);
-    }
+    transactions.handleMessage(sourceShard, message);
     log.finishInput();
   }
 
@@ -144,9 +97,7 @@ public final class Leader implements ShardLeader {
   public void handleLinkReset(int shard) {
     startTerm();
     if (shard != log.state.shard) {
-      transport.handleReset(shard);
-      participant.sendReports(shard);
-      coordinator.handleReset(shard);
+      transactions.handleReset(shard);
     }
     log.finishInput();
   }
@@ -154,7 +105,6 @@ public final class Leader implements ShardLeader {
   @Override
   public void handleTick() {
     startTerm();
-    loads.handleTick();
     expiry.handleTick();
     delayTimer.handleTick();
     gateway.handleTick();
@@ -162,16 +112,13 @@ public final class Leader implements ShardLeader {
     watches.handleTick();
     reads.handleTick();
     bundles.handleTick();
-    linkRestarts.handleTick();
-    transport.handleTick();
-    participant.handleTick();
-    coordinator.handleTick();
+    transactions.handleTick();
     log.finishInput();
   }
 
   @Override
   public List<ObjectName> findStuckKeys(int limit) {
-    return participant.findStuckKeys(limit);
+    return transactions.findStuckKeys(limit);
   }
 
   @Override
@@ -193,45 +140,6 @@ public final class Leader implements ShardLeader {
   public void stop() {
     log.stop();
     log.state.removeListeners();
-  }
-
-  private void sendProbeReply(int shard, LinkMessage.ProbeReply reply) {
-    if (shard == log.state.shard) {
-      log.scheduleTask(() -> coordinator.handleProbeReply(shard, reply));
-    } else {
-      log.context.sendToShard(shard, reply);
-    }
-  }
-
-  private final class SchedulerEvents implements KeyScheduler.Listener {
-    @Override
-    public void onRunnable(Claim claim) {
-      coordinator.handleRunnable(claim);
-    }
-
-    @Override
-    public void onReleased(Claim claim) {
-      participant.sendReport(claim.getCoordinator(), claim.getAttemptId());
-    }
-
-    @Override
-    public void onRecalled(Claim claim) {
-      participant.sendRecall(claim);
-    }
-  }
-
-  private final class ClaimEvents implements ClaimTable.Listener {
-    @Override
-    public void onReleaseEnded(Claim claim) {
-      loads.recordLockDuration(claim);
-      releaseWaiters.resumeWaiters(claim);
-      scheduler.handleReleaseEnded(claim);
-    }
-
-    @Override
-    public void onRemoved(Claim claim) {
-      scheduler.removeWaiter(claim);
-    }
   }
 
   private record ChannelEvents(SessionGateway gateway, ProbeResponder probeResponder, int shard)

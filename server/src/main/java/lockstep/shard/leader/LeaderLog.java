@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import lockstep.shard.transaction.AttemptIds;
+
 import java.util.ArrayDeque;
 import lockstep.protocol.Result;
 import lockstep.shard.LeaderContext;
@@ -23,6 +25,7 @@ final class LeaderLog {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private boolean isContinuationScheduled;
   private boolean isStopped;
+  private long attemptCount;
 
   LeaderLog(ShardState state, LeaderContext context) {
     this.state = state;
@@ -79,6 +82,10 @@ final class LeaderLog {
             + ", whose leader has only "
             + context.getLastIndex()
             + "; a majority of its disks may have been rolled back";
+  }
+
+  long takeAttemptId() {
+    return AttemptIds.createId(context.getTerm(), ++attemptCount);
   }
 
   int getEntryBytes() {

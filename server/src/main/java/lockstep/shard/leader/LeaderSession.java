@@ -2,6 +2,8 @@ package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import lockstep.shard.transaction.Claim;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +27,9 @@ final class LeaderSession {
 
   long attachId = Long.MIN_VALUE;
 
+  /** The number of attaches in this term. */
+  int attachCount;
+
   /** Whether messages from {@link #client} are handled, and outputs are sent to it. */
   boolean isAttached;
 
@@ -39,9 +44,6 @@ final class LeaderSession {
 
   /** The sequence numbers of the abandons in {@link #waitingMessages}. */
   final LongOpenHashSet abandonedSequences = new LongOpenHashSet(0);
-
-  /** The version of the list of busiest keys that a reply last carried. */
-  long keyListVersion;
 
   boolean isRetryScheduled;
   @Nullable BundleId awaitedBundle;
@@ -95,14 +97,14 @@ final class LeaderSession {
    * Returns whether request {@code sequence} was admitted in an earlier term and awaits its copy.
    */
   boolean needsCopy(long sequence) {
-    return PendingRequest.DEFERRED.equals(session.findPendingRequest(sequence))
+    PendingRequest pending = session.findPendingRequest(sequence);
+    return (PendingRequest.DEFERRED.equals(pending) || pending instanceof Claim.Binding)
         && !runningRequests.containsKey(sequence);
   }
 
-  /** Returns the channel for whose room transaction {@code sequence} last waited, or null. */
-  @Nullable ObjectName findFullChannel(long sequence) {
+  @Nullable RunningTransaction findTransaction(long sequence) {
     return runningRequests.get(sequence) instanceof RunningTransaction transaction
-        ? transaction.fullChannel
+        ? transaction
         : null;
   }
 

@@ -23,12 +23,14 @@ final class LinkRestarts {
     int linkEpoch = log.state.links.getLink(source).getEpoch();
     if (message instanceof LinkMessage.Deliver deliver) {
       return Epochs.getEpoch(deliver.sequence()) != linkEpoch;
+    } else if (message instanceof LinkMessage.Propose propose) {
+      return propose.epoch() != linkEpoch;
     } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
       return Epochs.getEpoch(acknowledgement.receivedCount()) != linkEpoch;
     } else if (message instanceof LinkMessage.Restart restart) {
       if (restart.epoch() > linkEpoch) {
         // What the other shard reported to these attempts may be part of what it has lost.
-        coordinator.parkAttempts(source);
+        coordinator.abortAttempts(source);
         log.appendCommand(new Command.RestartLink(source, restart.epoch()));
         transport.restartPeer(source);
       }

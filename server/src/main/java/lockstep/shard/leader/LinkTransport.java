@@ -69,13 +69,9 @@ final class LinkTransport {
     log.state.links.findUsedLinks().forEach(link -> repeatLastCommand(getPeer(link.getShard())));
   }
 
-  boolean isAcknowledged(LinkPosition position) {
-    return getPeer(position.shard()).acknowledgedCount >= position.commandCount();
-  }
-
   boolean isCongested(int shard) {
     Link link = getPeer(shard).link;
-    return link.getOutboxSize() >= MAX_OUTBOX_COMMANDS || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
+    return link.isRestarting() || link.getOutboxSize() >= MAX_OUTBOX_COMMANDS || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
   }
 
   void sendNewCommand(Link link, LinkCommand command) {

@@ -1,5 +1,8 @@
 package lockstep.shard.leader;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.function.Predicate;
@@ -16,7 +19,7 @@ final class ParkedTransactions {
 
   private final LeaderLog log;
   private final ProbeResponder localResponder;
-  private final Predicate<RunningTransaction> canBegin;
+  private final Predicate<Int2ObjectMap<Footprint>> canBegin;
 
   /** Ordered by the time of the last probe. */
   private final Long2ObjectLinkedOpenHashMap<RunningTransaction> transactions =
@@ -25,7 +28,7 @@ final class ParkedTransactions {
   private boolean areAllProbesDue;
 
   ParkedTransactions(
-      LeaderLog log, ProbeResponder localResponder, Predicate<RunningTransaction> canBegin) {
+      LeaderLog log, ProbeResponder localResponder, Predicate<Int2ObjectMap<Footprint>> canBegin) {
     this.log = log;
     this.localResponder = localResponder;
     this.canBegin = canBegin;
@@ -34,14 +37,16 @@ final class ParkedTransactions {
   void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
     transaction.fullChannel = fullChannel;
     transaction.canOverflow = false;
-    transaction.unansweredShards.clear();
-    transaction.unansweredShards.addAll(transaction.getFootprintsByShard().keySet());
-    transactions.put(transaction.id, transaction);
+    transaction.unansweredShards = new IntArraySet(splitFootprint(transaction).keySet());
+    transaction.unansweredShards.add(log.state.shard);
+    transactions.put(transaction.getId(), transaction);
     sendProbes(transaction);
   }
 
   void removeTransaction(RunningTransaction transaction) {
-    transactions.remove(transaction.id);
+    if (!transactions.isEmpty()) {
+ transactions.remove(transaction.getId());
+}
   }
 
   /** Returns the transaction that {@code reply} unparks, if any. */
@@ -51,7 +56,7 @@ final class ParkedTransactions {
       return null;
     }
     transaction.canOverflow |= reply.canOverflow();
-    return transaction.unansweredShards.isEmpty() ? transactions.remove(transaction.id) : null;
+    return transaction.unansweredShards.isEmpty() ? transactions.remove(transaction.getId()) : null;
   }
 
   /** Probes for every transaction at the next tick, because a shard may have come back. */
@@ -72,17 +77,22 @@ final class ParkedTransactions {
     areAllProbesDue = false;
   }
 
+  private Int2ObjectMap<Footprint> splitFootprint(RunningTransaction transaction) {
+    return transaction.footprint.splitByShard(log.state.shardCount);
+  }
+
   private void sendProbes(RunningTransaction transaction) {
     transaction.lastCheckNanos = log.context.nanoTime();
-    if (!canBegin.test(transaction)) {
+    Int2ObjectMap<Footprint> parts = splitFootprint(transaction);
+    if (!canBegin.test(parts)) {
       return;
     }
     for (int shard : transaction.unansweredShards.toIntArray()) {
-      Footprint footprint = transaction.getFootprintsByShard().get(shard);
+      Footprint footprint = parts.getOrDefault(shard, Footprint.EMPTY);
       ObjectName channel = transaction.fullChannel;
       boolean hasChannel = channel != null && channel.getShard(log.state.shardCount) == shard;
       LinkMessage.Probe probe =
-          new LinkMessage.Probe(transaction.id, footprint, hasChannel ? channel : null);
+          new LinkMessage.Probe(transaction.getId(), footprint, hasChannel ? channel : null);
       if (shard == log.state.shard) {
         localResponder.handleProbe(shard, probe);
       } else {

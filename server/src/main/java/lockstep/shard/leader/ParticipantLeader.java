@@ -1,211 +1,331 @@
 package lockstep.shard.leader;
 
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
-import lockstep.protocol.DeliveryId;
-import lockstep.protocol.Limits;
-import lockstep.protocol.ObjectName;
-import lockstep.shard.LinkMessage;
-import lockstep.shard.leader.KeyScheduler.RequestKind;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.link.LinkCommand;
-import lockstep.shard.state.Command;
-import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
-import lockstep.shard.transaction.KeyLock;
-import org.jspecify.annotations.Nullable;
+import lockstep.shard.state.Command;
+import java.time.Duration;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.LinkMessage;
+import java.util.List;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.ordering.PositionClock;
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.state.ShardState;
+import java.util.stream.Stream;
+import lockstep.shard.ordering.Ticket;
 
-/**
- * Logs the commands of other coordinators, reports on their attempts, and withdraws blocked ones.
- */
+/** Queues the attempts of other coordinators, grants them their keys, and logs their decisions. */
 final class ParticipantLeader {
-  private static final long WITHDRAWAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** An attempt of another shard. It has a {@link Claim} in the state while it holds its keys. */
+  private final class RemoteAttempt extends Ticket {
+    Proposal proposal;
+
+    /** When the attempt arrived or was granted. */
+    long startNanos = log.context.nanoTime();
+
+    RemoteAttempt(int coordinator, Proposal proposal) {
+      super(coordinator, proposal.attemptId());
+      this.proposal = proposal;
+    }
+
+    @Override
+    protected void advance() {
+      tryGrant(this);
+    }
+  }
 
   private final LeaderLog log;
+  private final ShardState state;
+  private final SessionGateway gateway;
   private final LinkTransport transport;
   private final KeyScheduler scheduler;
-  private final KeyLoadTracker loads;
-  private final ShardState state;
-  private long lastWithdrawalNanos;
+  private final PositionClock clock;
+  private final CoordinatorSelector selector;
+  private final PutSequencer putSequencer;
+  private final OriginLeader origin;
+  private final List<IdTable<RemoteAttempt>> attemptsByCoordinator;
+  private long lastCheckNanos;
 
   ParticipantLeader(
-      LeaderLog log, LinkTransport transport, KeyScheduler scheduler, KeyLoadTracker loads) {
-    this.scheduler = scheduler;
-    this.loads = loads;
+      LeaderLog log,
+      SessionGateway gateway,
+      LinkTransport transport,
+      KeyScheduler scheduler,
+      PositionClock clock,
+      CoordinatorSelector selector,
+      PutSequencer putSequencer,
+      OriginLeader origin) {
     this.log = log;
+    this.gateway = gateway;
     this.transport = transport;
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.selector = selector;
+    this.putSequencer = putSequencer;
+    this.origin = origin;
     state = log.state;
-    lastWithdrawalNanos = log.context.nanoTime();
+    attemptsByCoordinator =
+        Stream.generate(IdTable<RemoteAttempt>::new).limit(state.shardCount).toList();
+    lastCheckNanos = log.context.nanoTime();
   }
 
-  /** Returns whether a key of {@code footprint} is released to a shard that is unreachable. */
-  static boolean hasStuckKey(LeaderLog log, Footprint footprint) {
-    for (Object key : footprint.collectLockKeys()) {
-      if (isStuck(log, key)) {
-        return true;
+  /** Takes over the granted claims. Coordinators repeat the proposals that were only queued. */
+  void start() {
+    for (Claim claim : state.claims.copyClaims()) {
+      if (claim.isGranted()) {
+        RemoteAttempt attempt = adoptClaim(claim);
+        sendVote(attempt);
+        sendGrant(attempt, false);
       }
     }
-    return false;
   }
 
-  static boolean isStuck(LeaderLog log, Object key) {
-    KeyLock lock = log.state.claims.findLock(key);
-    return lock != null && !log.context.isShardReachable(lock.getCoordinator());
+  private RemoteAttempt adoptClaim(Claim claim) {
+    RemoteAttempt attempt =
+        addAttempt(
+            claim.getCoordinator(),
+            new Proposal(
+                claim.getId(),
+                claim.getStep(),
+                claim.getPosition(),
+                claim.getFootprint(),
+                false,
+                claim.findRequest(state.shard)));
+    scheduler.attachTicket(attempt, claim.getFootprint());
+    scheduler.enqueueTicket(attempt, claim.getPosition(), false);
+    scheduler.holdKeys(attempt);
+    return attempt;
+  }
+
+  private RemoteAttempt addAttempt(int coordinator, Proposal proposal) {
+    RemoteAttempt attempt = new RemoteAttempt(coordinator, proposal);
+    attemptsByCoordinator.get(coordinator).addEntry(attempt);
+    return attempt;
+  }
+
+  void handlePropose(int source, LinkMessage.Propose message) {
+    Proposal proposal = message.proposal();
+    RemoteAttempt attempt = attemptsByCoordinator.get(source).findEntry(proposal.attemptId());
+    if (attempt == null) {
+      selector.countAttempt(proposal.footprint().keys(), message.affinity());
+      queueAttempt(addAttempt(source, proposal), Footprint.EMPTY, 0);
+    } else if (proposal.step() > attempt.proposal.step()) {
+      if (attempt.isHolding()) {
+        // The coordinator has discarded the values of the earlier step.
+        log.appendCommand(new Command.Withdraw(source, attempt.getId()));
+      }
+      Footprint knownPart = attempt.proposal.footprint();
+      List<ObjectName> keys = proposal.footprint().keys();
+      selector.countAttempt(keys.subList(knownPart.keys().size(), keys.size()), message.affinity());
+      attempt.proposal = proposal;
+      scheduler.detachTicket(attempt);
+      queueAttempt(attempt, knownPart, attempt.getPosition());
+    } else if (attempt.isHolding()) {
+      sendGrant(attempt, false);
+    } else {
+      sendVote(attempt);
+    }
+  }
+
+  /**
+   * Queues {@code attempt} at its proposed position, or else at the lowest possible one. On {@code
+   * knownPart} it has been queued at {@code knownPosition}, so any position from there on is in order.
+   */
+  private void queueAttempt(RemoteAttempt attempt, Footprint knownPart, long knownPosition) {
+    Proposal proposal = attempt.proposal;
+    scheduler.attachTicket(attempt, proposal.footprint());
+    long lowest =
+        PositionClock.findLowestPosition(
+            attempt.coordinator,
+            Math.max(knownPosition, scheduler.findLowestPosition(attempt, knownPart)));
+    boolean keepsPosition =
+        proposal.position() == knownPosition
+            && proposal.footprint().countNames() > knownPart.countNames();
+    scheduler.enqueueTicket(attempt, Math.max(lowest, proposal.position()), keepsPosition);
+    if (tryGrant(attempt)) {
+      return;
+    } else if (!isRequestBound(attempt)
+        || StuckKeys.hasStuckKey(log, scheduler, proposal.footprint())) {
+      refuseAttempt(attempt);
+    } else {
+      sendVote(attempt);
+      selector.checkCongestion(attempt, proposal.footprint().keys());
+    }
+  }
+
+  /** Returns whether it was the turn of {@code attempt}, which is then granted or refused. */
+  private boolean tryGrant(RemoteAttempt attempt) {
+    if (!attempt.isQueued()
+        || attempt.isHolding()
+        || attempt.getPosition() != attempt.proposal.position()
+        || !scheduler.isTurnOf(attempt)) {
+      return false;
+    } else if (!isRequestBound(attempt) || !log.context.isShardReachable(attempt.coordinator)) {
+      refuseAttempt(attempt);
+      return true;
+    }
+    log.appendCommand(new Command.Grant(attempt.coordinator, attempt.proposal));
+    scheduler.holdKeys(attempt);
+    attempt.startNanos = log.context.nanoTime();
+    sendGrant(attempt, true);
+    return true;
+  }
+
+  private boolean isRequestBound(RemoteAttempt attempt) {
+    RequestId request = attempt.proposal.request();
+    return request == null || origin.bindRequest(request, attempt.coordinator, attempt.getId());
+  }
+
+  private void sendVote(RemoteAttempt attempt) {
+    log.context.sendToShardImmediately(
+        attempt.coordinator,
+        new LinkMessage.Vote(
+            attempt.getId(), attempt.getPosition(), clock.getReading(log.context.nanoTime())));
+  }
+
+  private void sendGrant(RemoteAttempt attempt, boolean canOmit) {
+    log.context.sendToShard(
+        attempt.coordinator,
+        new LinkMessage.Granted(
+            transport.reportReceivedCount(attempt.coordinator),
+            attempt.getId(),
+            attempt.proposal.step(),
+            ClaimReader.readValues(log, attempt, attempt.proposal.footprint(), canOmit)));
+  }
+
+  /** Drops {@code attempt}, which holds nothing. */
+  private void refuseAttempt(RemoteAttempt attempt) {
+    log.context.sendToShardImmediately(attempt.coordinator, new LinkMessage.Refused(attempt.getId()));
+    removeAttempt(attempt);
+  }
+
+  private void removeAttempt(RemoteAttempt attempt) {
+    scheduler.detachTicket(attempt);
+    attemptsByCoordinator.get(attempt.coordinator).removeEntry(attempt.getId());
+    RequestId request = attempt.proposal.request();
+    if (request != null) {
+      origin.handleAttemptEnded(request, attempt.coordinator, attempt.getId());
+    }
+  }
+
+  void handleDeliver(int source, LinkMessage.Deliver deliver) {
+    if (!transport.acceptSequence(source, deliver.sequence())) {
+      return;
+    } else if (deliver.command() instanceof LinkCommand.Decision decision) {
+      handleDecision(source, decision);
+    } else {
+      handleOtherCommand(source, deliver.command());
+    }
+    if (transport.isAcknowledgementDue(source)) {
+      transport.sendAcknowledgement(source);
+    }
+  }
+
+  private void handleDecision(int source, LinkCommand.Decision decision) {
+    if (!state.participant.canApply(source, decision.apply())) {
+      return;
+    }
+    RemoteAttempt attempt = attemptsByCoordinator.get(source).findEntry(decision.attemptId());
+    gateway.appendCompletion(
+        new Command.Receive(source, removeInstalledBundle(decision)),
+        attempt == null ? null : attempt.proposal.request());
+    if (attempt == null) {
+      return;
+    } else if (attempt.isHolding()) {
+      selector.recordGrantDuration(log.context.nanoTime() - attempt.startNanos);
+    }
+    putSequencer.recordPuts(decision.apply().effects(), attempt.getPosition());
+    removeAttempt(attempt);
+    if (decision instanceof LinkCommand.Complete complete && complete.result() == null) {
+      Claim claim = state.claims.findClaim(source, decision.attemptId());
+      if (claim != null) {
+        adoptClaim(claim);
+      }
+    }
+  }
+
+  private LinkCommand removeInstalledBundle(LinkCommand.Decision decision) {
+    LinkCommand.Bundle bundle = decision.apply().bundle();
+    if (bundle == null || state.bundles.findContent(bundle.id()) == null) {
+      return decision;
+    }
+    LinkCommand.Apply apply =
+        new LinkCommand.Apply(decision.attemptId(), decision.apply().effects(), null);
+    return decision instanceof LinkCommand.Complete complete
+        ? new LinkCommand.Complete(apply, complete.result())
+        : apply;
+  }
+
+  /** Applies a command of format 1 or of a forced recovery, which may end claims. */
+  private void handleOtherCommand(int source, LinkCommand command) {
+    IdTable<RemoteAttempt> attempts = attemptsByCoordinator.get(source);
+    List<RemoteAttempt> affected =
+        command instanceof LinkCommand.DropAttempts
+            ? attempts.copyEntries()
+            : Stream.ofNullable(attempts.findEntry(command.attemptId())).toList();
+    for (RemoteAttempt attempt : affected) {
+      RequestId request = attempt.proposal.request();
+      LeaderSession session = request == null ? null : gateway.findSession(request.sessionId());
+      if (session != null && attempt.isHolding()) {
+        // The result is lost, and only the end of its session makes an outcome unknown.
+        gateway.closeSession(session);
+      }
+    }
+    log.appendCommand(new Command.Receive(source, command));
+    for (RemoteAttempt attempt : affected) {
+      Claim claim = state.claims.findClaim(source, attempt.getId());
+      if (command instanceof LinkCommand.Replay replay) {
+        putSequencer.recordPuts(replay.apply().effects(), attempt.getPosition());
+      }
+      if (claim == null || !claim.isGranted()) {
+        removeAttempt(attempt);
+      }
+    }
+  }
+
+  /** Makes a new leader of {@code coordinator} abort the attempts of its predecessor. */
+  void handleReset(int coordinator) {
+    attemptsByCoordinator.get(coordinator).copyEntries().forEach(this::sendVote);
   }
 
   List<ObjectName> findStuckKeys(int limit) {
-    return findUnreachableClaims()
-        .filter(Claim::isReleased)
-        .flatMap(claim -> claim.getFootprint().keys().stream())
+    return findAttempts()
+        .filter(attempt -> attempt.isHolding() && !log.context.isShardReachable(attempt.coordinator))
+        .flatMap(attempt -> attempt.proposal.footprint().keys().stream())
         .distinct()
         .limit(limit)
         .toList();
   }
 
-  private Stream<Claim> findUnreachableClaims() {
-    return state.claims.findClaims(coordinator -> !log.context.isShardReachable(coordinator));
+  private Stream<RemoteAttempt> findAttempts() {
+    return attemptsByCoordinator.stream()
+        .filter(attempts -> attempts.getSize() > 0)
+        .flatMap(attempts -> attempts.copyEntries().stream());
   }
 
-  void start() {
-    for (Claim claim : state.claims.findRemoteClaims().sorted(Claim.ORDER).toList()) {
-      if (!claim.isReleased()) {
-        scheduler.requestLocks(claim, RequestKind.REPEATED);
-      }
-      sendReport(claim.getCoordinator(), claim.getAttemptId());
-    }
-  }
-
-  void handleDeliver(int source, LinkMessage.Deliver deliver) {
-    LinkCommand command = deliver.command();
-    if (!transport.acceptSequence(source, deliver.sequence())
-        || !state.participant.canApply(source, command)) {
-      return;
-    }
-    if (command instanceof LinkCommand.Apply apply) {
-      log.appendCommand(new Command.Receive(source, removeInstalledBundle(apply)));
-      if (!apply.effects().puts().isEmpty() || transport.isAcknowledgementDue(source)) {
-        transport.sendAcknowledgement(source);
-      }
-      return;
-    }
-    boolean isRefused =
-        command instanceof LinkCommand.Propose propose && hasStuckKey(log, propose.footprint());
-    log.appendCommand(new Command.Receive(source, isRefused ? null : command));
-    Claim claim = state.claims.findClaim(source, command.attemptId());
-    if (claim != null && !(command instanceof LinkCommand.Recovery)) {
-      if (command instanceof LinkCommand.Propose) {
-        loads.countParticipation(claim.getFootprint().keys());
-        scheduler.requestLocks(claim, RequestKind.PROPOSED);
-      } else {
-        scheduler.requestLocks(
-            claim,
-            command instanceof LinkCommand.Extend ? RequestKind.EXTENDED : RequestKind.REPEATED);
-      }
-    }
-    sendReport(source, command.attemptId(), claim);
-  }
-
-  private LinkCommand.Apply removeInstalledBundle(LinkCommand.Apply apply) {
-    LinkCommand.Bundle bundle = apply.bundle();
-    return bundle == null || state.bundles.findContent(bundle.id()) == null
-        ? apply
-        : new LinkCommand.Apply(apply.attemptId(), apply.effects(), null);
-  }
-
-  void sendReports(int coordinator) {
-    state
-        .claims
-        .findClaims(coordinator)
-        .forEach(claim -> sendReport(coordinator, claim.getAttemptId()));
-  }
-
-  /** Tells {@code coordinator} the current state of an attempt. */
-  void sendReport(int coordinator, long attemptId) {
-    sendReport(coordinator, attemptId, state.claims.findClaim(coordinator, attemptId));
-  }
-
-  private void sendReport(int coordinator, long attemptId, @Nullable Claim claim) {
-    long receivedCount = transport.reportReceivedCount(coordinator);
-    LinkMessage.ReleasedValues values =
-        claim != null && claim.isReleased() ? readValues(claim) : null;
-    LinkMessage report;
-    if (claim == null) {
-      report = new LinkMessage.Refused(receivedCount, attemptId);
-    } else if (claim.isReleased() && values == null) {
-      report = new LinkMessage.Oversized(receivedCount, attemptId);
-    } else {
-      report =
-          new LinkMessage.Status(
-              receivedCount,
-              attemptId,
-              scheduler.getClock(),
-              values,
-              loads.findBusyKeys(claim.getFootprint().keys()));
-    }
-    log.context.sendToShard(coordinator, report);
-  }
-
-  void sendRecall(Claim claim) {
-    int coordinator = claim.getCoordinator();
-    log.context.sendToShard(
-        coordinator,
-        new LinkMessage.Recall(transport.reportReceivedCount(coordinator), claim.getAttemptId()));
-  }
-
-  /** Returns the values of a released claim, or null if they are too large. */
-  private LinkMessage.@Nullable ReleasedValues readValues(Claim claim) {
-    Footprint footprint = claim.getFootprint();
-    List<LinkMessage.KeyState> objects = new ArrayList<>(footprint.keys().size());
-    long byteCount = 0;
-    for (ObjectName name : footprint.keys()) {
-      LinkMessage.KeyState key = new LinkMessage.KeyState(name, state.objects.findObject(name));
-      objects.add(key);
-      byteCount += key.countBytes();
-      if (byteCount > Limits.MAX_TRANSACTION_BYTES) {
-        return null;
-      }
-    }
-    List<LinkMessage.DeliverySize> deliverySizes = new ArrayList<>(0);
-    List<DeliveryId> revokedDeliveries = new ArrayList<>(0);
-    for (DeliveryId delivery : footprint.deliveries()) {
-      if (!state.channels.isDeliveryLocked(delivery)) {
-        revokedDeliveries.add(delivery);
-      } else if (log.context.getShortages().containsKey(state.shard)) {
-        deliverySizes.add(
-            new LinkMessage.DeliverySize(delivery, state.channels.getDeliveryBytes(delivery)));
-      }
-    }
-    return new LinkMessage.ReleasedValues(
-        objects, revokedDeliveries, claim.getReservations(), deliverySizes);
-  }
-
-  /** Withdraws the unreleased claims of unreachable shards, and those that wait on stuck keys. */
+  /**
+   * Drops the queued attempts of unreachable shards, and those that wait for stuck keys. Repeats the
+   * votes on the other old attempts, whose coordinators may have forgotten them.
+   */
   void handleTick() {
     long nowNanos = log.context.nanoTime();
-    if (state.claims.getClaimCount() == 0
-        || nowNanos - lastWithdrawalNanos < WITHDRAWAL_INTERVAL_NANOS) {
+    if (nowNanos - lastCheckNanos < CHECK_INTERVAL_NANOS) {
       return;
     }
-    lastWithdrawalNanos = nowNanos;
-    scheduler.repeatRecalls();
-    if (findUnreachableClaims().findAny().isEmpty()) {
-      return;
-    }
-    List<Claim> blockedClaims =
-        state
-            .claims
-            .findRemoteClaims()
-            .filter(claim -> !claim.isReleased())
-            .filter(
-                claim ->
-                    !log.context.isShardReachable(claim.getCoordinator())
-                        || hasStuckKey(log, claim.getFootprint()))
-            .toList();
-    for (Claim claim : blockedClaims) {
-      log.appendCommand(new Command.Withdraw(claim.getCoordinator(), claim.getAttemptId()));
-      sendReport(claim.getCoordinator(), claim.getAttemptId());
+    lastCheckNanos = nowNanos;
+    for (RemoteAttempt attempt : findAttempts().toList()) {
+      boolean isReachable = log.context.isShardReachable(attempt.coordinator);
+      if (!attempt.isHolding()
+          && (!isReachable || StuckKeys.hasStuckKey(log, scheduler, attempt.proposal.footprint()))) {
+        refuseAttempt(attempt);
+      } else if (isReachable && nowNanos - attempt.startNanos >= CHECK_INTERVAL_NANOS) {
+        sendVote(attempt);
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import lockstep.shard.ordering.KeyScheduler;
+
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,17 +29,19 @@ final class ProbeResponder {
   }
 
   private final LeaderLog log;
+  private final KeyScheduler scheduler;
   private final ReplySender sender;
   private final Map<ObjectName, ProbeQueue> queues = new HashMap<>();
   private int waitingCount;
 
-  ProbeResponder(LeaderLog log, ReplySender sender) {
+  ProbeResponder(LeaderLog log, KeyScheduler scheduler, ReplySender sender) {
+ this.scheduler = scheduler;
     this.log = log;
     this.sender = sender;
   }
 
   void handleProbe(int source, LinkMessage.Probe probe) {
-    if (ParticipantLeader.hasStuckKey(log, probe.footprint())) {
+    if (StuckKeys.hasStuckKey(log, scheduler, probe.footprint())) {
       return;
     }
     Channel channel =

@@ -11,7 +11,7 @@ import lockstep.protocol.StoredObject;
 import lockstep.shard.ClientEndpoint;
 
 /**
- * Answers reads. A read waits while its key is released to another shard, and while its client has
+ * Answers reads. A read waits while its key is granted to another shard, and while its client has
  * not read the earlier replies, because each reply holds a copy of the value. A reply follows the
  * client's watch events for earlier writes of its key.
  */
@@ -74,9 +74,9 @@ public final class ReadResponder {
   }
 
   private void startRead(ClientEndpoint client, ClientMessage.Read read) {
-    if (!releaseWaiters.isReleased(read.name())) {
+    if (!releaseWaiters.isGranted(read.name())) {
       answerAfterEvents(client, read);
-    } else if (tryStartWaiting(client, read, ParticipantLeader.isStuck(log, read.name()))) {
+    } else if (tryStartWaiting(client, read, releaseWaiters.isStuck(read.name()))) {
       releaseWaiters.addWaiter(
           read.name(), () -> continueRead(client, read, this::answerAfterEvents));
     }

@@ -1,15 +1,15 @@
 package lockstep.shard.leader;
 
+import lockstep.shard.ordering.KeyScheduler;
+
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import lockstep.shard.transaction.Claim;
-import lockstep.shard.transaction.KeyLock;
 
 /**
- * Holds the reads, watches and acknowledgements of a key that is released to another shard, which
+ * Holds the reads, watches and acknowledgements of a key that is granted to another shard, which
  * may already have committed a write to it.
  *
  * <p>A waiter waits only for the claims that held the key when it arrived. A later claim cannot
@@ -20,7 +20,7 @@ final class ReleaseWaiters {
 
   private final class Waiter implements RunningRequest, Runnable {
     final Object key;
-    final long releaseCount = log.state.claims.getReleaseCount();
+    final long holdCount = scheduler.getHoldCount();
     final Runnable task;
     boolean isStopped;
 
@@ -52,19 +52,25 @@ final class ReleaseWaiters {
   }
 
   private final LeaderLog log;
+  private final KeyScheduler scheduler;
   private final Map<Object, Set<Waiter>> waitersByKey = new HashMap<>();
 
-  ReleaseWaiters(LeaderLog log) {
+  ReleaseWaiters(LeaderLog log, KeyScheduler scheduler) {
+ this.scheduler = scheduler;
     this.log = log;
   }
 
-  /** Returns whether an {@link ObjectName} or a {@link DeliveryId} is released to another shard. */
-  boolean isReleased(Object key) {
-    return log.state.claims.findLock(key) != null;
+  /** Returns whether an {@link ObjectName} or a {@link DeliveryId} is granted to another shard. */
+  boolean isGranted(Object key) {
+    return scheduler.findHolder(key) != null;
+  }
+
+  boolean isStuck(Object key) {
+    return StuckKeys.isStuck(log, scheduler, key);
   }
 
   /**
-   * Runs {@code task} when the current releases of {@code key} end, unless the result is stopped.
+   * Runs {@code task} when the current grants of {@code key} end, unless the result is stopped.
    */
   RunningRequest addWaiter(Object key, Runnable task) {
     Waiter waiter = new Waiter(key, task);
@@ -72,23 +78,15 @@ final class ReleaseWaiters {
     return waiter;
   }
 
-  void resumeWaiters(Claim claim) {
-    if (!waitersByKey.isEmpty()) {
-      for (Object key : claim.getLockKeys()) {
-        resumeWaitersOfKey(key);
-      }
-    }
-  }
-
-  private void resumeWaitersOfKey(Object key) {
-    Set<Waiter> waiters = waitersByKey.get(key);
+  /** Reacts to the end of a grant of {@code key}. */
+  void resumeWaiters(Object key) {
+    Set<Waiter> waiters = waitersByKey.isEmpty() ? null : waitersByKey.get(key);
     if (waiters == null) {
       return;
     }
-    KeyLock lock = log.state.claims.findLock(key);
     for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
       Waiter waiter = iterator.next();
-      if (lock != null && lock.isHeldSince(waiter.releaseCount)) {
+      if (scheduler.isHeldSince(key, waiter.holdCount)) {
         return;
       }
       iterator.remove();

@@ -3,6 +3,9 @@ package lockstep.shard.leader;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import lockstep.shard.transaction.Claim;
+import lockstep.shard.link.RequestId;
+
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SequenceRange;
@@ -32,7 +35,7 @@ final class RequestAdmission {
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
   private final WatchStreams watches;
-  private final CoordinatorLeader coordinator;
+  private final OriginLeader origin;
   private final DelayTimer delayTimer;
 
   RequestAdmission(
@@ -41,14 +44,14 @@ final class RequestAdmission {
       BundleManager bundles,
       ReleaseWaiters releaseWaiters,
       WatchStreams watches,
-      CoordinatorLeader coordinator,
+      OriginLeader origin,
       DelayTimer delayTimer) {
     this.log = log;
     this.gateway = gateway;
     this.bundles = bundles;
     this.releaseWaiters = releaseWaiters;
     this.watches = watches;
-    this.coordinator = coordinator;
+    this.origin = origin;
     this.delayTimer = delayTimer;
   }
 
@@ -175,9 +178,12 @@ final class RequestAdmission {
       return false;
     } else if (sequence == state.getNextSequence()
         || (pending != null && pending.isAbandonable())) {
-      ObjectName fullChannel = session.findFullChannel(sequence);
+      RunningTransaction transaction = session.findTransaction(sequence);
+ ObjectName fullChannel = transaction == null ? null : transaction.fullChannel;
       Result result = fullChannel == null ? NOT_APPLIED : new Result.ChannelFull(fullChannel);
       log.appendCommand(new Command.Reject(state.getId(), sequence, result));
+    } else if (pending instanceof Claim.Binding) {
+      origin.markAbandoned(new RequestId(log.state.shard, state.getId(), sequence));
     } else {
       resendResult(state, sequence);
     }
@@ -259,7 +265,7 @@ final class RequestAdmission {
       }
       return false;
     }
-    coordinator.startTransaction(session, sequence, transact);
+    origin.startTransaction(session, sequence, transact);
     session.countRunningRequest(sequence, heapBytes, exchangedBytes, log.context.nanoTime());
     return true;
   }
@@ -311,7 +317,7 @@ final class RequestAdmission {
       // An unwatch waits only so that it does not overtake a watch.
       key = unwatch.name();
     }
-    return key != null && releaseWaiters.isReleased(key) ? key : null;
+    return key != null && releaseWaiters.isGranted(key) ? key : null;
   }
 
   private void runOperation(

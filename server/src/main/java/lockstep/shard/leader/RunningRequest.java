@@ -10,8 +10,4 @@ interface RunningRequest {
 
   /** Forgets the request, which has completed or whose session has ended. Appends nothing. */
   void stop();
-
-  default List<KeyLoad> getBusyKeys() {
-    return List.of();
-  }
 }

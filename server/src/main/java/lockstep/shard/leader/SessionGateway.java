@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import lockstep.shard.link.RequestId;
+
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -31,7 +33,6 @@ final class SessionGateway {
   private static final int SWEEP_TICK_COUNT = 32;
 
   private final LeaderLog log;
-  private final KeyLoadTracker loads;
 
   private final Long2ObjectLinkedOpenHashMap<LeaderSession> sessions =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -43,8 +44,10 @@ final class SessionGateway {
 
   private final Map<String, Integer> sessionCountsByHost = new HashMap<>();
 
-  SessionGateway(LeaderLog log, KeyLoadTracker loads) {
-    this.loads = loads;
+  /** See {@link #appendCompletion}. */
+  private @Nullable RequestId decidedRequest;
+
+  SessionGateway(LeaderLog log) {
     this.log = log;
 
     for (Session session : log.state.sessions.getSessions()) {
@@ -122,6 +125,7 @@ final class SessionGateway {
     session.client = client;
     session.attachId = attach.attachId();
     session.isAttached = true;
+    session.attachCount++;
     clearSilence(session);
     long takerEpoch = log.state.channels.getTakerEpoch(session.getId());
     sendMessage(
@@ -195,19 +199,37 @@ final class SessionGateway {
     log.appendCommand(new Command.CloseSession(session.getId()));
   }
 
+  /**
+   * Appends {@code command}. If that completes {@code decidedRequest}, whose result has committed
+   * elsewhere, the reply does not wait for this shard's commit.
+   */
+  void appendCompletion(Command command, @Nullable RequestId decidedRequest) {
+    this.decidedRequest = decidedRequest;
+    log.appendCommand(command);
+    this.decidedRequest = null;
+  }
+
   void sendResult(Session session, long sequence, Result result) {
     LeaderSession target = sessions.get(session.getId());
-    if (target != null) {
-      RunningRequest request = target.stopRequest(sequence);
-      if (request != null && !(result instanceof Result.Failed)) {
-        target.lastProgressNanos = log.context.nanoTime();
-      }
-      List<KeyLoad> busyKeys =
-          request == null ? List.of() : loads.addBusiestKeys(target, request.getBusyKeys());
-      sendMessage(
-          target,
-          new ServerMessage.Reply(
-              log.state.shard, session.getId(), sequence, log.getStateIndex(), result, busyKeys));
+    if (target == null) {
+      return;
+    }
+    RunningRequest request = target.stopRequest(sequence);
+    if (request != null && !(result instanceof Result.Failed)) {
+      target.lastProgressNanos = log.context.nanoTime();
+    }
+    // The client drops a reply that overtakes Attached, which precedes what the transaction sent.
+    boolean isDecided =
+        request instanceof RunningTransaction transaction
+            && transaction.attachCount == target.attachCount
+            && transaction.request.equals(decidedRequest);
+    long index = isDecided ? log.context.getCommitIndex() : log.getStateIndex();
+    ServerMessage reply =
+        new ServerMessage.Reply(log.state.shard, session.getId(), sequence, index, result, List.of());
+    if (isDecided && target.isAttached) {
+      log.context.sendToClientImmediately(requireNonNull(target.client), reply);
+    } else {
+      sendMessage(target, reply);
     }
   }
 

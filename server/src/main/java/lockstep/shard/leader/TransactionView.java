@@ -1,54 +1,86 @@
 package lockstep.shard.leader;
 
-import java.util.List;
-import java.util.Map;
-import lockstep.evaluation.TransactionInput;
-import lockstep.evaluation.TransactionInput.PutAccess;
+import java.util.ArrayList;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.ObjectName;
-import lockstep.protocol.StoredObject;
+import java.util.HashMap;
+import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.LinkMessage;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ObjectName;
+import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.state.ShardState;
-import lockstep.shard.transaction.Claim;
-import org.jspecify.annotations.Nullable;
+import lockstep.protocol.StoredObject;
+import lockstep.evaluation.TransactionInput;
+import static java.util.Objects.requireNonNull;
 
-/** What one run of a call may read: this shard's state, and the values that others released. */
+/** What one run of a call may read: this shard's state, and the values that others granted. */
 final class TransactionView implements TransactionInput {
+  /** Up to this many keys, a list is searched instead of a hash table. */
+  private static final int MAX_SCANNED_KEYS = 16;
+
   private final ShardState state;
-  private final List<DeliveryId> deliveries;
-  private final @Nullable Claim claim;
   private final KeyScheduler scheduler;
-  private final List<LinkMessage.ReleasedValues> remoteValues;
-  private final Map<ObjectName, LinkMessage.KeyState> remoteObjects;
+  private final List<DeliveryId> deliveries;
+  private final @Nullable Attempt attempt;
+  private final List<Attempt.Part> parts;
+  private final List<ObjectName> usedKeys = new ArrayList<>(2);
+
+  /** Only for a large attempt: its keys, each with its entry if it is remote. */
+  private @Nullable Map<ObjectName, RemoteObjects.@Nullable Entry> entriesByKey;
+
   private @Nullable ObjectName lastName;
   private @Nullable StoredObject lastObject;
 
-  /**
-   * {@code claim} is null for a transaction that runs on free keys without an attempt. {@code
-   * remoteObjects} supersedes the objects in {@code remoteValues}.
-   */
+  /** {@code attempt} is null for a transaction that runs on free keys of this shard. */
   TransactionView(
       ShardState state,
       KeyScheduler scheduler,
       List<DeliveryId> deliveries,
-      @Nullable Claim claim,
-      List<LinkMessage.ReleasedValues> remoteValues,
-      Map<ObjectName, LinkMessage.KeyState> remoteObjects) {
+      @Nullable Attempt attempt) {
     this.state = state;
     this.scheduler = scheduler;
     this.deliveries = deliveries;
-    this.claim = claim;
-    this.remoteValues = remoteValues;
-    this.remoteObjects = remoteObjects;
+    this.attempt = attempt;
+    parts = attempt == null ? List.of() : attempt.parts;
+    if (attempt != null && attempt.footprint.keys().size() > MAX_SCANNED_KEYS) {
+      Map<ObjectName, RemoteObjects.@Nullable Entry> entries = new HashMap<>();
+      attempt.localPart.keys().forEach(name -> entries.put(name, null));
+      parts.forEach(part -> part.objects.forEach(entry -> entries.put(entry.name, entry)));
+      entriesByKey = entries;
+    }
   }
 
   @Override
   public boolean isAvailable(ObjectName name) {
-    return state.isLocal(name)
-        ? scheduler.isAvailable(name, claim)
-        : remoteObjects.containsKey(name);
+    if (!state.isLocal(name)) {
+      return findRemoteEntry(name) != null;
+    } else if (attempt == null) {
+      return scheduler.isFree(name);
+    }
+    boolean isQueued =
+        entriesByKey == null
+            ? attempt.localPart.keys().contains(name)
+            : entriesByKey.containsKey(name);
+    return isQueued || scheduler.isAvailable(name, attempt);
+  }
+
+  RemoteObjects.@Nullable Entry findRemoteEntry(ObjectName name) {
+    if (entriesByKey != null) {
+      return entriesByKey.get(name);
+    }
+    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+      List<RemoteObjects.Entry> entries = parts.get(partIndex).objects;
+      for (int index = 0; index < entries.size(); index++) {
+        if (entries.get(index).name.equals(name)) {
+          return entries.get(index);
+        }
+      }
+    }
+    return null;
   }
 
   @Override
@@ -59,10 +91,20 @@ final class TransactionView implements TransactionInput {
       throw new IllegalStateException(
           "the evaluator used key " + name + ", which is not available");
     }
-    LinkMessage.KeyState remote = remoteObjects.get(name);
-    lastObject = remote == null ? state.objects.findObject(name) : remote.object();
+    lastObject =
+        state.isLocal(name)
+            ? state.objects.findObject(name)
+            : requireNonNull(findRemoteEntry(name)).object;
     lastName = name;
+    if (usedKeys.size() > MAX_SCANNED_KEYS || !usedKeys.contains(name)) {
+      usedKeys.add(name);
+    }
     return lastObject;
+  }
+
+  /** Returns the keys that were read. A long list can repeat a key. */
+  List<ObjectName> getUsedKeys() {
+    return usedKeys;
   }
 
   @Override
@@ -73,30 +115,28 @@ final class TransactionView implements TransactionInput {
   @Override
   public boolean isDeliveryRevoked(int index) {
     DeliveryId delivery = deliveries.get(index);
-    if (state.isLocal(delivery.channel())) {
-      return !state.channels.isDeliveryValid(delivery);
-    }
-    for (LinkMessage.ReleasedValues values : remoteValues) {
-      if (values.revokedDeliveries().contains(delivery)) {
-        return true;
-      }
-    }
-    return false;
+    LinkMessage.GrantedValues values = findValues(delivery.channel());
+    return values == null
+        ? !state.channels.isDeliveryValid(delivery)
+        : values.revokedDeliveries().contains(delivery);
   }
 
   @Override
   public PutAccess getPutAccess(ObjectName channel) {
     if (state.isLocal(channel)) {
-      Reservation reservation = claim == null ? null : claim.findOpenReservation(channel);
-      return reservation == null
-          ? state.channels.getPutAccess(channel, false, deliveries)
-          : reservation.access();
+      boolean isInOrder =
+          attempt == null
+              || attempt.localPart.putChannels().contains(channel)
+              || scheduler.lastPositions.getPosition(channel) <= attempt.getPosition();
+      boolean canOverflow = attempt != null && attempt.job.canOverflow();
+      return isInOrder
+          ? state.channels.getPutAccess(channel, canOverflow, deliveries)
+          : PutAccess.NOT_RESERVED;
     }
-    for (LinkMessage.ReleasedValues values : remoteValues) {
-      for (Reservation reservation : values.reservations()) {
-        if (reservation.channel().equals(channel)) {
-          return reservation.access();
-        }
+    LinkMessage.GrantedValues values = findValues(channel);
+    for (Reservation reservation : values == null ? List.<Reservation>of() : values.reservations()) {
+      if (reservation.channel().equals(channel)) {
+        return reservation.access();
       }
     }
     return PutAccess.NOT_RESERVED;
@@ -105,25 +145,32 @@ final class TransactionView implements TransactionInput {
   /** Returns the size of the value of the delivery at {@code index}, which is not revoked. */
   int getDeliveryBytes(int index) {
     DeliveryId delivery = deliveries.get(index);
-    for (LinkMessage.ReleasedValues values : remoteValues) {
-      for (LinkMessage.DeliverySize size : values.deliverySizes()) {
-        if (size.delivery().equals(delivery)) {
-          return size.valueBytes();
-        }
-      }
-    }
-    return state.channels.getDeliveryBytes(delivery);
+    LinkMessage.GrantedValues values = findValues(delivery.channel());
+    return values == null
+        ? state.channels.getDeliveryBytes(delivery)
+        : values.deliverySizes().stream()
+            .filter(size -> size.delivery().equals(delivery))
+            .mapToInt(LinkMessage.DeliverySize::valueBytes)
+            .sum();
+  }
+
+  /** Returns what the shard of {@code name} has granted, or null if it is no participant. */
+  private LinkMessage.@Nullable GrantedValues findValues(ObjectName name) {
+    Attempt.Part part = attempt == null ? null : attempt.findPart(name.getShard(state.shardCount));
+    return part == null ? null : part.values;
   }
 
   boolean isLocal(ObjectName name) {
     return state.isLocal(name);
   }
 
-  /** Returns a shard whose released values have a validator that uses {@code id}, or null. */
+  /** Returns a participant whose objects have a validator that uses {@code id}, or null. */
   @Nullable Integer findBundleSource(BundleId id) {
-    for (LinkMessage.KeyState key : remoteObjects.values()) {
-      if (key.object() != null && id.equals(key.object().findValidatorBundle())) {
-        return key.name().getShard(state.shardCount);
+    for (Attempt.Part part : parts) {
+      for (RemoteObjects.Entry entry : part.objects) {
+        if (entry.object != null && id.equals(entry.object.findValidatorBundle())) {
+          return part.shard;
+        }
       }
     }
     return null;

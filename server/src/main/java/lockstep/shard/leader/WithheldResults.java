@@ -1,59 +1,111 @@
 package lockstep.shard.leader;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.ArrayDeque;
-import lockstep.shard.link.LinkPosition;
+import java.util.ArrayList;
 import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Coordinator;
+import java.time.Duration;
+import java.util.function.IntPredicate;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.link.LinkPosition;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import static java.util.Objects.requireNonNull;
 
-/** Reveals the result of a transaction once its puts on other shards have committed. */
+/** Reveals the result of a transaction once all its puts are in their channels. */
 final class WithheldResults {
-  private record Waiter(long attemptId, LinkPosition position) {}
+  private static final long QUERY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
-  private final LeaderLog log;
-  private final LinkTransport transport;
-  private final Int2ObjectMap<ArrayDeque<Waiter>> waitersByShard =
-      new Int2ObjectLinkedOpenHashMap<>();
+  private static final class Waiter {
+    final Coordinator.WithheldResult withheld;
 
-  WithheldResults(LeaderLog log, LinkTransport transport) {
-    this.log = log;
-    this.transport = transport;
-  }
+    /** The puts that are not known to be appended. */
+    final List<LinkPosition> positions;
 
-  void start() {
-    log.state
-        .coordinator
-        .getWithheldResults()
-        .forEach(withheld -> trackAttempt(withheld.attemptId()));
-    for (int shard : waitersByShard.keySet().toIntArray()) {
-      revealResults(shard);
+    long lastQueryNanos;
+
+    Waiter(Coordinator.WithheldResult withheld, long nowNanos) {
+      this.withheld = withheld;
+      positions = new ArrayList<>(withheld.putPositions());
+      lastQueryNanos = nowNanos;
     }
   }
 
-  /** Starts waiting for the puts of an executed attempt, if it has any. */
-  void trackAttempt(long attemptId) {
-    Coordinator.WithheldResult withheld = log.state.coordinator.findWithheldResult(attemptId);
-    if (withheld != null) {
-      for (LinkPosition position : withheld.putPositions()) {
-        waitersByShard
-            .computeIfAbsent(position.shard(), (int unused) -> new ArrayDeque<>())
-            .addLast(new Waiter(attemptId, position));
+  private final LeaderLog log;
+  private final SessionGateway gateway;
+  private final int shard;
+
+  /** By attempt id, ordered by the time of the last query. */
+  private final Long2ObjectLinkedOpenHashMap<Waiter> waiters = new Long2ObjectLinkedOpenHashMap<>();
+
+  WithheldResults(LeaderLog log, SessionGateway gateway) {
+    this.log = log;
+    this.gateway = gateway;
+    shard = log.state.shard;
+  }
+
+  void start() {
+    for (Coordinator.WithheldResult withheld :
+        List.copyOf(log.state.coordinator.getWithheldResults())) {
+      trackAttempt(withheld.attemptId());
+      sendQueries(waiters.get(withheld.attemptId()), unused -> true);
+      if (!log.state.heldPuts.hasPuts(shard, withheld.attemptId())) {
+        handleAppended(shard, withheld.attemptId());
       }
     }
   }
 
-  /** Reacts to an acknowledgement from {@code shard}. */
-  void revealResults(int shard) {
-    ArrayDeque<Waiter> waiters = waitersByShard.get(shard);
-    while (waiters != null
-        && !waiters.isEmpty()
-        && transport.isAcknowledged(waiters.getFirst().position())) {
-      Coordinator.WithheldResult withheld =
-          log.state.coordinator.findWithheldResult(waiters.removeFirst().attemptId());
-      if (withheld != null
-          && withheld.putPositions().stream().allMatch(transport::isAcknowledged)) {
-        log.appendCommand(new Command.Reveal(withheld.attemptId()));
+  /** Starts waiting for the puts of an executed attempt. */
+  void trackAttempt(long attemptId) {
+    Coordinator.WithheldResult withheld =
+        requireNonNull(log.state.coordinator.findWithheldResult(attemptId));
+    waiters.put(attemptId, new Waiter(withheld, log.context.nanoTime()));
+  }
+
+  /** Reacts to the puts of an attempt being in their channels on shard {@code source}. */
+  void handleAppended(int source, long attemptId) {
+    Waiter waiter = waiters.get(attemptId);
+    if (waiter == null) {
+      return;
+    }
+    waiter.positions.removeIf(position -> position.shard() == source);
+    if (!waiter.positions.isEmpty()) {
+      return;
+    }
+    waiters.remove(attemptId);
+    if (log.state.coordinator.findWithheldResult(attemptId) != null) {
+      // Another shard appends only what has committed here, and reports only its own commits.
+      boolean isCommitted =
+          waiter.withheld.putPositions().stream().noneMatch(position -> position.shard() == shard);
+      gateway.appendCompletion(
+          new Command.Reveal(attemptId), isCommitted ? waiter.withheld.request() : null);
+    }
+  }
+
+  void handleReset(int otherShard) {
+    waiters.values().forEach(waiter -> sendQueries(waiter, target -> target == otherShard));
+  }
+
+  void handleTick() {
+    long nowNanos = log.context.nanoTime();
+    while (!waiters.isEmpty()
+        && nowNanos - waiters.get(waiters.firstLongKey()).lastQueryNanos >= QUERY_INTERVAL_NANOS) {
+      long attemptId = waiters.firstLongKey();
+      Waiter waiter = waiters.getAndMoveToLast(attemptId);
+      waiter.lastQueryNanos = nowNanos;
+      if (log.state.coordinator.findWithheldResult(attemptId) == null) {
+        waiters.remove(attemptId);
+      } else {
+        sendQueries(waiter, log.context::isShardReachable);
+      }
+    }
+  }
+
+  private void sendQueries(Waiter waiter, IntPredicate shardFilter) {
+    for (LinkPosition position : waiter.positions) {
+      if (position.shard() != shard && shardFilter.test(position.shard())) {
+        log.context.sendToShard(
+            position.shard(),
+            new LinkMessage.QueryPuts(waiter.withheld.attemptId(), position.commandCount()));
       }
     }
   }

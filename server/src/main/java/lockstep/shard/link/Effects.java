@@ -1,5 +1,7 @@
 package lockstep.shard.link;
 
+import java.util.function.Function;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -15,22 +17,33 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
   /** Appends the encoded {@code value} to {@code channel}. */
   public record Put(ObjectName channel, byte[] value) {}
 
-  /** Returns the part on each shard that has one. */
-  public Int2ObjectMap<Effects> splitByShard(int shardCount) {
-    Int2ObjectMap<Effects> parts = new Int2ObjectArrayMap<>(4);
-    for (int index = 0; index < writes.size(); index++) {
-      ObjectWrite write = writes.get(index);
-      getPart(parts, write.name().getShard(shardCount)).writes.add(write);
+  /** Returns the part on {@code shard}. */
+  public Effects selectShard(int shard, int shardCount) {
+    return new Effects(
+        selectElements(writes, ObjectWrite::name, shard, shardCount),
+        selectElements(acknowledgements, DeliveryId::channel, shard, shardCount),
+        selectElements(puts, Put::channel, shard, shardCount));
+  }
+
+  private static <T> List<T> selectElements(
+      List<T> elements, Function<T, ObjectName> nameGetter, int shard, int shardCount) {
+    List<T> selected = List.of();
+    for (int index = 0; index < elements.size(); index++) {
+      T element = elements.get(index);
+      if (nameGetter.apply(element).getShard(shardCount) != shard) {
+        continue;
+      } else if (selected.isEmpty()) {
+        selected = List.of(element);
+      } else {
+        selected = selected.size() == 1 ? new ArrayList<>(selected) : selected;
+        selected.add(element);
+      }
     }
-    for (int index = 0; index < acknowledgements.size(); index++) {
-      DeliveryId delivery = acknowledgements.get(index);
-      getPart(parts, delivery.channel().getShard(shardCount)).acknowledgements.add(delivery);
-    }
-    for (int index = 0; index < puts.size(); index++) {
-      Put put = puts.get(index);
-      getPart(parts, put.channel().getShard(shardCount)).puts.add(put);
-    }
-    return parts;
+    return selected;
+  }
+
+  public List<ObjectName> listPutChannels() {
+    return puts.isEmpty() ? List.of() : puts.stream().map(Put::channel).distinct().toList();
   }
 
   public boolean isEmpty() {
@@ -54,21 +67,5 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
       byteCount += puts.get(index).value().length;
     }
     return byteCount;
-  }
-
-  private Effects getPart(Int2ObjectMap<Effects> parts, int shard) {
-    Effects part = parts.get(shard);
-    if (part == null) {
-      part =
-          new Effects(
-              createPartList(writes), createPartList(acknowledgements), createPartList(puts));
-      parts.put(shard, part);
-    }
-    return part;
-  }
-
-  /** Returns an empty list to which the elements of {@code elements} can be added. */
-  static <T> List<T> createPartList(List<T> elements) {
-    return elements.isEmpty() ? List.of() : new ArrayList<>(0);
   }
 }

@@ -1,5 +1,9 @@
 package lockstep.shard.link;
 
+import java.util.HashSet;
+import lockstep.protocol.Limits;
+import java.util.Set;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -16,18 +20,38 @@ public record Footprint(
     return keys.isEmpty() && deliveries.isEmpty() && putChannels.isEmpty();
   }
 
-  /** Returns what a transaction locks: each {@link ObjectName} and {@link DeliveryId}. */
-  public Object[] collectLockKeys() {
-    int keyCount = keys.size();
-    Object[] lockKeys = new Object[keyCount + deliveries.size()];
-    for (int index = 0; index < lockKeys.length; index++) {
-      lockKeys[index] = index < keyCount ? keys.get(index) : deliveries.get(index - keyCount);
+  public int countNames() {
+    return keys.size() + deliveries.size() + putChannels.size();
+  }
+
+  /** Returns those of the given names that this footprint lacks, in order and up to the limits. */
+  public Footprint findAddition(List<ObjectName> neededKeys, List<ObjectName> neededChannels) {
+    return new Footprint(
+        findNewNames(neededKeys, keys, Limits.MAX_TRANSACTION_KEYS - keys.size() - deliveries.size()),
+        List.of(),
+        findNewNames(neededChannels, putChannels, Limits.MAX_TRANSACTION_PUTS - putChannels.size()));
+  }
+
+  private static List<ObjectName> findNewNames(
+      List<ObjectName> names, List<ObjectName> knownNames, int limit) {
+    if (names.isEmpty()) {
+      return List.of();
     }
-    return lockKeys;
+    Set<ObjectName> seenNames = new HashSet<>(knownNames);
+    List<ObjectName> newNames = new ArrayList<>();
+    for (ObjectName name : names) {
+      if (newNames.size() < limit && seenNames.add(name)) {
+        newNames.add(name);
+      }
+    }
+    return newNames;
   }
 
   /** Returns the union with {@code other}, which must be disjoint from this footprint. */
   public Footprint merge(Footprint other) {
+    if (isEmpty() || other.isEmpty()) {
+      return isEmpty() ? other : this;
+    }
     return new Footprint(
         concatenate(keys, other.keys),
         concatenate(deliveries, other.deliveries),
@@ -57,12 +81,17 @@ public record Footprint(
     if (part == null) {
       part =
           new Footprint(
-              Effects.createPartList(keys),
-              Effects.createPartList(deliveries),
-              Effects.createPartList(putChannels));
+              createPartList(keys),
+              createPartList(deliveries),
+              createPartList(putChannels));
       parts.put(shard, part);
     }
     return part;
+  }
+
+  /** Returns an empty list to which the elements of {@code elements} can be added. */
+  private static <T> List<T> createPartList(List<T> elements) {
+    return elements.isEmpty() ? List.of() : new ArrayList<>(0);
   }
 
   private static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {

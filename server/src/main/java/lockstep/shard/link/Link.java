@@ -33,6 +33,7 @@ public final class Link {
   long firstOutboxSequence;
   long receivedCount;
   private long outboxBytes;
+  private int recoveryCommandCount;
 
   Link(int shard) {
     this.shard = shard;
@@ -89,10 +90,16 @@ public final class Link {
       node.next = null;
       outboxSize--;
       outboxBytes -= node.bytes;
+      recoveryCommandCount -= node.command instanceof LinkCommand.Recovery ? 1 : 0;
     }
     if (first == null) {
       last = null;
     }
+  }
+
+  /** Returns whether the other shard may still hold claims from before the last restart. */
+  public boolean isRestarting() {
+    return recoveryCommandCount > 0;
   }
 
   public int getEpoch() {
@@ -112,8 +119,8 @@ public final class Link {
     for (LinkCommand command : commands) {
       if (command instanceof LinkCommand.Replay) {
         addCommand(command);
-      } else if (command instanceof LinkCommand.Apply apply && !apply.effects().isEmpty()) {
-        addCommand(new LinkCommand.Replay(apply));
+      } else if (command instanceof LinkCommand.Decision decision && !decision.apply().effects().isEmpty()) {
+        addCommand(new LinkCommand.Replay(decision.apply()));
       }
     }
     addCommand(new LinkCommand.DropAttempts());
@@ -129,17 +136,19 @@ public final class Link {
     last = node;
     outboxSize++;
     outboxBytes += node.bytes;
+    recoveryCommandCount += command instanceof LinkCommand.Recovery ? 1 : 0;
   }
 
   private static long estimateBytes(LinkCommand command) {
-    if (command instanceof LinkCommand.Apply apply) {
-      LinkCommand.Bundle bundle = apply.bundle();
-      return COMMAND_OVERHEAD_BYTES
-          + apply.effects().countBytes()
-          + (bundle == null ? 0 : bundle.content().length);
-    } else if (command instanceof LinkCommand.Propose propose) {
-      return COMMAND_OVERHEAD_BYTES * (1L + propose.footprint().keys().size());
+    long byteCount = COMMAND_OVERHEAD_BYTES;
+    if (command instanceof LinkCommand.Decision decision) {
+      LinkCommand.Bundle bundle = decision.apply().bundle();
+      byteCount +=
+          decision.apply().effects().countBytes() + (bundle == null ? 0 : bundle.content().length);
     }
-    return COMMAND_OVERHEAD_BYTES;
+    if (command instanceof LinkCommand.Complete complete && complete.result() != null) {
+      byteCount += complete.result().countPayloadBytes();
+    }
+    return byteCount;
   }
 }

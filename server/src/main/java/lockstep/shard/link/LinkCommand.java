@@ -1,39 +1,49 @@
 package lockstep.shard.link;
 
 import lockstep.protocol.BundleId;
-import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
+import lockstep.protocol.Result;
+import lockstep.wire.Tag;
 
 /** A step of a transaction, which a participant applies exactly once and in the order sent. */
 public sealed interface LinkCommand {
   /** Returns the coordinator's id for the attempt, which it never reuses. */
   long attemptId();
 
-  /**
-   * Asks for the keys of {@code footprint}.
-   *
-   * @param timestamp the priority of the attempt; lower is older
-   * @param canOverflow see {@link lockstep.shard.channel.Channel#countTransactionRoom}
-   */
-  @Tag(0)
-  record Propose(long attemptId, long timestamp, Footprint footprint, boolean canOverflow)
-      implements LinkCommand {}
-
-  /** Gives the released keys back unused; the attempt waits for them again. */
-  @Tag(1)
-  record Yield(long attemptId) implements LinkCommand {}
-
-  /** Like {@link Yield}, and also asks for {@code footprint}. The participant may be a new one. */
-  @Tag(2)
-  record Extend(long attemptId, long timestamp, Footprint footprint) implements LinkCommand {}
+  /** The end of an attempt. */
+  sealed interface Decision extends LinkCommand {
+    Apply apply();
+  }
 
   /**
-   * Installs {@code effects} and dequeues the attempt. With no effects it is a cancellation.
+   * Installs {@code effects} and ends the claim. With no effects it is also the abort.
    *
    * @param bundle the code of a validator that {@code effects} installs
    */
   @Tag(3)
-  record Apply(long attemptId, Effects effects, @Nullable Bundle bundle) implements LinkCommand {}
+  record Apply(long attemptId, Effects effects, @Nullable Bundle bundle) implements Decision {
+    public static Apply createAbort(long attemptId) {
+      return new Apply(attemptId, Effects.NONE, null);
+    }
+
+    @Override
+    public Apply apply() {
+      return this;
+    }
+  }
+
+  /**
+   * The {@link Apply} for the shard that forwarded the transaction.
+   *
+   * @param result null if a second command brings it, once the puts are in their channels
+   */
+  @Tag(4)
+  record Complete(Apply apply, @Nullable Result result) implements Decision {
+    @Override
+    public long attemptId() {
+      return apply.attemptId();
+    }
+  }
 
   /** One of the first commands of a link's epoch; see {@link Link#restart}. */
   sealed interface Recovery extends LinkCommand {}
@@ -47,7 +57,7 @@ public sealed interface LinkCommand {
     }
   }
 
-  /** Dequeues every attempt of the sender. */
+  /** Ends every claim of the sender. */
   @Tag(21)
   record DropAttempts() implements Recovery {
     @Override
@@ -55,6 +65,22 @@ public sealed interface LinkCommand {
       return 0;
     }
   }
+
+  /** A command that only format 1 adds to an outbox. */
+  sealed interface Legacy extends LinkCommand {}
+
+  /** Adds a claim that is not granted. */
+  @Tag(0)
+  record Propose(long attemptId, long timestamp, Footprint footprint, boolean canOverflow)
+      implements Legacy {}
+
+  /** Ends the grant of a claim. */
+  @Tag(1)
+  record Yield(long attemptId) implements Legacy {}
+
+  /** Like {@link Yield}, and also adds {@code footprint}. The claim may be a new one. */
+  @Tag(2)
+  record Extend(long attemptId, long timestamp, Footprint footprint) implements Legacy {}
 
   /** An encoded bundle with its id. */
   record Bundle(BundleId id, byte[] content) {}

@@ -35,6 +35,10 @@ public final class LinkTable {
     this.listener = listener;
   }
 
+  public int getShardCount() {
+    return links.length;
+  }
+
   /** Returns the epoch of this shard's last forced recovery, or 0. */
   public int getOwnEpoch() {
     return ownEpoch;

@@ -67,6 +67,7 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
             + state.watches.getByteCount()
             + state.sessions.countBytes()
             + state.channels.countBytes()
+            + state.heldPuts.getByteCount()
             + links.stream().mapToLong(Link::getOutboxBytes).sum();
     return new ShardStatistics(
         state.objects.getObjectCount(),
@@ -77,6 +78,7 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
         state.channels.countBufferedValues(),
         state.channels.countHeldDeliveries(),
         state.claims.getClaimCount()
+            + state.heldPuts.getAttemptCount()
             + state.coordinator.getWithheldResults().size()
             + state.sessions.countDeferredRequests(),
         links.stream().mapToLong(Link::getOutboxSize).sum(),

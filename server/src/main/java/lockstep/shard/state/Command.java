@@ -1,5 +1,8 @@
 package lockstep.shard.state;
 
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
+
 import java.util.List;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage.SequenceRange;
@@ -200,7 +203,7 @@ public sealed interface Command {
     }
   }
 
-  /** A whole transaction that used only free keys of this shard. */
+  /** A whole transaction that needs no position: it used one free key of this shard at most. */
   @Tag(21)
   record Commit(long sessionId, long sequence, Outcome outcome) implements Command {
     @Override
@@ -209,55 +212,45 @@ public sealed interface Command {
     }
   }
 
-  /** Starts an attempt with the next id, and proposes it to the other shards. */
-  @Tag(22)
-  record Begin(
-      long sessionId, long sequence, long timestamp, Footprint footprint, boolean canOverflow)
+  /** Commits a transaction at {@code position}, which each of {@code participants} has granted. */
+  @Tag(60)
+  record Execute(
+      long attemptId, long position, RequestId request, List<Integer> participants, Outcome outcome)
       implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.beginAttempt(
-          state.sessions.getSession(sessionId), sequence, timestamp, footprint, canOverflow);
+      state.coordinator.executeAttempt(attemptId, position, request, participants, outcome);
     }
   }
 
-  /** Gives the keys that {@code participant} recalled back to it. */
-  @Tag(23)
-  record Yield(long attemptId, int participant) implements Command {
+  /** Ends the claims of an attempt that will not execute. Its request stays pending. */
+  @Tag(61)
+  record Abort(long attemptId, List<Integer> participants) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.yieldKeys(attemptId, participant);
+      state.coordinator.abortAttempt(attemptId, participants);
     }
   }
 
-  /** Adds keys that a run of the call discovered. */
-  @Tag(24)
-  record Extend(long attemptId, Footprint footprint) implements Command {
+  /** Accepts the position of another shard's attempt, and lets that shard use its keys. */
+  @Tag(62)
+  record Grant(int coordinator, Proposal proposal) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.extendAttempt(attemptId, footprint);
+      state.participant.grantClaim(coordinator, proposal);
     }
   }
 
-  /** Commits an attempt. */
-  @Tag(25)
-  record Execute(long attemptId, Outcome outcome) implements Command {
+  /** Appends the held puts up to {@code position} to {@code channel}. */
+  @Tag(63)
+  record AppendPuts(ObjectName channel, long position) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.executeAttempt(attemptId, outcome);
+      state.heldPuts.appendPuts(channel, position);
     }
   }
 
-  /** Ends an attempt with no effect; its request stays pending. */
-  @Tag(26)
-  record Cancel(long attemptId) implements Command {
-    @Override
-    public void applyTo(ShardState state) {
-      state.coordinator.cancelAttempt(attemptId);
-    }
-  }
-
-  /** Completes the request of an attempt whose puts on other shards have committed. */
+  /** Completes the request of an attempt whose puts are all in their channels. */
   @Tag(27)
   record Reveal(long attemptId) implements Command {
     @Override
@@ -266,7 +259,7 @@ public sealed interface Command {
     }
   }
 
-  /** Consumes the next command of the link from {@code source}; null if it was refused. */
+  /** Consumes the next command of the link from {@code source}; null if format 1 refused it. */
   @Tag(30)
   record Receive(int source, @Nullable LinkCommand command) implements Command {
     @Override
@@ -274,27 +267,20 @@ public sealed interface Command {
       state.links.getLink(source).countReceivedCommand();
       if (command instanceof LinkCommand.Recovery recovery) {
         StateRecovery.applyCommand(state, source, recovery);
-      } else if (command != null) {
-        state.participant.applyCommand(source, command);
+      } else if (command instanceof LinkCommand.Decision decision) {
+        state.participant.applyDecision(source, decision);
+      } else if (command instanceof LinkCommand.Legacy legacy) {
+        state.legacyAttempts.applyCommand(source, legacy);
       }
     }
   }
 
-  /** Drops another shard's claim that is not released. */
+  /** Drops another shard's claim, whose values that shard will not use. */
   @Tag(31)
   record Withdraw(int coordinator, long attemptId) implements Command {
     @Override
     public void applyTo(ShardState state) {
       state.participant.withdrawClaim(coordinator, attemptId);
-    }
-  }
-
-  /** Locks the keys of another shard's claim for that shard. */
-  @Tag(33)
-  record Grant(int coordinator, long attemptId) implements Command {
-    @Override
-    public void applyTo(ShardState state) {
-      state.participant.releaseClaim(coordinator, attemptId);
     }
   }
 
@@ -315,6 +301,63 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       state.links.getLink(shard).restart(epoch);
+    }
+  }
+
+  /** A transaction step of format 1; see {@link lockstep.shard.transaction.LegacyAttempts}. */
+  sealed interface Legacy extends Command {
+    /** Starts an attempt with the next id, and proposes it to the other shards. */
+    @Tag(22)
+    record Begin(long sessionId, long sequence, long timestamp, Footprint footprint, boolean canOverflow) implements Legacy {
+      @Override
+      public void applyTo(ShardState state) {
+        state.legacyAttempts.beginAttempt(state.sessions.getSession(sessionId), sequence, timestamp, footprint, canOverflow);
+      }
+    }
+
+    /** Gives the keys of {@code participant} back to it. */
+    @Tag(23)
+    record Yield(long attemptId, int participant) implements Legacy {
+      @Override
+      public void applyTo(ShardState state) {
+        state.links.sendCommand(participant, new LinkCommand.Yield(attemptId));
+      }
+    }
+
+    /** Adds keys that a run of the call discovered. */
+    @Tag(24)
+    record Extend(long attemptId, Footprint footprint) implements Legacy {
+      @Override
+      public void applyTo(ShardState state) {
+        state.legacyAttempts.extendAttempt(attemptId, footprint);
+      }
+    }
+
+    /** Commits an attempt. */
+    @Tag(25)
+    record Execute(long attemptId, Outcome outcome) implements Legacy {
+      @Override
+      public void applyTo(ShardState state) {
+        state.legacyAttempts.executeAttempt(attemptId, outcome);
+      }
+    }
+
+    /** Ends an attempt with no effect; its request stays pending. */
+    @Tag(26)
+    record Cancel(long attemptId) implements Legacy {
+      @Override
+      public void applyTo(ShardState state) {
+        state.legacyAttempts.cancelAttempt(attemptId);
+      }
+    }
+
+    /** Grants another shard's claim. */
+    @Tag(33)
+    record Grant(int coordinator, long attemptId) implements Legacy {
+      @Override
+      public void applyTo(ShardState state) {
+        state.legacyAttempts.grantClaim(coordinator, attemptId);
+      }
     }
   }
 }

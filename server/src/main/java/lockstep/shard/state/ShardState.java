@@ -1,5 +1,9 @@
 package lockstep.shard.state;
 
+import lockstep.shard.transaction.EffectApplier;
+import lockstep.shard.transaction.HeldPuts;
+import lockstep.shard.transaction.LegacyAttempts;
+
 import java.io.IOException;
 import java.io.InputStream;
 import lockstep.protocol.ObjectName;
@@ -33,19 +37,24 @@ public final class ShardState {
   public final WatchTable watches = new WatchTable();
   public final ObjectTable objects = new ObjectTable(bundles, watches);
   public final ChannelTable channels = new ChannelTable(sessions);
+  public final HeldPuts heldPuts = new HeldPuts(channels);
   public final LinkTable links;
   public final ClaimTable claims;
   public final Coordinator coordinator;
   public final Participant participant;
+  public final LegacyAttempts legacyAttempts;
   final ChannelRequests channelRequests = new ChannelRequests(channels);
 
   public ShardState(int shard, int shardCount) {
     this.shard = shard;
     this.shardCount = shardCount;
     links = new LinkTable(shardCount);
-    claims = new ClaimTable(shard, shardCount, objects, channels);
-    coordinator = new Coordinator(shard, shardCount, sessions, objects, claims, links, bundles);
-    participant = new Participant(claims, objects, bundles);
+    claims = new ClaimTable(shard, shardCount, sessions, channels);
+    EffectApplier applier = new EffectApplier(objects, channels, heldPuts);
+    coordinator = new Coordinator(shard, sessions, objects, claims, links, bundles, applier);
+    participant = new Participant(sessions, claims, objects, bundles, applier);
+    legacyAttempts =
+        new LegacyAttempts(shard, sessions, objects, claims, links, coordinator, applier);
   }
 
   public boolean isLocal(ObjectName name) {
@@ -57,7 +66,7 @@ public final class ShardState {
     watches.setListener(WatchTable.Listener.NONE);
     channels.setListener(ChannelListener.NONE);
     links.setListener(LinkTable.Listener.NONE);
-    claims.setListener(ClaimTable.Listener.NONE);
+    heldPuts.setListener(HeldPuts.Listener.NONE);
   }
 
   public SnapshotWriter captureSnapshot() {
@@ -70,7 +79,9 @@ public final class ShardState {
     ChannelSnapshots.capture(channels, snapshot);
     links.capture(snapshot);
     claims.capture(snapshot);
+    legacyAttempts.capture(snapshot);
     coordinator.capture(snapshot);
+    heldPuts.capture(snapshot);
     return snapshot;
   }
 
@@ -90,6 +101,8 @@ public final class ShardState {
     ChannelSnapshots.restore(channels, snapshot);
     links.restore(snapshot);
     claims.restore(snapshot);
+    legacyAttempts.restore(snapshot);
     coordinator.restore(snapshot);
+    heldPuts.restore(snapshot);
   }
 }

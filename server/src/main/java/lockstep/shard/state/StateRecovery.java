@@ -1,7 +1,6 @@
 package lockstep.shard.state;
 
 import java.util.List;
-import lockstep.shard.link.Effects;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
@@ -12,7 +11,7 @@ import lockstep.shard.transaction.Claim;
 public final class StateRecovery {
   private StateRecovery() {}
 
-  /** Ends every session: attempts are cancelled, and held deliveries return to their channels. */
+  /** Ends every session: requests are cancelled, and held deliveries return to their channels. */
   public static void closeSessions(ShardState state) {
     // Otherwise a returned value would go to the next session, and count as failed once more.
     state.channels.cancelAllDemand();
@@ -24,12 +23,10 @@ public final class StateRecovery {
   /** Continues {@code state}, which may lack committed entries, in the unused {@code epoch}. */
   public static void startEpoch(ShardState state, int epoch) {
     closeSessions(state);
-    withdrawWaitingClaims(state);
     long base = Epochs.getBase(epoch);
     state.sessions.advanceIds(base);
     state.channels.advanceIds(base);
     state.watches.advanceVersions(base);
-    state.coordinator.advanceIds(base);
     state.links.setOwnEpoch(epoch);
     for (int shard = 0; shard < state.shardCount; shard++) {
       if (shard != state.shard) {
@@ -38,30 +35,18 @@ public final class StateRecovery {
     }
   }
 
-  /**
-   * A lost entry may have released such a claim. If it were released again after a new write to its
-   * keys, its replayed effects would overwrite that write.
-   */
-  private static void withdrawWaitingClaims(ShardState state) {
-    for (Claim claim : state.claims.findRemoteClaims().sorted(Claim.ORDER).toList()) {
-      if (!claim.isReleased()) {
-        state.participant.withdrawClaim(claim.getCoordinator(), claim.getAttemptId());
-      }
-    }
-  }
-
   /** Applies a command that {@link Link#restart} put in the outbox of {@code source}. */
   static void applyCommand(ShardState state, int source, LinkCommand.Recovery command) {
     if (command instanceof LinkCommand.Replay replay) {
       if (canReplay(state, source, replay.apply())) {
-        state.participant.applyCommand(source, replay.apply());
+        state.participant.applyDecision(source, replay.apply());
       }
       return;
     }
-    long[] attemptIds =
-        state.claims.findClaims(source).stream().mapToLong(Claim::getAttemptId).sorted().toArray();
-    for (long attemptId : attemptIds) {
-      state.participant.applyCommand(source, new LinkCommand.Apply(attemptId, Effects.NONE, null));
+    for (Claim claim : state.claims.copyClaims()) {
+      if (claim.getCoordinator() == source) {
+        state.participant.withdrawClaim(source, claim.getId());
+      }
     }
   }
 

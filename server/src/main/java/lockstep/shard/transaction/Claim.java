@@ -1,91 +1,96 @@
 package lockstep.shard.transaction;
 
 import java.util.Comparator;
-import java.util.List;
-import lockstep.evaluation.TransactionInput.PutAccess;
-import lockstep.protocol.ObjectName;
-import lockstep.shard.channel.Reservation;
-import lockstep.shard.collection.IdTable;
 import lockstep.shard.link.Footprint;
+import lockstep.shard.collection.IdTable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.session.PendingRequest;
+import lockstep.evaluation.TransactionInput.PutAccess;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.channel.Reservation;
+import lockstep.shard.session.Session;
 
-/** The part of one attempt that is on this shard. */
+/** The part of another shard's attempt that this shard has granted. */
 public final class Claim extends IdTable.Entry {
-  /** Oldest first. All shards order two attempts alike. */
+  /** All replicas order two claims alike. */
   public static final Comparator<Claim> ORDER =
-      (first, second) -> {
-        if (first.timestamp != second.timestamp) {
-          return Long.compare(first.timestamp, second.timestamp);
-        }
-        return first.coordinator != second.coordinator
-            ? Integer.compare(first.coordinator, second.coordinator)
-            : Long.compare(first.getId(), second.getId());
-      };
+      Comparator.comparingLong(Claim::getPosition)
+          .thenComparingInt(Claim::getCoordinator)
+          .thenComparingLong(Claim::getId);
+
+  /** The state of a request whose result is up to the coordinator of {@code claim}. */
+  public record Binding(Claim claim, Session session, long sequence) implements PendingRequest {
+    @Override
+    public void cancel() {
+      claim.binding = null;
+    }
+
+    @Override
+    public boolean isAbandonable() {
+      return false;
+    }
+  }
 
   private final int coordinator;
-  private final long timestamp;
-  private Footprint footprint;
-  private Object[] lockKeys;
+  private final long position;
+  private final int step;
+  Footprint footprint;
 
   /** Immutable. */
   List<Reservation> reservations = List.of();
 
-  /** One per lock key while the claim is released, and otherwise null. */
-  KeyLock.Hold @Nullable [] holds;
+  /** False only for a claim that format 1 logged before it granted it. */
+  boolean isGranted;
 
-  /** The {@link ClaimTable#getReleaseCount} just after the last release of this claim. */
-  long releaseNumber;
+  @Nullable Binding binding;
 
-  /** When the leader last released this claim, or 0. It is not replicated. */
-  public long releaseNanos;
-
-  /** Whether a leader has enqueued this claim. It is not replicated. */
-  public boolean hasWaited;
-
-  Claim(int coordinator, long attemptId, long timestamp, Footprint footprint) {
+  Claim(int coordinator, long attemptId, int step, long position, Footprint footprint) {
     super(attemptId);
     this.coordinator = coordinator;
-    this.timestamp = timestamp;
+    this.step = step;
+    this.position = position;
     this.footprint = footprint;
-    lockKeys = footprint.collectLockKeys();
   }
 
   public int getCoordinator() {
     return coordinator;
   }
 
-  public long getAttemptId() {
-    return getId();
+  public int getStep() {
+    return step;
+  }
+
+  public long getPosition() {
+    return position;
   }
 
   public Footprint getFootprint() {
     return footprint;
   }
 
-  /** Returns {@link Footprint#collectLockKeys}, which the caller must not modify. */
-  public Object[] getLockKeys() {
-    return lockKeys;
-  }
-
-  void addFootprint(Footprint addition) {
-    footprint = footprint.merge(addition);
-    lockKeys = footprint.collectLockKeys();
-  }
-
   public List<Reservation> getReservations() {
     return reservations;
   }
 
-  public long getTimestamp() {
-    return timestamp;
+  public boolean isGranted() {
+    return isGranted;
   }
 
-  /** Returns whether a remote coordinator may use the values, so that only it can end the claim. */
-  public boolean isReleased() {
-    return holds != null;
+  /** Returns the request that {@code origin}, this shard, has forwarded to the attempt, if any. */
+  public @Nullable RequestId findRequest(int origin) {
+    return binding == null
+        ? null
+        : new RequestId(origin, binding.session().getId(), binding.sequence());
   }
 
-  public @Nullable Reservation findOpenReservation(ObjectName channel) {
+  void bindRequest(Session session, long sequence) {
+    binding = new Binding(this, session, sequence);
+    session.setPending(sequence, binding);
+  }
+
+  @Nullable Reservation findOpenReservation(ObjectName channel) {
     for (Reservation reservation : reservations) {
       if (reservation.access() == PutAccess.OPEN && reservation.channel().equals(channel)) {
         return reservation;

@@ -1,113 +1,84 @@
 package lockstep.shard.transaction;
 
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import lockstep.protocol.DeliveryId;
-import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
-import lockstep.shard.channel.Reservation;
-import lockstep.shard.collection.IdTable;
-import lockstep.shard.link.Effects;
+import lockstep.wire.Codec;
+import java.util.Collections;
+import lockstep.protocol.DeliveryId;
 import lockstep.shard.link.Footprint;
-import lockstep.shard.object.ObjectTable;
+import java.io.IOException;
+import lockstep.shard.collection.IdTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.session.PendingRequest;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.channel.Reservation;
+import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
-import lockstep.wire.Codec;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/**
- * The claims on a shard, and the keys that are locked for other shards. Only the locks matter for
- * safety: the leader chooses the order in which claims get them, and logs each choice.
- */
+/** The claims on a shard, with their reservations and their locks on deliveries. */
 public final class ClaimTable {
-  /** Observes claims. It must not change the state. */
-  public interface Listener {
-    Listener NONE = new Listener() {};
-
-    default void onReleaseEnded(Claim claim) {}
-
-    default void onRemoved(Claim claim) {}
-  }
-
   private record ClaimImage(
       int coordinator,
       long attemptId,
-      long timestamp,
-      boolean isReleased,
+      long position,
+      boolean isGranted,
       Footprint footprint,
       List<Reservation> reservations) {}
 
+  /** What format 2 adds to a {@link ClaimImage}. */
+  private record ProposalImage(int step, @Nullable RequestId request) {}
+
   private static final Codec<ClaimImage> CLAIM_CODEC = Codec.of(ClaimImage.class);
+  private static final Codec<ProposalImage> PROPOSAL_CODEC = Codec.of(ProposalImage.class);
+  private static final Codec<Long> POSITION_CODEC = Codec.of(Long.class);
 
   private final int shard;
-  private final ObjectTable objects;
+  private final SessionTable sessions;
   private final ChannelTable channels;
-  private final Map<Object, KeyLock> locks = new HashMap<>();
   private final List<IdTable<Claim>> claimsByCoordinator;
   private int claimCount;
-  private long releaseCount;
+  private long highestPosition;
 
-  private Listener listener = Listener.NONE;
-
-  public ClaimTable(int shard, int shardCount, ObjectTable objects, ChannelTable channels) {
+  public ClaimTable(int shard, int shardCount, SessionTable sessions, ChannelTable channels) {
     this.shard = shard;
-    this.objects = objects;
+    this.sessions = sessions;
     this.channels = channels;
     claimsByCoordinator = Stream.generate(IdTable<Claim>::new).limit(shardCount).toList();
-  }
-
-  public void setListener(Listener listener) {
-    this.listener = listener;
   }
 
   public int getClaimCount() {
     return claimCount;
   }
 
+  /** Returns the highest position that this shard has granted or executed. */
+  public long getHighestPosition() {
+    return highestPosition;
+  }
+
+  void recordPosition(long position) {
+    highestPosition = Math.max(highestPosition, position);
+  }
+
   public @Nullable Claim findClaim(int coordinator, long attemptId) {
     return claimsByCoordinator.get(coordinator).findEntry(attemptId);
   }
 
-  /** Returns the claims of {@code coordinator}, in an order that differs between replicas. */
-  public List<Claim> findClaims(int coordinator) {
-    return claimsByCoordinator.get(coordinator).copyEntries();
+  /** Returns all claims in {@link Claim#ORDER}. */
+  public List<Claim> copyClaims() {
+    return claimsByCoordinator.stream()
+        .flatMap(table -> table.copyEntries().stream())
+        .sorted(Claim.ORDER)
+        .toList();
   }
 
-  /** Returns the claims that other shards coordinate. */
-  public Stream<Claim> findRemoteClaims() {
-    return findClaims(coordinator -> coordinator != shard);
-  }
-
-  public Stream<Claim> findClaims(IntPredicate coordinatorFilter) {
-    return IntStream.range(0, claimsByCoordinator.size())
-        .filter(coordinator -> claimsByCoordinator.get(coordinator).getSize() > 0)
-        .filter(coordinatorFilter)
-        .mapToObj(this::findClaims)
-        .flatMap(List::stream);
-  }
-
-  /** Returns the lock on an {@link ObjectName} or a {@link DeliveryId}, if any. */
-  public @Nullable KeyLock findLock(Object key) {
-    return locks.isEmpty() ? null : locks.get(key);
-  }
-
-  /** Returns a counter of releases, for {@link KeyLock#isHeldSince}. It is not replicated. */
-  public long getReleaseCount() {
-    return releaseCount;
-  }
-
-  Claim addClaim(
-      int coordinator, long attemptId, long timestamp, Footprint footprint, boolean canOverflow) {
-    Claim claim = new Claim(coordinator, attemptId, timestamp, footprint);
+  /** Adds {@code claim}, and reserves room in its channels. */
+  void addClaim(Claim claim, boolean canOverflow) {
     registerClaim(claim);
-    reserveRoom(claim, footprint.putChannels(), canOverflow);
-    return claim;
+    reserveRoom(claim, claim.footprint.putChannels(), canOverflow);
   }
 
   private void registerClaim(Claim claim) {
@@ -115,140 +86,89 @@ public final class ClaimTable {
     claimCount++;
   }
 
-  /** Adds {@code footprint} to {@code claim}, and ends its release. */
-  void extendClaim(Claim claim, Footprint footprint) {
-    endRelease(claim);
-    claim.addFootprint(footprint);
-    reserveRoom(claim, footprint.putChannels(), false);
-  }
-
-  private void reserveRoom(Claim claim, List<ObjectName> putChannels, boolean canOverflow) {
+  void reserveRoom(Claim claim, List<ObjectName> putChannels, boolean canOverflow) {
     if (!putChannels.isEmpty()) {
       List<Reservation> reservations = new ArrayList<>(claim.reservations);
-      putChannels.forEach(
-          channel ->
-              reservations.add(
-                  channels.reserveRoom(channel, canOverflow, claim.getFootprint().deliveries())));
+      for (ObjectName channel : putChannels) {
+        reservations.add(channels.reserveRoom(channel, canOverflow, claim.footprint.deliveries()));
+      }
       claim.reservations = List.copyOf(reservations);
     }
   }
 
-  /** Locks the keys of {@code claim} for its coordinator, which may then use their values. */
-  void releaseClaim(Claim claim) {
-    lockKeys(claim);
-    for (Object key : claim.getLockKeys()) {
-      if (key instanceof DeliveryId delivery) {
-        channels.lockDelivery(delivery);
+  /** Lets the coordinator of {@code claim} use its keys. */
+  void grantClaim(Claim claim) {
+    claim.isGranted = true;
+    List<DeliveryId> deliveries = claim.footprint.deliveries();
+    for (int index = 0; index < deliveries.size(); index++) {
+      channels.lockDelivery(deliveries.get(index));
+    }
+  }
+
+  void endGrant(Claim claim) {
+    if (claim.isGranted) {
+      claim.isGranted = false;
+      List<DeliveryId> deliveries = claim.footprint.deliveries();
+      for (int index = 0; index < deliveries.size(); index++) {
+        channels.unlockDelivery(deliveries.get(index));
       }
     }
   }
 
-  private void lockKeys(Claim claim) {
-    Object[] keys = claim.getLockKeys();
-    KeyLock.Hold[] holds = new KeyLock.Hold[keys.length];
-    for (int index = 0; index < keys.length; index++) {
-      Object key = keys[index];
-      KeyLock newLock = new KeyLock(key, claim.getCoordinator());
-      KeyLock lock = locks.putIfAbsent(key, newLock);
-      if (lock == null) {
-        lock = newLock;
-      } else if (lock.getCoordinator() != claim.getCoordinator() || key instanceof DeliveryId) {
-        throw createLockedException(key, lock);
-      }
-      holds[index] = lock.addHolder(claim);
-    }
-    claim.holds = holds;
-    claim.releaseNumber = ++releaseCount;
-  }
-
-  /** Throws if a key of {@code claim} is locked. */
-  void checkUnlocked(Claim claim) {
-    for (Object key : claim.getLockKeys()) {
-      KeyLock lock = findLock(key);
-      if (lock != null) {
-        throw createLockedException(key, lock);
-      }
-    }
-  }
-
-  private static IllegalStateException createLockedException(Object key, KeyLock lock) {
-    return new IllegalStateException(key + " is locked for shard " + lock.getCoordinator());
-  }
-
-  /** Removes {@code claim} and ends its reservations. */
+  /** Removes {@code claim}, and ends its reservations. A request that it bound is deferred. */
   void removeClaim(Claim claim) {
-    endRelease(claim);
-    claimsByCoordinator.get(claim.getCoordinator()).removeEntry(claim.getAttemptId());
+    endGrant(claim);
+    claimsByCoordinator.get(claim.getCoordinator()).removeEntry(claim.getId());
     claimCount--;
-    listener.onRemoved(claim);
     for (int index = 0; index < claim.reservations.size(); index++) {
       channels.endReservation(claim.reservations.get(index));
     }
-  }
-
-  /** Installs the local {@code effects} of a transaction, which holds {@code claim} if any. */
-  void applyEffects(Effects effects, @Nullable Claim claim) {
-    for (int index = 0; index < effects.writes().size(); index++) {
-      objects.applyWrite(effects.writes().get(index));
+    if (claim.binding != null) {
+      claim.binding.session().setPending(claim.binding.sequence(), PendingRequest.DEFERRED);
     }
-    for (int index = 0; index < effects.acknowledgements().size(); index++) {
-      channels.acknowledgeDelivery(effects.acknowledgements().get(index));
-    }
-    for (int index = 0; index < effects.puts().size(); index++) {
-      Effects.Put put = effects.puts().get(index);
-      channels.putValue(
-          put.channel(),
-          put.value(),
-          claim == null ? null : claim.findOpenReservation(put.channel()));
-    }
-  }
-
-  /** Gives up the locks of {@code claim}, if it is released. */
-  void endRelease(Claim claim) {
-    KeyLock.Hold[] holds = claim.holds;
-    if (holds == null) {
-      return;
-    }
-    claim.holds = null;
-    for (KeyLock.Hold hold : holds) {
-      hold.lock.removeHold(hold);
-      if (hold.lock.getHolderCount() == 0) {
-        locks.remove(hold.lock.key);
-      }
-    }
-    for (Object key : claim.getLockKeys()) {
-      if (key instanceof DeliveryId delivery) {
-        channels.unlockDelivery(delivery);
-      }
-    }
-    listener.onReleaseEnded(claim);
   }
 
   public void capture(SnapshotWriter snapshot) {
-    snapshot.addAll(
-        CLAIM_CODEC,
-        findClaims(coordinator -> true)
-            .sorted(Claim.ORDER)
-            .map(
-                claim ->
-                    new ClaimImage(
-                        claim.getCoordinator(),
-                        claim.getAttemptId(),
-                        claim.getTimestamp(),
-                        claim.isReleased(),
-                        claim.getFootprint(),
-                        claim.reservations))
-            .toList());
+    List<ClaimImage> images = new ArrayList<>();
+    List<ProposalImage> proposals = new ArrayList<>();
+    for (Claim claim : copyClaims()) {
+      images.add(
+          new ClaimImage(
+              claim.getCoordinator(),
+              claim.getId(),
+              claim.getPosition(),
+              claim.isGranted,
+              claim.footprint,
+              claim.reservations));
+      proposals.add(new ProposalImage(claim.getStep(), claim.findRequest(shard)));
+    }
+    snapshot.addAll(CLAIM_CODEC, images);
+    snapshot.addAll(PROPOSAL_CODEC, proposals);
+    snapshot.add(POSITION_CODEC, highestPosition);
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    for (ClaimImage image : snapshot.readAll(CLAIM_CODEC)) {
+    List<ClaimImage> images = snapshot.readAll(CLAIM_CODEC);
+    List<ProposalImage> proposals = Collections.nCopies(images.size(), new ProposalImage(0, null));
+    if (snapshot.getFormatVersion() > 1) {
+      proposals = snapshot.readAll(PROPOSAL_CODEC);
+      highestPosition = snapshot.read(POSITION_CODEC);
+    }
+    for (int index = 0; index < images.size(); index++) {
+      ClaimImage image = images.get(index);
       Claim claim =
-          new Claim(image.coordinator(), image.attemptId(), image.timestamp(), image.footprint());
+          new Claim(
+              image.coordinator(),
+              image.attemptId(),
+              proposals.get(index).step(),
+              image.position(),
+              image.footprint());
       claim.reservations = List.copyOf(image.reservations());
+      claim.isGranted = image.isGranted();
       registerClaim(claim);
-      if (image.isReleased()) {
-        lockKeys(claim);
+      RequestId request = proposals.get(index).request();
+      if (request != null) {
+        claim.bindRequest(sessions.getSession(request.sessionId()), request.sequence());
       }
     }
   }

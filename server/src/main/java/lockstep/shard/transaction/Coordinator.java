@@ -1,70 +1,41 @@
 package lockstep.shard.transaction;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
 import lockstep.protocol.BundleId;
-import lockstep.protocol.Result;
-import lockstep.shard.collection.IdTable;
+import lockstep.shard.object.BundleStore;
+import lockstep.wire.Codec;
+import java.util.Collection;
 import lockstep.shard.link.Effects;
-import lockstep.shard.link.Footprint;
+import java.io.IOException;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.LinkTable;
-import lockstep.shard.object.BundleStore;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
+import lockstep.shard.link.RequestId;
+import lockstep.protocol.Result;
 import lockstep.shard.session.Session;
 import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
-import lockstep.wire.Codec;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
- * The replicated side of the transactions that this shard coordinates. It holds no call: a new
- * leader cancels the attempts that it finds, and starts again from the client's next copy.
+ * The replicated side of the transactions that this shard coordinates. An attempt has no state here
+ * before it executes, so one that the leader does not know has been aborted or has executed.
  */
 public final class Coordinator {
-  private final class Attempt extends IdTable.Entry implements PendingRequest {
-    final Session session;
-    final long sequence;
-    final Claim claim;
-    final IntArrayList participants = new IntArrayList(2);
-
-    Attempt(Session session, long sequence, Claim claim) {
-      super(claim.getAttemptId());
-      this.session = session;
-      this.sequence = sequence;
-      this.claim = claim;
-    }
-
-    @Override
-    public void cancel() {
-      attempts.removeEntry(getId());
-      for (int index = 0; index < participants.size(); index++) {
-        links.sendCommand(
-            participants.getInt(index),
-            new LinkCommand.Apply(claim.getAttemptId(), Effects.NONE, null));
-      }
-      claims.removeClaim(claim);
-    }
-  }
-
-  /** The result of a committed attempt, withheld until {@code putPositions} have been applied. */
+  /**
+   * The result of an executed attempt, withheld until its puts are in their channels.
+   *
+   * @param putPositions for each shard with a put, the link command that carries it
+   */
   public record WithheldResult(
-      long attemptId,
-      long sessionId,
-      long sequence,
-      Result result,
-      List<LinkPosition> putPositions) {}
+      long attemptId, RequestId request, Result result, List<LinkPosition> putPositions) {}
 
   private final class WithheldRequest implements PendingRequest {
     final long attemptId;
@@ -84,54 +55,33 @@ public final class Coordinator {
     }
   }
 
-  private record AttemptImage(
-      long attemptId, long sessionId, long sequence, List<Integer> participants) {}
-
-  private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
-  private static final Codec<AttemptImage> ATTEMPT_CODEC = Codec.of(AttemptImage.class);
   private static final Codec<WithheldResult> RESULT_CODEC = Codec.of(WithheldResult.class);
 
   private final int shard;
-  private final int shardCount;
   private final SessionTable sessions;
   private final ObjectTable objects;
   private final ClaimTable claims;
   private final LinkTable links;
   private final BundleStore bundles;
-  private final IdTable<Attempt> attempts = new IdTable<>();
+  private final EffectApplier applier;
   private final Long2ObjectLinkedOpenHashMap<WithheldResult> withheldResults =
       new Long2ObjectLinkedOpenHashMap<>();
-  private long lastAttemptId;
 
   public Coordinator(
       int shard,
-      int shardCount,
       SessionTable sessions,
       ObjectTable objects,
       ClaimTable claims,
       LinkTable links,
-      BundleStore bundles) {
+      BundleStore bundles,
+      EffectApplier applier) {
     this.shard = shard;
-    this.shardCount = shardCount;
     this.sessions = sessions;
     this.objects = objects;
     this.claims = claims;
     this.links = links;
     this.bundles = bundles;
-  }
-
-  /** Skips the attempt ids up to {@code id}. */
-  public void advanceIds(long id) {
-    lastAttemptId = Math.max(lastAttemptId, id);
-  }
-
-  public long[] copyAttemptIds() {
-    return attempts.copyEntries().stream().mapToLong(Attempt::getId).sorted().toArray();
-  }
-
-  /** Returns the local claim of the attempt that began last, which must not have ended. */
-  public Claim getLastClaim() {
-    return getAttempt(lastAttemptId).claim;
+    this.applier = applier;
   }
 
   public Collection<WithheldResult> getWithheldResults() {
@@ -139,101 +89,82 @@ public final class Coordinator {
   }
 
   public @Nullable WithheldResult findWithheldResult(long attemptId) {
-    return withheldResults.get(attemptId);
+    return withheldResults.isEmpty() ? null : withheldResults.get(attemptId);
   }
 
-  /** Commits a transaction that used only free keys of this shard. */
+  /** Commits a transaction that needs no position. */
   public void commitLocally(Session session, long sequence, Outcome outcome) {
-    claims.applyEffects(outcome.effects(), null);
+    applier.applyUnordered(outcome.effects(), null);
     sessions.completeRequest(session, sequence, outcome.createResult(objects));
   }
 
-  public void beginAttempt(
-      Session session, long sequence, long timestamp, Footprint footprint, boolean canOverflow) {
-    long attemptId = ++lastAttemptId;
-    Int2ObjectMap<Footprint> parts = footprint.splitByShard(shardCount);
-    Claim claim =
-        claims.addClaim(
-            shard, attemptId, timestamp, parts.getOrDefault(shard, Footprint.EMPTY), canOverflow);
-    Attempt attempt = new Attempt(session, sequence, claim);
-    addAttempt(attempt);
-    for (Int2ObjectMap.Entry<Footprint> part : parts.int2ObjectEntrySet()) {
-      if (part.getIntKey() != shard) {
-        attempt.participants.add(part.getIntKey());
-        links.sendCommand(
-            part.getIntKey(),
-            new LinkCommand.Propose(attemptId, timestamp, part.getValue(), canOverflow));
-      }
+  /** The commit point of an attempt, which each of {@code participants} has granted. */
+  public void executeAttempt(
+      long attemptId,
+      long position,
+      RequestId request,
+      List<Integer> participants,
+      Outcome outcome) {
+    Effects localEffects = selectEffects(outcome, shard);
+    claims.recordPosition(position);
+    applier.applyExecuted(localEffects, shard, attemptId, position);
+    Result result = outcome.createResult(objects);
+    boolean hasPuts = !outcome.effects().puts().isEmpty();
+    List<LinkPosition> putPositions = hasPuts ? new ArrayList<>(1) : List.of();
+    if (!localEffects.puts().isEmpty()) {
+      putPositions.add(new LinkPosition(shard, 0));
     }
-  }
-
-  public void yieldKeys(long attemptId, int participant) {
-    links.sendCommand(participant, new LinkCommand.Yield(attemptId));
-  }
-
-  public void extendAttempt(long attemptId, Footprint footprint) {
-    Attempt attempt = getAttempt(attemptId);
-    for (Int2ObjectMap.Entry<Footprint> part :
-        footprint.splitByShard(shardCount).int2ObjectEntrySet()) {
-      int partShard = part.getIntKey();
-      if (partShard == shard) {
-        claims.extendClaim(attempt.claim, part.getValue());
-        continue;
-      }
-      if (!attempt.participants.contains(partShard)) {
-        attempt.participants.add(partShard);
-      }
-      links.sendCommand(
-          partShard,
-          new LinkCommand.Extend(attemptId, attempt.claim.getTimestamp(), part.getValue()));
-    }
-  }
-
-  /** Ends an attempt with no effect, and leaves its request deferred. */
-  public void cancelAttempt(long attemptId) {
-    Attempt attempt = getAttempt(attemptId);
-    attempt.cancel();
-    attempt.session.setPending(attempt.sequence, PendingRequest.DEFERRED);
-  }
-
-  /** The commit point of an attempt. */
-  public void executeAttempt(long attemptId, Outcome outcome) {
-    Attempt attempt = getAttempt(attemptId);
-    claims.checkUnlocked(attempt.claim);
-    attempts.removeEntry(attemptId);
-    Int2ObjectMap<Effects> parts = outcome.effects().splitByShard(shardCount);
-    List<LinkPosition> putPositions = new ArrayList<>(0);
-    for (int index = 0; index < attempt.participants.size(); index++) {
-      int participant = attempt.participants.getInt(index);
-      Effects effects = parts.getOrDefault(participant, Effects.NONE);
+    for (int index = 0; index < participants.size(); index++) {
+      int participant = participants.get(index);
+      LinkCommand.Apply apply = createApply(attemptId, outcome, participant);
       links.sendCommand(
           participant,
-          new LinkCommand.Apply(
-              attemptId, effects, findBundle(effects, outcome.validatorBundle())));
-      if (!effects.puts().isEmpty()) {
+          participant == request.origin()
+              ? new LinkCommand.Complete(apply, hasPuts ? null : result)
+              : apply);
+      if (!apply.effects().puts().isEmpty()) {
         putPositions.add(new LinkPosition(participant, links.getLink(participant).getSentCount()));
       }
     }
-    claims.applyEffects(parts.getOrDefault(shard, Effects.NONE), attempt.claim);
-    claims.removeClaim(attempt.claim);
-    if (putPositions.isEmpty()) {
-      sessions.completeRequest(attempt.session, attempt.sequence, outcome.createResult(objects));
-    } else {
-      withholdResult(
-          new WithheldResult(
-              attemptId,
-              attempt.session.getId(),
-              attempt.sequence,
-              outcome.createResult(objects),
-              putPositions));
+    if (hasPuts) {
+      withholdResult(new WithheldResult(attemptId, request, result, putPositions));
+    } else if (request.origin() == shard) {
+      completeRequest(request, result);
     }
   }
 
-  /** Completes the request of an attempt whose puts have all been applied. */
+  /** Ends the claims of an attempt, unless an earlier command of their link does. */
+  public void abortAttempt(long attemptId, List<Integer> participants) {
+    for (int participant : participants) {
+      links.sendCommand(participant, LinkCommand.Apply.createAbort(attemptId));
+    }
+  }
+
+  /** Completes the request of an attempt whose puts are all in their channels. */
   public void revealResult(long attemptId) {
     WithheldResult withheld = requireNonNull(withheldResults.remove(attemptId), "withheld result");
-    sessions.completeRequest(
-        sessions.getSession(withheld.sessionId()), withheld.sequence(), withheld.result());
+    RequestId request = withheld.request();
+    if (request.origin() == shard) {
+      completeRequest(request, withheld.result());
+    } else {
+      links.sendCommand(
+          request.origin(),
+          new LinkCommand.Complete(LinkCommand.Apply.createAbort(attemptId), withheld.result()));
+    }
+  }
+
+  private void completeRequest(RequestId request, Result result) {
+    sessions.completeRequest(sessions.getSession(request.sessionId()), request.sequence(), result);
+  }
+
+  Effects selectEffects(Outcome outcome, int owner) {
+    return outcome.effects().selectShard(owner, links.getShardCount());
+  }
+
+  LinkCommand.Apply createApply(long attemptId, Outcome outcome, int participant) {
+    Effects effects = selectEffects(outcome, participant);
+    return new LinkCommand.Apply(
+        attemptId, effects, findBundle(effects, outcome.validatorBundle()));
   }
 
   private LinkCommand.@Nullable Bundle findBundle(Effects effects, @Nullable BundleId id) {
@@ -249,51 +180,23 @@ public final class Coordinator {
     return null;
   }
 
-  private void addAttempt(Attempt attempt) {
-    attempts.addEntry(attempt);
-    attempt.session.setPending(attempt.sequence, attempt);
-  }
-
-  private void withholdResult(WithheldResult withheld) {
+  void withholdResult(WithheldResult withheld) {
     withheldResults.put(withheld.attemptId(), withheld);
-    sessions
-        .getSession(withheld.sessionId())
-        .setPending(withheld.sequence(), new WithheldRequest(withheld.attemptId()));
-  }
-
-  private Attempt getAttempt(long attemptId) {
-    Attempt attempt = attempts.findEntry(attemptId);
-    if (attempt == null) {
-      throw new IllegalStateException("attempt " + attemptId + " does not exist");
+    RequestId request = withheld.request();
+    if (request.origin() == shard) {
+      sessions
+          .getSession(request.sessionId())
+          .setPending(request.sequence(), new WithheldRequest(withheld.attemptId()));
     }
-    return attempt;
   }
 
   public void capture(SnapshotWriter snapshot) {
-    List<AttemptImage> images = new ArrayList<>();
-    for (long attemptId : copyAttemptIds()) {
-      Attempt attempt = getAttempt(attemptId);
-      images.add(
-          new AttemptImage(
-              attempt.claim.getAttemptId(),
-              attempt.session.getId(),
-              attempt.sequence,
-              attempt.participants.clone()));
-    }
-    snapshot.add(ID_CODEC, lastAttemptId);
-    snapshot.addAll(ATTEMPT_CODEC, images);
     snapshot.addAll(RESULT_CODEC, new ArrayList<>(withheldResults.values()));
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    lastAttemptId = snapshot.read(ID_CODEC);
-    for (AttemptImage image : snapshot.readAll(ATTEMPT_CODEC)) {
-      Claim claim = requireNonNull(claims.findClaim(shard, image.attemptId()));
-      Attempt attempt =
-          new Attempt(sessions.getSession(image.sessionId()), image.sequence(), claim);
-      attempt.participants.addAll(image.participants());
-      addAttempt(attempt);
+    if (snapshot.getFormatVersion() > 1) {
+      snapshot.readAll(RESULT_CODEC).forEach(this::withholdResult);
     }
-    snapshot.readAll(RESULT_CODEC).forEach(this::withholdResult);
   }
 }

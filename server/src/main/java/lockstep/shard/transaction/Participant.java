@@ -1,45 +1,88 @@
 package lockstep.shard.transaction;
 
 import lockstep.protocol.BundleId;
-import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.BundleStore;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.LinkCommand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.ObjectWrite;
-import org.jspecify.annotations.Nullable;
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
+import lockstep.protocol.Result;
+import lockstep.shard.session.SessionTable;
 
 /** Applies the steps of the transactions that other shards coordinate. */
 public final class Participant {
+  private final SessionTable sessions;
   private final ClaimTable claims;
   private final ObjectTable objects;
   private final BundleStore bundles;
+  private final EffectApplier applier;
 
-  public Participant(ClaimTable claims, ObjectTable objects, BundleStore bundles) {
+  public Participant(
+      SessionTable sessions,
+      ClaimTable claims,
+      ObjectTable objects,
+      BundleStore bundles,
+      EffectApplier applier) {
+    this.sessions = sessions;
     this.claims = claims;
     this.objects = objects;
     this.bundles = bundles;
+    this.applier = applier;
+  }
+
+  /** Lets {@code coordinator} use the keys of {@code proposal}, and decide its request. */
+  public void grantClaim(int coordinator, Proposal proposal) {
+    Claim claim =
+        new Claim(
+            coordinator,
+            proposal.attemptId(),
+            proposal.step(),
+            proposal.position(),
+            proposal.footprint());
+    claims.addClaim(claim, proposal.canOverflow());
+    claims.grantClaim(claim);
+    claims.recordPosition(proposal.position());
+    RequestId request = proposal.request();
+    if (request != null) {
+      claim.bindRequest(sessions.getSession(request.sessionId()), request.sequence());
+    }
+  }
+
+  /** Drops a claim whose coordinator cannot use it. */
+  public void withdrawClaim(int coordinator, long attemptId) {
+    Claim claim = claims.findClaim(coordinator, attemptId);
+    if (claim == null) {
+      throw new IllegalStateException(
+          "shard " + coordinator + " has no claim for attempt " + attemptId);
+    }
+    claims.removeClaim(claim);
   }
 
   /**
-   * Returns whether {@code command} agrees with this state. It always does on the committed log,
-   * but a deposed leader can receive a command that is based on what its successor reported.
+   * Returns whether {@code apply} agrees with this state. It always does on the committed log, but
+   * a deposed leader can receive a command that is based on what its successor reported.
    */
-  public boolean canApply(int coordinator, LinkCommand command) {
-    if (!(command instanceof LinkCommand.Apply apply) || apply.effects().isEmpty()) {
+  public boolean canApply(int coordinator, LinkCommand.Apply apply) {
+    if (apply.effects().isEmpty()) {
       return true;
     }
-    for (ObjectWrite write : apply.effects().writes()) {
-      if (!canApply(write, apply)) {
+    List<ObjectWrite> writes = apply.effects().writes();
+    for (int index = 0; index < writes.size(); index++) {
+      if (!canApply(writes.get(index), apply.bundle())) {
         return false;
       }
     }
-    Claim claim = claims.findClaim(coordinator, command.attemptId());
-    return claim != null && claim.isReleased();
+    Claim claim = claims.findClaim(coordinator, apply.attemptId());
+    return claim != null && claim.isGranted;
   }
 
-  private boolean canApply(ObjectWrite write, LinkCommand.Apply apply) {
+  private boolean canApply(ObjectWrite write, LinkCommand.@Nullable Bundle bundle) {
     if (write instanceof ObjectWrite.Replace replace) {
       BundleId id = replace.object().findValidatorBundle();
-      LinkCommand.Bundle bundle = apply.bundle();
       return id == null
           || bundles.findContent(id) != null
           || (bundle != null && id.equals(bundle.id()));
@@ -47,73 +90,46 @@ public final class Participant {
     return objects.canApply(write);
   }
 
-  public void applyCommand(int coordinator, LinkCommand command) {
-    if (command instanceof LinkCommand.Propose propose) {
-      claims.addClaim(
-          coordinator,
-          propose.attemptId(),
-          propose.timestamp(),
-          propose.footprint(),
-          propose.canOverflow());
-      return;
-    }
-    Claim claim = claims.findClaim(coordinator, command.attemptId());
-    if (command instanceof LinkCommand.Apply apply) {
-      finishClaim(coordinator, claim, apply);
-    } else if (command instanceof LinkCommand.Extend extend) {
-      extendClaim(coordinator, claim, extend);
-    } else if (claim != null) {
-      claims.endRelease(claim);
-    }
-  }
-
-  /** Locks the keys of a waiting claim for {@code coordinator}. */
-  public void releaseClaim(int coordinator, long attemptId) {
-    claims.releaseClaim(getWaitingClaim(coordinator, attemptId));
-  }
-
-  /** Drops a claim on this shard's own decision, which is safe only while it is not released. */
-  public void withdrawClaim(int coordinator, long attemptId) {
-    claims.removeClaim(getWaitingClaim(coordinator, attemptId));
-  }
-
-  private Claim getWaitingClaim(int coordinator, long attemptId) {
-    Claim claim = claims.findClaim(coordinator, attemptId);
-    if (claim == null || claim.isReleased()) {
-      throw new IllegalStateException(
-          "attempt " + attemptId + " of shard " + coordinator + " is absent or released");
-    }
-    return claim;
-  }
-
-  private void finishClaim(int coordinator, @Nullable Claim claim, LinkCommand.Apply apply) {
+  /** Installs the effects of an attempt, if any, and removes its claim. */
+  public void applyDecision(int coordinator, LinkCommand.Decision decision) {
+    LinkCommand.Apply apply = decision.apply();
+    Claim claim = claims.findClaim(coordinator, apply.attemptId());
     if (!apply.effects().isEmpty()) {
-      if (claim == null || !claim.isReleased()) {
+      if (claim == null || !claim.isGranted) {
         throw new IllegalStateException(
-            "shard "
-                + coordinator
-                + " executed attempt "
-                + apply.attemptId()
-                + ", which is not released");
+            "shard " + coordinator + " executed ungranted attempt " + apply.attemptId());
       }
       LinkCommand.Bundle bundle = apply.bundle();
       if (bundle != null) {
         bundles.installBundle(bundle.id(), bundle.content());
       }
-      claims.applyEffects(apply.effects(), claim);
+      applier.applyClaimed(apply.effects(), claim);
     }
-    if (claim != null) {
-      claims.removeClaim(claim);
+    if (claim == null) {
+      return;
+    }
+    claims.removeClaim(claim);
+    if (decision instanceof LinkCommand.Complete complete && claim.binding != null) {
+      completeRequest(claim.binding, complete.result());
     }
   }
 
-  /** A coordinator extends only once it has every value, so an absent claim is a new one. */
-  private void extendClaim(int coordinator, @Nullable Claim claim, LinkCommand.Extend extend) {
-    if (claim == null) {
-      claims.addClaim(
-          coordinator, extend.attemptId(), extend.timestamp(), extend.footprint(), false);
-    } else {
-      claims.extendClaim(claim, extend.footprint());
+  /** Without a {@code result} the request stays bound, to a claim that has no keys. */
+  private void completeRequest(Claim.Binding binding, @Nullable Result result) {
+    if (result != null) {
+      sessions.completeRequest(binding.session(), binding.sequence(), result);
+      return;
     }
+    Claim ended = binding.claim();
+    Claim claim =
+        new Claim(
+            ended.getCoordinator(),
+            ended.getId(),
+            ended.getStep(),
+            ended.getPosition(),
+            Footprint.EMPTY);
+    claims.addClaim(claim, false);
+    claims.grantClaim(claim);
+    claim.bindRequest(binding.session(), binding.sequence());
   }
 }

@@ -1,0 +1,122 @@
+package lockstep.shard.leader;
+
+import lockstep.shard.ordering.Affinity;
+import java.util.ArrayList;
+import lockstep.shard.ordering.Batch;
+import java.util.function.Consumer;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.LinkMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.ordering.Ticket;
+
+/** A transaction that this leader coordinates, from its first proposal until it ends. */
+final class Attempt extends Ticket {
+  /** The state of the attempt on one participant. */
+  static final class Part {
+    final int shard;
+    Footprint footprint = Footprint.EMPTY;
+
+    /** One per key of {@link #footprint}. */
+    final List<RemoteObjects.Entry> objects = new ArrayList<>(2);
+
+    /** The last proposal to this participant. */
+    int step;
+
+    /** Whether the participant has accepted the present position. */
+    boolean hasAccepted;
+
+    /** Present once the participant has granted {@link #step}. */
+    LinkMessage.@Nullable GrantedValues values;
+
+    Part(int shard) {
+      this.shard = shard;
+    }
+  }
+
+  /** The request, also if this shard is its origin. */
+  final LinkMessage.Forward job;
+
+  final List<Part> parts = new ArrayList<>(2);
+  private final Consumer<Attempt> advancer;
+  Footprint footprint = Footprint.EMPTY;
+  Footprint localPart = Footprint.EMPTY;
+
+  /** What the runs of the call have needed beyond the prediction. */
+  Footprint discovered = Footprint.EMPTY;
+
+  @Nullable Batch batch;
+  @Nullable Affinity affinity;
+
+  /** The code of the call, which the shard may evict while the attempt waits. */
+  byte @Nullable [] bundle;
+
+  int step;
+  int discoveryCount;
+  int fetchCount;
+  boolean isAwaitingBundle;
+  boolean hasEnded;
+  long proposalNanos;
+  long lastCheckNanos;
+
+  Attempt(int shard, long attemptId, LinkMessage.Forward job, Consumer<Attempt> advancer) {
+    super(shard, attemptId);
+    this.job = job;
+    this.advancer = advancer;
+  }
+
+  @Override
+  protected void advance() {
+    advancer.accept(this);
+  }
+
+  @Nullable Part findPart(int shard) {
+    for (int index = 0; index < parts.size(); index++) {
+      if (parts.get(index).shard == shard) {
+        return parts.get(index);
+      }
+    }
+    return null;
+  }
+
+  List<Integer> listParticipants() {
+    List<Integer> shards = new ArrayList<>(parts.size());
+    for (int index = 0; index < parts.size(); index++) {
+      shards.add(parts.get(index).shard);
+    }
+    return shards;
+  }
+
+  /** Returns whether every participant has accepted the position, which is then final. */
+  boolean isAgreed() {
+    for (int index = 0; index < parts.size(); index++) {
+      if (!parts.get(index).hasAccepted) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isGranted() {
+    for (int index = 0; index < parts.size(); index++) {
+      if (parts.get(index).values == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the size of the objects that the participants have granted. */
+  long countRemoteBytes() {
+    long byteCount = 0;
+    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+      List<RemoteObjects.Entry> objects = parts.get(partIndex).objects;
+      for (int index = 0; index < objects.size(); index++) {
+        StoredObject object = objects.get(index).object;
+        byteCount += object == null ? 0 : object.countBytes();
+      }
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,87 @@
+package lockstep.shard.leader;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.state.ShardState;
+import lockstep.protocol.StoredObject;
+import java.util.stream.Stream;
+
+/**
+ * The state of the remote keys that this shard's attempts use. Attempts share the grant of a key, so
+ * a participant can report a value that a write on its way there has replaced.
+ */
+final class RemoteObjects {
+  static final class Entry {
+    final ObjectName name;
+    @Nullable StoredObject object;
+
+    /** The number of commands of the link that {@link #object} reflects. */
+    private long commandCount;
+
+    /** Attempts with this key, and writes to it that the participant has not acknowledged. */
+    private int referenceCount;
+
+    /** Attempts to which the key is granted. While there is one, {@link #object} is current. */
+    int grantCount;
+
+    private Entry(ObjectName name) {
+      this.name = name;
+    }
+
+    /** Returns whether the value is known at a report as of {@code receivedCount} commands. */
+    boolean isKnown(long receivedCount) {
+      return grantCount > 0 || commandCount > receivedCount;
+    }
+
+    void recordReport(@Nullable StoredObject reported, long receivedCount) {
+      if (receivedCount >= commandCount) {
+        object = reported;
+        commandCount = receivedCount;
+      }
+    }
+  }
+
+  private record Write(Entry entry, long commandCount) {}
+
+  private final ShardState state;
+  private final Map<ObjectName, Entry> entries = new HashMap<>();
+  private final List<ArrayDeque<Write>> writesByShard;
+
+  RemoteObjects(ShardState state) {
+    this.state = state;
+    writesByShard = Stream.generate(() -> new ArrayDeque<Write>(0)).limit(state.shardCount).toList();
+  }
+
+  Entry acquireEntry(ObjectName name) {
+    Entry entry = entries.computeIfAbsent(name, Entry::new);
+    entry.referenceCount++;
+    return entry;
+  }
+
+  void releaseEntry(Entry entry) {
+    if (--entry.referenceCount == 0) {
+      entries.remove(entry.name);
+    }
+  }
+
+  /** Records a write of the attempt that has just executed. */
+  void recordWrite(Entry entry, @Nullable StoredObject object) {
+    int shard = entry.name.getShard(state.shardCount);
+    entry.object = object;
+    entry.commandCount = state.links.getLink(shard).getSentCount();
+    entry.referenceCount++;
+    writesByShard.get(shard).addLast(new Write(entry, entry.commandCount));
+  }
+
+  /** Forgets the writes among the first {@code commandCount} commands to {@code shard}. */
+  void forgetWrites(int shard, long commandCount) {
+    ArrayDeque<Write> writes = writesByShard.get(shard);
+    while (!writes.isEmpty() && writes.getFirst().commandCount() <= commandCount) {
+      releaseEntry(writes.removeFirst().entry());
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package lockstep.shard.leader;
+
+import lockstep.shard.link.Footprint;
+import lockstep.shard.ordering.KeyScheduler;
+import java.util.List;
+import lockstep.shard.ordering.Ticket;
+
+/** A key is stuck while it is granted to a coordinator that is unreachable. */
+final class StuckKeys {
+  private StuckKeys() {}
+
+  static boolean isStuck(LeaderLog log, KeyScheduler scheduler, Object key) {
+    Ticket holder = scheduler.findHolder(key);
+    return holder != null && !log.context.isShardReachable(holder.coordinator);
+  }
+
+  static boolean hasStuckKey(LeaderLog log, KeyScheduler scheduler, Footprint footprint) {
+    return hasStuckKey(log, scheduler, footprint.keys())
+        || hasStuckKey(log, scheduler, footprint.deliveries());
+  }
+
+  private static boolean hasStuckKey(LeaderLog log, KeyScheduler scheduler, List<?> keys) {
+    for (int index = 0; index < keys.size(); index++) {
+      if (isStuck(log, scheduler, keys.get(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,178 @@
+package lockstep.shard.leader;
+
+import lockstep.shard.state.Command;
+import lockstep.evaluation.Evaluator;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.LastPositions;
+import lockstep.shard.LinkMessage;
+import java.util.List;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.ordering.PositionClock;
+import lockstep.shard.state.ShardState;
+
+/** Connects the parts of a leader that handle transactions, and routes link messages to them. */
+final class TransactionLeader {
+  final ReleaseWaiters releaseWaiters;
+  final ProbeResponder probeResponder;
+  final OriginLeader origin;
+
+  private final LeaderLog log;
+  private final BundleManager bundles;
+  private final PositionClock clock;
+  private final LinkTransport transport;
+  private final RemoteObjects remoteObjects;
+  private final PutSequencer putSequencer;
+  private final WithheldResults withheldResults;
+  private final CoordinatorSelector selector;
+  private final Sequencer sequencer;
+  private final CoordinatorLeader coordinator;
+  private final ParticipantLeader participant;
+  private final LinkRestarts linkRestarts;
+
+  TransactionLeader(
+      LeaderLog log, SessionGateway gateway, BundleManager bundles, Evaluator evaluator) {
+    this.log = log;
+    this.bundles = bundles;
+    ShardState state = log.state;
+    long highestPosition = state.claims.getHighestPosition();
+    clock = new PositionClock(state.shard, highestPosition, log.context.nanoTime());
+    KeyScheduler scheduler =
+        new KeyScheduler(
+            new LastPositions(state.shardCount, highestPosition),
+            state::isLocal,
+            log::scheduleTask,
+            new QueueEvents());
+    transport = new LinkTransport(log);
+    remoteObjects = new RemoteObjects(state);
+    releaseWaiters = new ReleaseWaiters(log, scheduler);
+    probeResponder = new ProbeResponder(log, scheduler, this::sendProbeReply);
+    putSequencer = new PutSequencer(log, scheduler);
+    withheldResults = new WithheldResults(log, gateway);
+    selector = new CoordinatorSelector(log, clock);
+    sequencer = new Sequencer(log, transport, scheduler, clock, remoteObjects);
+    CallRunner runner =
+        new CallRunner(log, evaluator, scheduler, remoteObjects, putSequencer, withheldResults);
+    coordinator =
+        new CoordinatorLeader(
+            log, runner, bundles, scheduler, sequencer, selector, this::handleLocalDecline);
+    origin = new OriginLeader(log, gateway, bundles, runner, selector, coordinator, probeResponder);
+    participant =
+        new ParticipantLeader(
+            log, gateway, transport, scheduler, clock, selector, putSequencer, origin);
+    linkRestarts = new LinkRestarts(log, transport, coordinator);
+
+    state.links.setListener(transport::sendNewCommand);
+    state.heldPuts.setListener(this::reportAppended);
+  }
+
+  /** Takes over what the previous term left. */
+  void start() {
+    transport.start();
+    for (long attemptId : log.state.legacyAttempts.copyAttemptIds()) {
+      log.appendCommand(new Command.Legacy.Cancel(attemptId));
+    }
+    participant.start();
+    withheldResults.start();
+    putSequencer.start();
+  }
+
+  void handleMessage(int source, LinkMessage message) {
+    if (linkRestarts.consumeMessage(source, message)) {
+      return;
+    } else if (message instanceof LinkMessage.Propose propose) {
+      clock.observeReading(propose.clock(), log.context.nanoTime());
+      participant.handlePropose(source, propose);
+    } else if (message instanceof LinkMessage.Deliver deliver) {
+      participant.handleDeliver(source, deliver);
+    } else if (message instanceof LinkMessage.Granted granted) {
+      handleAcknowledgement(source, granted);
+      coordinator.handleGranted(source, granted);
+    } else if (message instanceof LinkMessage.Forward forward) {
+      coordinator.handleForward(forward);
+    } else if (message instanceof LinkMessage.Vote vote) {
+      clock.observeReading(vote.clock(), log.context.nanoTime());
+      coordinator.handleVote(source, vote);
+    } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
+      handleAcknowledgement(source, acknowledgement);
+    } else if (message instanceof LinkMessage.PutsAppended appended) {
+      withheldResults.handleAppended(source, appended.attemptId());
+    } else if (message instanceof LinkMessage.BusyKeys busyKeys) {
+      selector.handleBusyKeys(busyKeys);
+    } else if (message instanceof LinkMessage.Refused refused) {
+      coordinator.handleRefused(refused.attemptId());
+    } else if (message instanceof LinkMessage.Declined declined) {
+      origin.handleDeclined(source, declined);
+    } else if (message instanceof LinkMessage.QueryPuts query) {
+      putSequencer.handleQuery(source, query);
+    } else if (message instanceof LinkMessage.Probe probe) {
+      probeResponder.handleProbe(source, probe);
+    } else if (message instanceof LinkMessage.ProbeReply reply) {
+      origin.handleProbeReply(source, reply);
+    } else if (message instanceof LinkMessage.FetchBundle fetch) {
+      bundles.handleFetch(source, fetch.id());
+    } else {
+      bundles.handleContent((LinkMessage.BundleContent) message);
+    }
+  }
+
+  private void handleAcknowledgement(int source, LinkMessage.Acknowledgement acknowledgement) {
+    transport.handleAcknowledgement(source, acknowledgement);
+    remoteObjects.forgetWrites(source, acknowledgement.receivedCount());
+  }
+
+  /** Repeats what {@code shard} may have lost. */
+  void handleReset(int shard) {
+    transport.handleReset(shard);
+    selector.handleReset(shard);
+    participant.handleReset(shard);
+    sequencer.handleReset(shard);
+    withheldResults.handleReset(shard);
+    origin.handleReset(shard);
+  }
+
+  void handleTick() {
+    linkRestarts.handleTick();
+    transport.handleTick();
+    selector.handleTick();
+    participant.handleTick();
+    coordinator.handleTick();
+    withheldResults.handleTick();
+    origin.handleTick();
+  }
+
+  List<ObjectName> findStuckKeys(int limit) {
+    return participant.findStuckKeys(limit);
+  }
+
+  private void handleLocalDecline(LinkMessage.Declined declined) {
+    origin.handleDeclined(log.state.shard, declined);
+  }
+
+  private void sendProbeReply(int shard, LinkMessage.ProbeReply reply) {
+    if (shard == log.state.shard) {
+      log.scheduleTask(() -> origin.handleProbeReply(shard, reply));
+    } else {
+      log.context.sendToShard(shard, reply);
+    }
+  }
+
+  private void reportAppended(int shard, long attemptId) {
+    if (shard == log.state.shard) {
+      log.scheduleTask(() -> withheldResults.handleAppended(shard, attemptId));
+    } else {
+      log.context.sendToShard(shard, new LinkMessage.PutsAppended(attemptId));
+    }
+  }
+
+  private final class QueueEvents implements KeyScheduler.Listener {
+    @Override
+    public void onHoldEnded(Object key) {
+      releaseWaiters.resumeWaiters(key);
+    }
+
+    @Override
+    public void onChannelAdvanced(ObjectName channel) {
+      putSequencer.scheduleChannel(channel);
+    }
+  }
+}

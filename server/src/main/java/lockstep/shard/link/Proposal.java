@@ -1,0 +1,19 @@
+package lockstep.shard.link;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator asks of one participant.
+ *
+ * @param step increases with each proposal of the attempt, and supersedes the earlier ones
+ * @param footprint the part on the participant; a later step only appends to its lists
+ * @param canOverflow see {@link lockstep.shard.channel.Channel#countTransactionRoom}
+ * @param request present if the participant has forwarded the transaction
+ */
+public record Proposal(
+    long attemptId,
+    int step,
+    long position,
+    Footprint footprint,
+    boolean canOverflow,
+    @Nullable RequestId request) {}

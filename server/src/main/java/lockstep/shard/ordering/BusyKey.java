@@ -1,0 +1,6 @@
+package lockstep.shard.ordering;
+
+import lockstep.protocol.ObjectName;
+
+/** A key that is used too often to change its coordinator with each transaction. */
+public record BusyKey(ObjectName name, Affinity affinity) {}

@@ -1,0 +1,96 @@
+package lockstep.shard.transaction;
+
+import java.util.ArrayList;
+import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.link.Effects;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.object.ObjectTable;
+import lockstep.shard.channel.Reservation;
+
+/** Installs the effects of committed transactions on this shard. */
+public final class EffectApplier {
+  private final ObjectTable objects;
+  private final ChannelTable channels;
+  private final HeldPuts heldPuts;
+
+  public EffectApplier(ObjectTable objects, ChannelTable channels, HeldPuts heldPuts) {
+    this.objects = objects;
+    this.channels = channels;
+    this.heldPuts = heldPuts;
+  }
+
+  /** Installs {@code effects} of the attempt of {@code claim}, and holds its puts. */
+  void applyClaimed(Effects effects, Claim claim) {
+    if (AttemptIds.isLegacy(claim.getId())) {
+      applyUnordered(effects, claim);
+      return;
+    }
+    applyWrites(effects);
+    if (!effects.puts().isEmpty()) {
+      List<Reservation> unused = new ArrayList<>(claim.reservations);
+      groupPuts(effects)
+          .forEach(
+              (channel, values) -> {
+                Reservation reservation = claim.findOpenReservation(channel);
+                // Only a forced recovery can lose the reservation.
+                if (reservation != null) {
+                  unused.remove(reservation);
+                  heldPuts.addPuts(
+                      new HeldPuts.Puts(
+                          claim.getCoordinator(),
+                          claim.getId(),
+                          claim.getPosition(),
+                          reservation,
+                          values));
+                }
+              });
+      claim.reservations = List.copyOf(unused);
+    }
+  }
+
+  /** Installs {@code effects} of an attempt that {@code shard}, this one, has executed. */
+  void applyExecuted(Effects effects, int shard, long attemptId, long position) {
+    if (!effects.puts().isEmpty()) {
+      groupPuts(effects)
+          .forEach(
+              (channel, values) ->
+                  heldPuts.addPuts(
+                      new HeldPuts.Puts(
+                          shard, attemptId, position, channels.forceReservation(channel), values)));
+    }
+    applyWrites(effects);
+  }
+
+  /** Installs {@code effects} that have no position. Only format 1 logs puts among them. */
+  void applyUnordered(Effects effects, @Nullable Claim claim) {
+    applyWrites(effects);
+    for (int index = 0; index < effects.puts().size(); index++) {
+      Effects.Put put = effects.puts().get(index);
+      channels.putValue(
+          put.channel(),
+          put.value(),
+          claim == null ? null : claim.findOpenReservation(put.channel()));
+    }
+  }
+
+  private void applyWrites(Effects effects) {
+    for (int index = 0; index < effects.writes().size(); index++) {
+      objects.applyWrite(effects.writes().get(index));
+    }
+    for (int index = 0; index < effects.acknowledgements().size(); index++) {
+      channels.acknowledgeDelivery(effects.acknowledgements().get(index));
+    }
+  }
+
+  private static Map<ObjectName, List<byte[]>> groupPuts(Effects effects) {
+    Map<ObjectName, List<byte[]>> valuesByChannel = new LinkedHashMap<>();
+    for (Effects.Put put : effects.puts()) {
+      valuesByChannel.computeIfAbsent(put.channel(), unused -> new ArrayList<>(1)).add(put.value());
+    }
+    return valuesByChannel;
+  }
+}
