@@ -77,7 +77,8 @@ final class ChannelChecker {
     return value.acks.stream().filter(ack -> ack.attempt() == value.getLastAttempt()).toList();
   }
 
-  void checkChannels() {
+  /** Returns the values of each channel. */
+  Collection<List<ValueHistory>> checkChannels() {
     Map<Integer, List<ValueHistory>> valuesByChannel = new TreeMap<>();
     for (ValueHistory value : values) {
       checkDeliveries(value);
@@ -99,6 +100,7 @@ final class ChannelChecker {
         throw new ViolationException("redelivery", "the client had no fault before " + revoked);
       }
     }
+    return valuesByChannel.values();
   }
 
   private void checkDeliveries(ValueHistory value) {

@@ -16,11 +16,17 @@ final class ChannelOrderChecker {
 
   private ChannelOrderChecker() {}
 
-  /** Checks the delivered ones among {@code values}, which all belong to one channel. */
-  static void checkChannel(List<ValueHistory> values) {
+  /** Returns the delivered ones among {@code values} of one channel, in the channel's order. */
+  static List<ValueHistory> sortDelivered(List<ValueHistory> values) {
     List<ValueHistory> delivered = new ArrayList<>(values);
     delivered.removeIf(value -> value.deliveries.isEmpty());
     delivered.sort(Comparator.comparingLong(value -> value.deliveries.get(0).position()));
+    return delivered;
+  }
+
+  /** Checks the delivered ones among {@code values}, which all belong to one channel. */
+  static void checkChannel(List<ValueHistory> values) {
+    List<ValueHistory> delivered = sortDelivered(values);
 
     RealTimeOrder putOrder = new RealTimeOrder();
     RealTimeOrder takeOrder = new RealTimeOrder();

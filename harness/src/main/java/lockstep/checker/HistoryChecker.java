@@ -22,6 +22,6 @@ public final class HistoryChecker {
     keys.forEach(LinearizabilityChecker::checkKey);
     StrictSerializabilityChecker.checkHistory(history, keys);
     WatchChecker.checkHistory(history, keys, watchSkipRule);
-    channelChecker.checkChannels();
+    StrictSerializabilityChecker.checkPutOrder(history, keys, channelChecker.checkChannels());
   }
 }

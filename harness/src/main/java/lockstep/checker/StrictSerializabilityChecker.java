@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import lockstep.checker.RecordedOperation.Outcome;
 
@@ -21,11 +22,36 @@ final class StrictSerializabilityChecker {
     List<RecordedOperation> operations = history.operations;
     DirectedGraph graph = new DirectedGraph(2 * operations.size());
     addRealTimeEdges(graph, operations);
-    keys.forEach(key -> addDataEdges(graph, key));
+    keys.forEach(key -> addDataEdges(graph, key, unused -> true));
+    checkAcyclic(graph, operations, "strict serializability");
+  }
+
+  /**
+   * Checks that the order of the values in {@code channels} agrees with the order of the writes.
+   */
+  static void checkPutOrder(
+      History history, Collection<KeyHistory> keys, Collection<List<ValueHistory>> channels) {
+    DirectedGraph graph = new DirectedGraph(history.operations.size());
+    // A backup reads many keys at an instant, which gives it no position among the puts.
+    keys.forEach(key -> addDataEdges(graph, key, reader -> !reader.invocation.effects().isEmpty()));
+    for (List<ValueHistory> values : channels) {
+      List<RecordedOperation> putters =
+          ChannelOrderChecker.sortDelivered(values).stream().map(value -> value.putter).toList();
+      for (int index = 1; index < putters.size(); index++) {
+        if (putters.get(index - 1).index != putters.get(index).index) {
+          graph.addEdge(putters.get(index - 1).index, putters.get(index).index);
+        }
+      }
+    }
+    checkAcyclic(graph, history.operations, "put order");
+  }
+
+  private static void checkAcyclic(
+      DirectedGraph graph, List<RecordedOperation> operations, String guarantee) {
     List<Integer> cycle = graph.findCycle();
     if (!cycle.isEmpty()) {
       throw new ViolationException(
-          "strict serializability",
+          guarantee,
           cycle.stream()
               .filter(node -> node < operations.size())
               .limit(MAX_REPORTED_OPERATIONS)
@@ -65,7 +91,8 @@ final class StrictSerializabilityChecker {
   }
 
   /** A version with no known writer is bypassed: its edges go to the next known writer. */
-  private static void addDataEdges(DirectedGraph graph, KeyHistory key) {
+  private static void addDataEdges(
+      DirectedGraph graph, KeyHistory key, Predicate<RecordedOperation> readerFilter) {
     RecordedOperation previousWriter = null;
     for (RecordedOperation writer : key.writers.values()) {
       if (previousWriter != null) {
@@ -74,6 +101,9 @@ final class StrictSerializabilityChecker {
       previousWriter = writer;
     }
     for (KeyHistory.Read read : key.reads) {
+      if (!readerFilter.test(read.operation())) {
+        continue;
+      }
       RecordedOperation writer = key.writers.get(read.number());
       if (writer != null) {
         graph.addEdge(writer.index, read.operation().index);

@@ -220,6 +220,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsPutsOfConcurrentTransactionsAgainstTheOrderOfTheirWrites() {
+    for (long id = 1; id <= 2; id++) {
+      addUnknown(id, 0, put(id));
+      events.add(new Committed(id, 30, List.of(overwrite(X, id - 1, id - 1)), List.of()));
+    }
+    addDelivery(1, 40, 2, 1, 1);
+    addDelivery(1, 50, 1, 2, 1);
+    assertViolates("put order");
+  }
+
+  @Test
   void detectsPipelinedPutsOutOfOrder() {
     addCommitted(1, 0, 30, new Put(CHANNEL, 1, true));
     addCommitted(2, 1, 30, new Put(CHANNEL, 2, true));

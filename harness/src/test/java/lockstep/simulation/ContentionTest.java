@@ -12,13 +12,14 @@ import picocli.CommandLine;
 /** Latencies here are in virtual time, so they do not depend on the machine. */
 class ContentionTest {
   @ParameterizedTest
-  @ValueSource(strings = {"HUB", "PAIR"})
+  @ValueSource(strings = {"HUB", "PAIR", "ZIPF"})
   void hotKeyTakesManyTransactionsPerRoundTrip(String pattern) {
     StringWriter output = new StringWriter();
     int exitCode =
         new CommandLine(new ContentionCommand())
             .setOut(new PrintWriter(output, true))
             .execute(
+                "--check-logs",
                 "--pattern",
                 pattern,
                 "--rates",

@@ -18,8 +18,18 @@ import javax.tools.ToolProvider;
  *
  * @param className the class to change, without the leading {@code lockstep.}
  * @param original source text that occurs once in the file; white space does not matter
+ * @param needsContention whether only a run of {@code simulate contention} without faults shows it
  */
-record PlantedBug(String description, String className, String original, String replacement) {
+record PlantedBug(
+    String description,
+    String className,
+    String original,
+    String replacement,
+    boolean needsContention) {
+  PlantedBug(String description, String className, String original, String replacement) {
+    this(description, className, original, replacement, false);
+  }
+
   private static final List<String> MODULES = List.of("common", "client", "server");
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 

@@ -64,8 +64,9 @@ class PlantedBugsTest {
   private static String runSimulator(PlantedBug bug, Path classDirectory, int threadCount)
       throws IOException, InterruptedException {
     bug.compileInto(classDirectory);
-    Process simulator =
-        new ProcessBuilder(
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 JavaExecutable.PATH,
                 "-XX:+UseParallelGC",
                 "-XX:ActiveProcessorCount=" + threadCount,
@@ -75,11 +76,19 @@ class PlantedBugsTest {
                 "-cp",
                 classDirectory + File.pathSeparator + System.getProperty("java.class.path"),
                 HarnessMain.class.getName(),
-                "simulate",
-                "--max-failures=1",
-                "--seeds=" + MAX_SEED_COUNT)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+                "simulate"));
+    command.addAll(
+        bug.needsContention()
+            ? List.of(
+                "contention",
+                "--check-logs",
+                "--pattern=zipf",
+                "--rates=1000",
+                "--shards=8",
+                "--clients=8")
+            : List.of("--max-failures=1", "--seeds=" + MAX_SEED_COUNT));
+    Process simulator =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);
     simulator.waitFor();
     return output;

@@ -1,21 +1,21 @@
 package lockstep.shard;
 
-import lockstep.shard.ordering.Affinity;
+import java.util.List;
 import lockstep.protocol.BundleId;
-import lockstep.shard.ordering.BusyKey;
 import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.link.LinkCommand;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.link.Proposal;
-import lockstep.shard.link.RequestId;
-import lockstep.shard.channel.Reservation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.channel.Reservation;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.ordering.Affinity;
+import lockstep.shard.ordering.BusyKey;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message from the leader of one shard to the leader of another. Only {@link Deliver} is applied
@@ -43,7 +43,7 @@ public sealed interface LinkMessage {
    * Asks a participant to queue an attempt. It waits for no commit.
    *
    * @param epoch the epoch of the link
-   * @param clock see {@link lockstep.shard.ordering.PositionClock}
+   * @param clock see {@link lockstep.shard.ordering.RankClock}
    * @param affinity the strongest one among the attempt's keys, if several of them are busy
    */
   @Tag(30)
@@ -51,11 +51,11 @@ public sealed interface LinkMessage {
       implements LinkMessage {}
 
   /**
-   * The participant has the attempt at {@code position}. If that exceeds the proposed one, it needs
-   * a new proposal. It waits for no commit.
+   * The participant has the attempt at {@code rank}. If that exceeds the proposed one, it needs a
+   * new proposal. It waits for no commit.
    */
   @Tag(31)
-  record Vote(long attemptId, long position, long clock) implements LinkMessage {}
+  record Vote(long attemptId, long rank, long clock) implements LinkMessage {}
 
   /**
    * The participant has logged proposal {@code step}, and only the coordinator can end the claim.
@@ -98,9 +98,12 @@ public sealed interface LinkMessage {
   @Tag(37)
   record PutsAppended(long attemptId) implements LinkMessage {}
 
-  /** Announces busy keys of the sender's shard. It is a hint, and waits for no commit. */
+  /**
+   * Announces busy keys of the sender's shard, or all that it knows. It is a hint, and waits for no
+   * commit.
+   */
   @Tag(38)
-  record BusyKeys(List<BusyKey> keys) implements LinkMessage {}
+  record BusyKeys(List<BusyKey> keys, boolean isWholeTable) implements LinkMessage {}
 
   /**
    * Asks for a {@link ProbeReply} once no key of {@code footprint} is stuck and {@code fullChannel}
@@ -132,6 +135,7 @@ public sealed interface LinkMessage {
    * @param objects one per key of the proposal, in its order
    */
   record GrantedValues(
+      long lowestPosition,
       List<KeyState> objects,
       List<DeliveryId> revokedDeliveries,
       List<Reservation> reservations,
@@ -157,5 +161,8 @@ public sealed interface LinkMessage {
    * @param isRerouted whether a discovered key is busy, and has another coordinator
    */
   record AbortCause(
-      Result.@Nullable Failed failure, Footprint discovered, @Nullable ObjectName fullChannel, boolean isRerouted) {}
+      Result.@Nullable Failed failure,
+      Footprint discovered,
+      @Nullable ObjectName fullChannel,
+      boolean isRerouted) {}
 }

@@ -85,7 +85,7 @@ class BundleTest {
     assertThat(fixture.shards.get(1).getStatistics().bundleCount()).isEqualTo(1);
     fixture.evaluator.unloadBundles();
     fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.BundleContent);
-    fixture.connect(2).append("a", remoteKey);
+    fixture.connect(2).append("a", fixture.createName("own", 2), remoteKey);
     fixture.settle();
     assertThat(fixture.takeHeldMessages()).as("the lost reply").hasSize(1);
     fixture.advanceTime(Duration.ofSeconds(1));
@@ -117,6 +117,8 @@ class BundleTest {
         .isEqualTo(BundleManager.MAX_UNREFERENCED_BUNDLES);
     fixture.evaluator.unloadBundles();
     fixture.releaseMessages();
+    // The coordinator's fetches fail, and the origin then installs its own copy.
+    fixture.advanceTime(Duration.ofSeconds(2));
     assertThat(client.getReturned(sequence)).isEmpty();
     assertThat(fixture.shards.get(1).getStatistics().bundleCount()).isEqualTo(1);
   }

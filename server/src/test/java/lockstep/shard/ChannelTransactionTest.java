@@ -60,11 +60,14 @@ class ChannelTransactionTest {
 
   private long putInTransaction(String value) {
     return coordinator.transact(
-        List.of(), List.of(), List.of(channel), run -> Boolean.toString(run.put(channel, value)));
+        List.of(key),
+        List.of(),
+        List.of(channel),
+        run -> Boolean.toString(run.put(channel, value)));
   }
 
-  private void holdStatuses() {
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Status);
+  private void holdGrants() {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
   }
 
   @Test
@@ -90,7 +93,7 @@ class ChannelTransactionTest {
   @Test
   void releasedDeliveryIsNotRedeliveredWhenItsTakerExpires() {
     DeliveryId delivery = takeTask();
-    holdStatuses();
+    holdGrants();
     processTask(delivery);
     otherWorker.demand(channel, 1);
     worker.connection.close();
@@ -104,7 +107,7 @@ class ChannelTransactionTest {
   @Test
   void deliveryOfExpiredTakerReturnsWhenItsTransactionIsCancelled() {
     DeliveryId delivery = takeTask();
-    holdStatuses();
+    holdGrants();
     long sequence = processTask(delivery);
     otherWorker.demand(channel, 1);
     worker.sendMessage(new ClientMessage.CloseSession(1));
@@ -121,7 +124,7 @@ class ChannelTransactionTest {
   @Test
   void nackWaitsForTheTransactionThatHoldsItsDelivery() {
     DeliveryId delivery = takeTask();
-    holdStatuses();
+    holdGrants();
     processTask(delivery);
     fixture.settle();
     assertThat(worker.call(new Operation.Nack(delivery, true))).isNull();
@@ -131,7 +134,7 @@ class ChannelTransactionTest {
 
   @Test
   void closeWaitsForReservationAndCommittedPutArrives() {
-    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Apply.class));
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
     long sequence = putInTransaction("a");
     fixture.settle();
     assertThat(producer.call(new Operation.CloseChannel(channel))).isNull();
@@ -148,7 +151,7 @@ class ChannelTransactionTest {
 
   @Test
   void resultIsWithheldUntilThePutHasCommitted() {
-    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Apply.class));
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
     long sequence = putInTransaction("a");
     fixture.settle();
     fixture.checkReplicas();
@@ -199,8 +202,33 @@ class ChannelTransactionTest {
   }
 
   @Test
+  void putWaitsForEarlierTransactionOfAnotherCoordinator() {
+    ObjectName events = fixture.createName("events", 1);
+    ObjectName counter = fixture.createName("counter", 0);
+    producer.call(
+        new Operation.CreateChannel(events, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10)));
+    ScriptedEvaluator.Body body = run -> "" + run.put(events, run.append(counter, "x"));
+    fixture.holdMessages(
+        envelope -> envelope.source() == 0 && envelope.hasCommand(LinkCommand.Decision.class));
+    coordinator.transact(List.of(counter), List.of(), List.of(events), body);
+    fixture.settle();
+    long later =
+        producer.transact(
+            List.of(fixture.createName("account", 1), counter), List.of(), List.of(events), body);
+    worker.demand(events, 2);
+    fixture.checkReplicas();
+    fixture.failOver(1);
+    List.of(producer, worker).forEach(TestClient::reconnect);
+    fixture.settle();
+    assertThat(producer.results).doesNotContainKey(later);
+    fixture.releaseMessages();
+    assertThat(worker.getDeliveredValues()).containsExactly("x", "xx");
+    assertThat(producer.getReturned(later)).isEqualTo("true");
+  }
+
+  @Test
   void putIsNotAppendedToRecreatedChannel() {
-    holdStatuses();
+    holdGrants();
     putInTransaction("a");
     fixture.settle();
     producer.call(new Operation.DeleteChannel(channel));

@@ -15,7 +15,9 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
+import lockstep.shard.link.RequestId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +48,7 @@ class ForcedEpochTest {
       this.losesEntries = losesEntries;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       fixture = new ShardFixture(2 + random.nextInt(3));
+      fixture.reconnectsDetachedClients = true;
       channel = fixture.createName("tasks", 0);
       TestClient creator = fixture.connect(0);
       creator.call(
@@ -91,6 +94,9 @@ class ForcedEpochTest {
               .mapToObj(keys::get)
               .toList();
       int id = transactions.size();
+      if (!clients.get(shard).findMessages(ServerMessage.SessionExpired.class).isEmpty()) {
+        clients.set(shard, fixture.connect(shard));
+      }
       TestClient client = clients.get(shard);
       boolean isPutting = random.nextInt(4) == 0;
       long sequence =
@@ -126,10 +132,28 @@ class ForcedEpochTest {
       forcedShards.add(shard);
     }
 
+    Stream<Integer> findCoordinators(Transaction transaction) {
+      TestClient client = transaction.client();
+      RequestId request = new RequestId(client.shard, client.sessionId, transaction.sequence());
+      return Stream.concat(
+          Stream.of(client.shard),
+          fixture.sentMessages.stream()
+              .filter(
+                  envelope ->
+                      envelope.message() instanceof LinkMessage.Forward forward
+                          && forward.request().equals(request))
+              .map(ShardFixture.Envelope::target));
+    }
+
     /** Returns the number of transactions that were applied to only some of their keys. */
     int checkTransactions() {
       fixture.advanceTime(Duration.ofSeconds(3));
-      clients.forEach(client -> assertThat(client.unanswered).isEmpty());
+      for (TestClient client : clients) {
+        // A forced coordinator leaves the outcome of a forwarded request unknown.
+        if (client.findMessages(ServerMessage.SessionExpired.class).isEmpty()) {
+          assertThat(client.unanswered).isEmpty();
+        }
+      }
       fixture.checkQuiescence();
       Map<ObjectName, List<Integer>> idsByKey = new HashMap<>();
       keys.forEach(key -> idsByKey.put(key, History.parseIds(fixture.readValue(key))));
@@ -152,7 +176,7 @@ class ForcedEpochTest {
               .as("%s may lack %s", transaction, missingKeys)
               .isTrue();
           assertThat(
-                  forcedShards.contains(transaction.client().shard)
+                  findCoordinators(transaction).anyMatch(forcedShards::contains)
                       || missingKeys.stream()
                           .allMatch(key -> forcedShards.contains(key.getShard(fixture.shardCount))))
               .as("%s lacks %s only because of a forced shard", transaction, missingKeys)

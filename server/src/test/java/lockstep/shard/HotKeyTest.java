@@ -5,132 +5,187 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
-import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
+/** The choice of the coordinator, and transactions that are forwarded to it. */
 class HotKeyTest {
-  private final ShardFixture fixture = new ShardFixture(4);
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  private final ShardFixture fixture = new ShardFixture(5);
   private final List<TestClient> clients =
-      IntStream.range(0, 4).mapToObj(fixture::connect).toList();
+      IntStream.range(0, 5).mapToObj(fixture::connect).toList();
   private final ObjectName hot = fixture.createName("hot", 3);
+  private final ObjectName partner = fixture.createName("partner", 2);
+  private final ObjectName cold = fixture.createName("cold", 1);
+  private final TestClient client = clients.get(1);
 
   @AfterEach
   void checkQuiescence() {
     fixture.checkQuiescence();
   }
 
-  /** Leaves {@code hot} locked for shard 1, after {@code count} transactions that write nothing. */
-  private void lockHotKey(int count) {
-    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Apply.class));
-    for (int index = 0; index < count; index++) {
-      clients.get(1).transact(List.of(fixture.createName("cold", 1), hot), run -> run.read(hot));
+  /**
+   * Runs {@code perTick} transactions on {@code keys} that write nothing, for each of ten ticks.
+   */
+  private void heatKeys(int perTick, ObjectName... keys) {
+    for (int tick = 0; tick < 10; tick++) {
+      for (int count = 0; count < perTick; count++) {
+        ObjectName fresh = fixture.createName("fresh" + fixture.nowNanos + "-" + count, 4);
+        List<ObjectName> used = keys.length > 1 ? List.of(keys) : List.of(fresh, keys[0]);
+        clients.get(used.get(0).getShard(5)).transact(used, run -> "");
+      }
+      fixture.advanceTime(TICK);
     }
-    fixture.settle();
   }
 
-  private long appendWithRedirect(int shard) {
-    return clients
-        .get(shard)
-        .send(
-            new Operation.Transact(
-                fixture.evaluator.createCall(null, run -> run.append(hot, "a")),
-                List.of(fixture.createName("cold", shard), hot),
-                List.of(),
-                List.of(),
-                true));
+  private List<Integer> findForwardTargets(Runnable action) {
+    fixture.sentMessages.clear();
+    action.run();
+    fixture.settle();
+    return fixture.sentMessages.stream()
+        .filter(envelope -> envelope.message() instanceof LinkMessage.Forward)
+        .map(ShardFixture.Envelope::target)
+        .toList();
   }
 
   @Test
-  void blockedTransactionOnContendedKeyIsRedirectedWithoutEffect() {
-    lockHotKey(100);
+  void transactionRunsOnTheShardOfItsBusyKeyUntilThatCools() {
+    heatKeys(10, hot);
+    assertThat(findForwardTargets(() -> client.append("a", cold, hot))).containsExactly(3);
+    assertThat(client.getReturned(client.lastSequence)).isEqualTo("a");
+    fixture.advanceTime(Duration.ofSeconds(10));
+    assertThat(findForwardTargets(() -> client.append("b", cold, hot))).isEmpty();
+  }
 
-    long sequence = appendWithRedirect(2);
+  @Test
+  void keyFollowsHeavierKeyWithWhichItIsUsed() {
+    heatKeys(20, hot);
+    heatKeys(5, partner, hot);
+    heatKeys(5, partner, hot);
+    assertThat(findForwardTargets(() -> client.append("a", cold, partner))).containsExactly(3);
+    assertThat(findForwardTargets(() -> clients.get(2).append("b", partner))).isEmpty();
+
+    fixture.shards.get(3).isDown = true;
+    long sequence = client.append("c", cold, partner);
     fixture.settle();
-    fixture.releaseMessages();
+    assertThat(client.getReturned(sequence)).isEqualTo("abc");
+    fixture.failOver(3);
+  }
 
-    assertThat(clients.get(2).results.get(sequence)).isEqualTo(new Result.Redirected());
-    assertThat(clients.get(2).findMessages(ServerMessage.Reply.class).get(0).busyKeys())
-        .anyMatch(load -> load.name().equals(hot) && load.isContended());
+  @Test
+  void newLeaderRoutesItsBacklogByTheBusyKeysOfTheOthers() {
+    client.append("a", cold, partner);
+    heatKeys(10, hot);
+    fixture.failOver(1);
+    client.reconnect();
+    assertThat(findForwardTargets(() -> client.append("a", cold, hot))).containsExactly(3);
+  }
+
+  @Test
+  void busyPairOutlivesEveryOtherShard() {
+    heatKeys(5, partner, hot);
+    heatKeys(5, hot, partner);
+    clients.get(2).append("a", partner, hot);
+    List.of(0, 1, 4).forEach(shard -> fixture.shards.get(shard).isDown = true);
+    heatKeys(5, partner, hot);
+    heatKeys(5, hot, partner);
+    assertThat(clients.get(2).unanswered).isEmpty();
+    assertThat(clients.get(3).unanswered).isEmpty();
+    assertThat(List.of(fixture.readValue(hot), fixture.readValue(partner))).containsOnly("a");
+    List.of(0, 1, 4).forEach(fixture::failOver);
+  }
+
+  @Test
+  void pairThatBecomesBusyAfterCutNeedsNoOtherShard() {
+    List.of(0, 1).forEach(shard -> fixture.shards.get(shard).isDown = true);
+    fixture.sentMessages.clear();
+    heatKeys(20, partner, hot);
+    heatKeys(20, hot, partner);
+    assertThat(clients.get(2).unanswered).isEmpty();
+    assertThat(clients.get(3).unanswered).isEmpty();
+    assertThat(fixture.sentMessages).allMatch(envelope -> envelope.target() > 1);
+    List.of(0, 1).forEach(fixture::failOver);
+  }
+
+  @Test
+  void forwardedTransactionTakesEffectOnceWhenEverythingIsRepeated() {
+    heatKeys(10, hot);
+    fixture.sentMessages.clear();
+    client.append("a", cold, hot);
+    fixture.deliverMessage(fixture.sentMessages.get(0));
+    fixture.settle();
+    List.copyOf(fixture.sentMessages).forEach(fixture::deliverMessage);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(fixture.readValue(hot)).isEqualTo("a");
+  }
+
+  @Test
+  void forwardedTransactionSurvivesFailoverOfItsOrigin() {
+    heatKeys(10, hot);
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    long sequence = client.append("a", cold, hot);
+    fixture.settle();
+    fixture.checkReplicas();
+    fixture.failOver(1);
+    client.reconnect();
+    client.abandon(sequence);
+    fixture.releaseMessages();
+    assertThat(client.getReturned(sequence)).isEqualTo("a");
+    assertThat(fixture.readValue(hot)).isEqualTo("a");
+  }
+
+  @Test
+  void abandonedTransactionDoesNotStartAgainAfterFailoverOfItsCoordinator() {
+    heatKeys(10, hot);
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    long sequence = client.append("a", cold, hot);
+    fixture.settle();
+    client.abandon(sequence);
+    fixture.failOver(3);
+    fixture.releaseMessages();
+    assertThat(client.results.get(sequence)).isEqualTo(new Result.NotApplied());
     assertThat(fixture.readValue(hot)).isEmpty();
   }
 
   @Test
-  void blockedTransactionWaitsIfTheKeyIsNotContended() {
-    lockHotKey(1);
-
-    long sequence = appendWithRedirect(2);
+  void discoveredBusyKeyIsNeverGrantedToAnotherShard() {
+    heatKeys(10, hot);
+    fixture.sentMessages.clear();
+    long sequence = client.transact(List.of(cold, partner), run -> run.append(hot, "a"));
     fixture.settle();
-    fixture.releaseMessages();
-
-    assertThat(clients.get(2).getReturned(sequence)).isEqualTo("a");
+    assertThat(client.getReturned(sequence)).isEqualTo("a");
+    assertThat(fixture.findMessages(LinkMessage.Propose.class))
+        .noneMatch(propose -> propose.proposal().footprint().keys().contains(hot));
   }
 
   @Test
-  void waitingTransactionIsRedirectedOnceTheKeyBecomesContended() {
-    lockHotKey(1);
-    long sequence = appendWithRedirect(2);
-    fixture.settle();
-    assertThat(clients.get(2).results).isEmpty();
-
-    for (int count = 0; count < 100; count++) {
-      clients.get(3).transact(List.of(hot), run -> run.read(hot));
+  void unpredictedPutDelaysNoOtherTransactionAndIsThenPredicted() {
+    ObjectName channel = fixture.createName("events", 1);
+    client.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.SLIDING, 10)));
+    TestClient sender = clients.get(3);
+    byte[] code = {1};
+    sender.sendMessage(new ClientMessage.InstallBundle(3, code));
+    Operation putInBranch =
+        new Operation.Transact(
+            fixture.evaluator.createCall(
+                BundleId.compute(code), run -> "" + run.put(channel, run.append(hot, "a"))),
+            List.of(hot),
+            List.of(),
+            List.of());
+    sender.call(putInBranch);
+    for (int count = 0; count < 50; count++) {
+      sender.send(putInBranch);
     }
-    fixture.advanceTime(Duration.ofMillis(300));
-    fixture.releaseMessages();
-
-    assertThat(clients.get(2).results.get(sequence)).isEqualTo(new Result.Redirected());
-  }
-
-  @Test
-  void keysOfUniformLoadAreNotContended() {
-    List<ObjectName> keys =
-        IntStream.range(0, 600).mapToObj(index -> fixture.createName("key" + index, 3)).toList();
-    for (int round = 0; round < 60; round++) {
-      clients.get(3).transact(List.of(hot, fixture.createName("cold", 1)), run -> run.read(hot));
-      clients.get(1).transact(keys, run -> "");
-    }
-    fixture.advanceTime(Duration.ofMillis(250));
-
-    assertThat(fixture.broadcasts)
-        .flatExtracting(ServerMessage.BusyKeys::loads)
-        .filteredOn(ServerMessage.KeyLoad::isContended)
-        .extracting(ServerMessage.KeyLoad::name)
-        .doesNotContainAnyElementsOf(keys)
-        .contains(hot);
-  }
-
-  @Test
-  void commonCoordinatorNeverRedirects() {
-    lockHotKey(100);
-
-    long sequence = appendWithRedirect(0);
-    fixture.settle();
-    fixture.releaseMessages();
-
-    assertThat(clients.get(0).getReturned(sequence)).isEqualTo("a");
-  }
-
-  @Test
-  void attemptJoinsHoldersOfItsTimestampForLimitedTime() {
-    ObjectName cold = fixture.createName("cold", 2);
-    fixture.holdMessages(envelope -> envelope.target() == 2);
-    clients.get(2).append("a", cold, hot);
-    fixture.settle();
-    // Shard 1 has a lower index, so its attempt of the same timestamp is older.
-    clients.get(1).append("x", fixture.createName("cold", 1), hot);
-    fixture.settle();
-    clients.get(2).append("b", cold, hot);
-    fixture.advanceTime(Duration.ofMillis(300));
-    clients.get(2).append("c", cold, hot);
-    fixture.settle();
-
-    fixture.releaseMessages();
-
-    assertThat(fixture.readValue(hot)).isEqualTo("abxc");
+    assertThat(fixture.countCommitsUntil(sender.unanswered::isEmpty)).isEqualTo(3);
+    assertThat(fixture.evaluator.runCount).as("two runs only discover the channel").isEqualTo(53);
   }
 }

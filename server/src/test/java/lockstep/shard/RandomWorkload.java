@@ -50,6 +50,7 @@ final class RandomWorkload {
   RandomWorkload(int seed) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     fixture = new ShardFixture(2 + random.nextInt(3));
+    fixture.reconnectsDetachedClients = true;
     for (int shard = 0; shard < fixture.shardCount; shard++) {
       clients.add(fixture.connect(shard));
       for (int count = 1 + random.nextInt(4); count > 0; count--) {

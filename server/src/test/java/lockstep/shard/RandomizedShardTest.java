@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,8 +19,8 @@ class RandomizedShardTest {
 
   @Test
   void historiesAreStrictlySerializableAndReplicasAgree() {
-    long yieldCount = 0;
-    long extendCount = 0;
+    long laterStepCount = 0;
+    long forwardCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       RandomWorkload workload = new RandomWorkload(seed);
       try {
@@ -31,11 +30,14 @@ class RandomizedShardTest {
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed + " failed", e);
       }
-      yieldCount += workload.fixture.countCommands(LinkCommand.Yield.class);
-      extendCount += workload.fixture.countCommands(LinkCommand.Extend.class);
+      laterStepCount +=
+          workload.fixture.findMessages(LinkMessage.Propose.class).stream()
+              .filter(propose -> propose.proposal().step() > 1)
+              .count();
+      forwardCount += workload.fixture.findMessages(LinkMessage.Forward.class).size();
     }
-    assertThat(yieldCount).isGreaterThan(SEED_COUNT);
-    assertThat(extendCount).isGreaterThan(SEED_COUNT);
+    assertThat(laterStepCount).isGreaterThan(SEED_COUNT);
+    assertThat(forwardCount).isGreaterThan(SEED_COUNT);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import lockstep.cluster.Shortage;
@@ -41,6 +42,7 @@ final class ShardFixture {
   private final List<TestClient> clients = new ArrayList<>();
   private Predicate<Envelope> holdCondition = envelope -> false;
   private final Duration tickInterval;
+  boolean reconnectsDetachedClients;
   long nowNanos;
 
   ShardFixture(int shardCount) {
@@ -120,7 +122,24 @@ final class ShardFixture {
     }
   }
 
+  /** Lets all shards commit in parallel, and returns the rounds until {@code condition} holds. */
+  int countCommitsUntil(BooleanSupplier condition) {
+    for (int count = 0; count < 100; count++) {
+      while (!messagesInFlight.isEmpty()) {
+        deliverMessage(messagesInFlight.removeFirst());
+      }
+      if (condition.getAsBoolean()) {
+        return count;
+      }
+      shards.forEach(TestShard::commit);
+    }
+    throw new AssertionError("the condition is false after 100 commits");
+  }
+
   void runTick() {
+    if (reconnectsDetachedClients) {
+      clients.stream().filter(client -> client.isDetached).forEach(TestClient::reconnect);
+    }
     nowNanos += tickInterval.toNanos();
     shards.stream().filter(shard -> !shard.isDown).forEach(shard -> shard.leader.handleTick());
   }
@@ -155,6 +174,14 @@ final class ShardFixture {
     return sentMessages.stream().filter(envelope -> envelope.hasCommand(type)).count();
   }
 
+  <T extends LinkMessage> List<T> findMessages(Class<T> type) {
+    return sentMessages.stream()
+        .map(Envelope::message)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
   void checkReplicas() {
     shards.forEach(TestShard::checkReplicas);
   }
@@ -165,6 +192,9 @@ final class ShardFixture {
     for (TestShard shard : shards) {
       assertThat(shard.getStatistics().pendingTransactionCount()).isZero();
       assertThat(shard.getStatistics().outboxMessageCount()).isZero();
+    }
+    if (!findMessages(LinkMessage.BusyKeys.class).isEmpty()) {
+      advanceTime(Duration.ofSeconds(6));
     }
     List<Long> lastIndexes = shards.stream().map(shard -> shard.lastIndex).toList();
     int messageCount = sentMessages.size();

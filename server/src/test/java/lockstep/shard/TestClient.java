@@ -74,6 +74,7 @@ final class TestClient {
   final Map<ObjectName, Long> watchVersions = new LinkedHashMap<>();
   final TreeMap<Long, ClientMessage.ShardMessage> unanswered = new TreeMap<>();
   Connection connection = new Connection();
+  boolean isDetached;
   long sessionId;
   long takerEpoch;
   long lastSequence;
@@ -98,6 +99,7 @@ final class TestClient {
   void attach() {
     connection.close();
     connection = new Connection();
+    isDetached = false;
     List<WatchPosition> positions = new ArrayList<>();
     watchVersions.forEach((name, version) -> positions.add(new WatchPosition(name, version)));
     sendMessage(
@@ -197,6 +199,8 @@ final class TestClient {
 
   private void handleMessage(ServerMessage message) {
     messages.add(message);
+    isDetached |=
+        message instanceof ServerMessage.Detached detached && detached.attachId() == attachId;
     if (message instanceof ServerMessage.Attached attached) {
       sessionId = attached.sessionId();
       takerEpoch = attached.takerEpoch();

@@ -62,7 +62,12 @@ final class TestShard implements LeaderContext {
   /** Makes {@code survivor}, in {@code epoch}, the state that the next leader starts from. */
   void forceState(StateMachine survivor, int epoch) {
     survivor.startEpoch(epoch);
-    follower = restoreCopy(survivor);
+    replaceState(survivor);
+  }
+
+  /** Makes {@code state} the one that the next leader starts from. */
+  void replaceState(StateMachine state) {
+    follower = restoreCopy(state);
   }
 
   /** Commits the open entry without releasing the outputs. */

@@ -11,8 +11,6 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
-import lockstep.protocol.ServerMessage;
-import lockstep.protocol.ServerMessage.KeyLoad;
 import lockstep.shard.leader.ReadResponder;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.LinkCommand;
@@ -38,9 +36,9 @@ class TransactionTest {
     fixture.holdMessages(envelope -> envelope.hasCommand(type));
   }
 
-  /** Leaves {@code second} released to shard 0, which has committed "t" to it and is down. */
+  /** Leaves {@code second} granted to shard 0, which has committed "t" to it and is down. */
   private void makeSecondKeyStuck() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     client.append("t", first, second);
     fixture.settle();
     fixture.takeHeldMessages();
@@ -48,16 +46,20 @@ class TransactionTest {
   }
 
   @Test
-  void uncontendedTransactionTakesThreeCommits() {
-    long startIndex = fixture.shards.get(0).lastIndex;
+  void uncontendedTransactionTakesTwoCommitsInSequence() {
     long sequence = client.append("a", first, second, third);
-    fixture.settle();
-    assertThat(client.getReturned(sequence)).isEqualTo("a");
-    assertThat(fixture.shards.get(0).lastIndex - startIndex).isEqualTo(2);
+    assertThat(fixture.countCommitsUntil(() -> client.results.containsKey(sequence))).isEqualTo(2);
     assertThat(fixture.sentMessages)
-        .as("a proposal, a status and an apply per participant")
+        .as("a proposal, a grant and a decision per participant")
         .hasSize(6);
     assertThat(Stream.of(first, second, third).map(fixture::readValue)).containsOnly("a");
+  }
+
+  @Test
+  void forwardedTransactionTakesTwoCommitsInSequence() {
+    long sequence = client.append("a", second, third);
+    assertThat(fixture.countCommitsUntil(() -> client.results.containsKey(sequence))).isEqualTo(2);
+    assertThat(fixture.findMessages(LinkMessage.Forward.class)).hasSize(1);
   }
 
   @Test
@@ -71,51 +73,12 @@ class TransactionTest {
         .isEqualTo(fixture.readValue(second))
         .isEqualTo(fixture.readValue(third));
     assertThat(fixture.evaluator.runCount).isEqualTo(3);
-    assertThat(fixture.countCommands(LinkCommand.Yield.class)).isPositive();
-  }
-
-  @Test
-  void replyNamesBusyKeyOfParticipant() {
-    for (int index = 0; index < 6; index++) {
-      client.append("a", fixture.createName("cold" + index, 0), second);
-      fixture.settle();
-    }
-    assertThat(client.findMessages(ServerMessage.Reply.class).get(5).busyKeys())
-        .containsExactly(new KeyLoad(second, 16, false));
-  }
-
-  @Test
-  void sessionIsToldOnceOfBusyKeysThatItNeverUsed() {
-    for (int index = 0; index < 40; index++) {
-      clients.get(1).append("a", fixture.createName("cold" + index, 1), first);
-    }
-    fixture.advanceTime(Duration.ofMillis(300));
-    client.append("b", fixture.createName("cold", 0), third);
-    client.append("c", fixture.createName("cold", 0), third);
-    fixture.settle();
-    assertThat(client.findMessages(ServerMessage.Reply.class))
-        .extracting(ServerMessage.Reply::busyKeys)
-        .containsExactly(List.of(new KeyLoad(first, 80, false)), List.of());
-  }
-
-  @Test
-  void busyKeyIsBroadcastOnlyWhileItsLoadRises() {
-    for (int tick = 0; tick < 200; tick++) {
-      for (int index = 0; index < 5; index++) {
-        clients.get(1).append("a", fixture.createName("cold" + tick + "-" + index, 1), first);
-      }
-      fixture.advanceTime(Duration.ofMillis(50));
-    }
-    assertThat(fixture.broadcasts)
-        .hasSizeBetween(1, 3)
-        .flatExtracting(ServerMessage.BusyKeys::loads)
-        .extracting(KeyLoad::name)
-        .containsOnly(first);
+    assertThat(fixture.countCommands(LinkCommand.Apply.class)).as("aborts").isZero();
   }
 
   @Test
   void transactionsOfOneCoordinatorShareOneRoundTrip() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     List.of("a", "b", "c").forEach(suffix -> client.append(suffix, first, second));
     fixture.settle();
     assertThat(client.unanswered).isEmpty();
@@ -124,24 +87,25 @@ class TransactionTest {
   }
 
   @Test
-  void waitingTransactionsAreReleasedInBatchesByCoordinator() {
-    fixture.holdMessages(envelope -> envelope.target() == 0);
-    client.append("t", first, second);
-    // Later attempts get another timestamp, so they do not join the lock.
-    fixture.advanceTime(Duration.ofMillis(300));
+  void waitingTransactionsAreGrantedInBatchesByCoordinator() {
+    holdCommands(LinkCommand.Decision.class);
+    clients.get(1).append("t", second, first);
+    fixture.settle();
     for (int count = 0; count < 3; count++) {
-      clients.get(2).append("x", third, second);
+      fixture.nowNanos += 1_000_000;
+      clients.get(2).append("x", third, first);
       fixture.settle();
-      client.append("a", first, second);
+      fixture.nowNanos += 1_000_000;
+      clients.get(1).append("a", second, first);
       fixture.settle();
     }
     fixture.releaseMessages();
-    assertThat(fixture.readValue(second)).isEqualTo("txxxaaa");
+    assertThat(fixture.readValue(first)).isEqualTo("txxxaaa");
   }
 
   @Test
   void transactionThatWaitsForRemoteKeyDoesNotBlockItsLocalKey() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     clients.get(2).append("t", third, second);
     fixture.settle();
     client.append("a", first, second);
@@ -153,20 +117,28 @@ class TransactionTest {
   }
 
   @Test
-  void deadlockEndsAfterLostRecall() {
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Recall);
-    client.append("a", first, second);
-    clients.get(1).append("b", second, first);
+  void lateProposalFollowsTheHolderEvenIfTheVoteIsLost() {
+    fixture.holdMessages(envelope -> true);
+    long late = client.append("a", first, second, third);
+    List<ShardFixture.Envelope> proposals = fixture.takeHeldMessages();
+    fixture.nowNanos += 1_000_000;
+    fixture.holdMessages(
+        envelope ->
+            envelope.message() instanceof LinkMessage.Vote
+                || (envelope.source() == 2 && envelope.target() == 0));
+    clients.get(2).append("b", third, second, first);
     fixture.settle();
-    assertThat(client.unanswered).hasSize(1);
-    assertThat(fixture.takeHeldMessages()).hasSize(1);
-    fixture.advanceTime(Duration.ofMillis(300));
-    assertThat(fixture.readValue(first)).isEqualTo("ab");
+    proposals.forEach(fixture::deliverMessage);
+    fixture.settle();
+    fixture.takeHeldMessages();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(client.getReturned(late)).isEqualTo("ba");
+    assertThat(fixture.evaluator.runCount).isEqualTo(2);
   }
 
   @Test
   void readWaitsForEveryHolderOfSharedKey() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     client.append("a", first, second);
     client.append("b", first, second);
     fixture.settle();
@@ -181,19 +153,30 @@ class TransactionTest {
   }
 
   @Test
-  void sharingOfLargeValueIsBounded() {
+  void attemptsThatShareLargeValueReceiveOneCopy() {
     clients
         .get(1)
         .transact(List.of(second), run -> run.write(second, "x".repeat(1 << 20)).substring(0, 1));
-    fixture.settle();
-    holdCommands(LinkCommand.Apply.class);
     for (int count = 0; count < 20; count++) {
-      client.transact(List.of(first, second), run -> run.append(first, "a"));
+      client.transact(
+          List.of(first, second), run -> run.append(first, run.read(second).substring(0, 1)));
     }
     fixture.settle();
-    assertThat(fixture.readValue(first)).hasSize(8);
+    assertThat(fixture.readValue(first)).isEqualTo("x".repeat(20));
+    assertThat(fixture.findMessages(LinkMessage.Granted.class))
+        .filteredOn(granted -> !granted.values().objects().get(0).isOmitted())
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void proposalThatOvertakesDecisionSeesItsWrite() {
+    holdCommands(LinkCommand.Decision.class);
+    client.append("a", first, second);
+    fixture.settle();
+    long sequence = client.append("b", first, second);
+    fixture.settle();
+    assertThat(client.getReturned(sequence)).isEqualTo("ab");
     fixture.releaseMessages();
-    assertThat(fixture.readValue(first)).hasSize(20);
   }
 
   @Test
@@ -217,7 +200,7 @@ class TransactionTest {
 
   @Test
   void closingSessionCancelsAttemptsButKeepsCommittedWrites() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     client.append("a", first, second);
     fixture.settle();
     client.append("b", first, second);
@@ -239,28 +222,32 @@ class TransactionTest {
   }
 
   @Test
-  void valuesFromBeforeYieldAreIgnored() {
-    holdCommands(LinkCommand.Yield.class);
-    long sequence = clients.get(1).append("b", second, first);
-    client.append("a", first, second);
-    fixture.settle();
-    List<ShardFixture.Envelope> yields = fixture.takeHeldMessages();
-    assertThat(yields).hasSize(1);
-    List.copyOf(fixture.sentMessages).stream()
-        .filter(envelope -> envelope.message() instanceof LinkMessage.Status)
-        .forEach(fixture::deliverMessage);
+  void grantOfEarlierStepIsIgnored() {
+    ObjectName discovered = fixture.createName("discovered", 2);
+    clients.get(1).append("a", second);
     fixture.holdMessages(
-        envelope -> envelope.target() == 1 && envelope.message() instanceof LinkMessage.Status);
-    yields.forEach(fixture::deliverMessage);
+        envelope ->
+            envelope.message() instanceof LinkMessage.Granted granted
+                && envelope.source() == 1
+                && granted.step() > 1);
+    long sequence =
+        client.transact(
+            List.of(first, second), run -> run.read(discovered) + run.append(second, "b"));
     fixture.settle();
-    assertThat(clients.get(1).results).doesNotContainKey(sequence);
+    List.copyOf(fixture.sentMessages).stream()
+        .filter(
+            envelope ->
+                envelope.message() instanceof LinkMessage.Granted granted && granted.step() == 1)
+        .forEach(fixture::deliverMessage);
+    fixture.settle();
+    assertThat(client.results).doesNotContainKey(sequence);
     fixture.releaseMessages();
-    assertThat(fixture.readValue(first)).isEqualTo("ab");
+    assertThat(client.getReturned(sequence)).isEqualTo("ab");
   }
 
   @Test
-  void statusOfCancelledAttemptIsIgnoredByTheNext() {
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Status);
+  void grantOfCancelledAttemptIsIgnoredByTheNext() {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
     long sequence = client.append("t", first, second);
     fixture.settle();
     fixture.failOver(0);
@@ -274,7 +261,7 @@ class TransactionTest {
 
   @Test
   void newLeaderResumesQueuedWritesInSessionOrder() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     clients.get(1).append("t", second, first);
     fixture.settle();
     List.of("a", "b", "c").forEach(suffix -> client.append(suffix, first));
@@ -292,7 +279,7 @@ class TransactionTest {
     client.append("b", first, second);
     fixture.settle();
     fixture.takeHeldMessages();
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Status);
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
     fixture.advanceTime(Duration.ofMillis(400));
     assertThat(fixture.takeHeldMessages()).isNotEmpty();
     fixture.advanceTime(Duration.ofMillis(400));
@@ -301,7 +288,7 @@ class TransactionTest {
 
   @Test
   void readWaitsForCommittedWriteOfAnotherShard() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     client.append("a", first, second);
     fixture.settle();
     long readId = clients.get(1).read(second);
@@ -313,7 +300,7 @@ class TransactionTest {
 
   @Test
   void readWaitsOnlyForTheAttemptThatHeldTheKey() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     client.append("a", first, second);
     fixture.settle();
     clients.get(2).append("b", third, second);
@@ -332,13 +319,13 @@ class TransactionTest {
     long local = clients.get(1).append("l", second);
     clients.get(1).append("m", second, fixture.createName("bystander", 1));
     fixture.advanceTime(Duration.ofSeconds(2));
-    long proposalCount = fixture.countCommands(LinkCommand.Propose.class);
+    long proposalCount = fixture.findMessages(LinkMessage.Propose.class).size();
     long swap = clients.get(2).append("c", third);
     long bystander = clients.get(1).append("d", fixture.createName("bystander", 1));
     fixture.advanceTime(Duration.ofSeconds(5));
     assertThat(clients.get(2).getReturned(swap)).isEqualTo("c");
     assertThat(clients.get(1).getReturned(bystander)).isEqualTo("d");
-    assertThat(fixture.countCommands(LinkCommand.Propose.class))
+    assertThat(fixture.findMessages(LinkMessage.Propose.class).size())
         .as("a parked request does not retry")
         .isEqualTo(proposalCount);
     fixture.failOver(0);
@@ -355,7 +342,7 @@ class TransactionTest {
       reader.read(second);
     }
     ObjectName bystander = fixture.createName("bystander", 1);
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     clients.get(2).append("b", third, bystander);
     fixture.settle();
     long readId = reader.read(bystander);
@@ -366,7 +353,7 @@ class TransactionTest {
 
   @Test
   void attemptQueuedBehindKeyThatBecomesStuckIsWithdrawn() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     client.append("t", first, second);
     fixture.settle();
     long blocked = clients.get(2).append("b", third, second);
@@ -382,8 +369,8 @@ class TransactionTest {
   }
 
   @Test
-  void unreleasedAttemptOfUnreachableCoordinatorIsWithdrawn() {
-    holdCommands(LinkCommand.Apply.class);
+  void ungrantedAttemptOfUnreachableCoordinatorIsWithdrawn() {
+    holdCommands(LinkCommand.Decision.class);
     clients.get(2).append("a", third, second);
     fixture.settle();
     client.append("b", first, second);
@@ -419,28 +406,30 @@ class TransactionTest {
   }
 
   @Test
-  void discoveredKeyIsAddedWhileThePointerIsHeld() {
+  void movingPointerDoesNotStarveTheTransactionThatFollowsIt() {
     client.transact(List.of(first), run -> run.write(first, second.toString()));
     long follower =
         client.transact(List.of(first), run -> run.append(ObjectName.of(run.read(first)), "a"));
-    for (int index = 0; index < 50; index++) {
-      String target = fixture.createName("fresh" + index, 2).toString();
-      client.transact(List.of(first), run -> run.write(first, target));
-    }
-    fixture.settle();
+    int commitCount =
+        fixture.countCommitsUntil(
+            () -> {
+              String target = fixture.createName("fresh" + client.lastSequence, 2).toString();
+              client.transact(List.of(first), run -> run.write(first, target));
+              return client.results.containsKey(follower);
+            });
     assertThat(client.getReturned(follower)).isEqualTo("a");
-    assertThat(fixture.readValue(second)).isEqualTo("a");
+    assertThat(commitCount).isLessThan(8);
   }
 
   @Test
   void discoveredBusyKeyIsAwaited() {
-    holdCommands(LinkCommand.Apply.class);
+    holdCommands(LinkCommand.Decision.class);
     clients.get(2).append("t", third, second);
     fixture.settle();
     List<ShardFixture.Envelope> applies = fixture.takeHeldMessages();
     long sequence = client.transact(List.of(first, third), run -> run.append(second, "a"));
     fixture.settle();
-    assertThat(fixture.countCommands(LinkCommand.Extend.class)).isEqualTo(1);
+    assertThat(client.results).isEmpty();
     applies.forEach(fixture::deliverMessage);
     fixture.settle();
     assertThat(client.getReturned(sequence)).isEqualTo("ta");
@@ -469,7 +458,8 @@ class TransactionTest {
               List.of(key),
               run -> run.write(key, "x".repeat(Limits.MAX_VALUE_BYTES)).substring(0, 1));
     }
-    long sequence = client.transact(keys, run -> "");
+    long sequence =
+        client.transact(Stream.concat(Stream.of(first), keys.stream()).toList(), run -> "");
     fixture.settle();
     assertThat(client.getFailure(sequence)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
   }
@@ -488,24 +478,19 @@ class TransactionTest {
 
   @Test
   void deposedCoordinatorIgnoresReportForItsSuccessorsAttempt() {
-    // The successor gives the same attempt id to a transaction on another key.
-    ShardFixture successor = new ShardFixture(fixture.shardCount);
     ObjectName localKey = fixture.createName("local", 0);
+    ShardFixture successor = new ShardFixture(fixture.shardCount);
+    successor.failOver(0);
     successor.connect(0).append("s", localKey, fixture.createName("other", 1));
     successor.settle();
-    ShardFixture.Envelope report =
-        successor.sentMessages.stream()
-            .filter(envelope -> envelope.message() instanceof LinkMessage.Status)
-            .findFirst()
-            .orElseThrow();
+    LinkMessage.Granted report = successor.findMessages(LinkMessage.Granted.class).get(0);
 
     ObjectName remoteKey = fixture.createName("remote", 1);
     TestClient sender = fixture.connect(0);
     sender.append("d", localKey, remoteKey);
     ShardLeader deposed = fixture.shards.get(0).leader;
-    int entryBytes = deposed.getEntryBytes();
-    fixture.deliverMessage(report);
-    assertThat(deposed.getEntryBytes()).isEqualTo(entryBytes);
+    deposed.handleLinkMessage(1, report);
+    assertThat(fixture.evaluator.runCount).isZero();
 
     fixture.failOver(0);
     sender.reconnect();

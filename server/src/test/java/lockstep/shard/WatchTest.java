@@ -237,9 +237,9 @@ class WatchTest {
 
   @Test
   void watchWaitsForCommittedCreationOnAnotherShard() {
-    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Apply.class));
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
     TestClient creator = fixture.connect(1);
-    long creation = creator.append("a", key);
+    long creation = creator.append("a", fixture.createName("own", 1), key);
     fixture.settle();
     assertThat(creator.getReturned(creation)).isEqualTo("a");
     assertThat(watcher.call(new Operation.Watch(key))).isNull();

@@ -89,8 +89,10 @@ final class CheckedStateMachine implements StateMachine {
       throw new ViolationException(
           "log agreement", name + " applied index " + index + " after " + position.index);
     }
-    long hash = (position.hash * 31 + index) * 0x9E3779B97F4A7C15L;
+    long previousHash = position.hash;
+    long hash = (previousHash * 31 + index) * 0x9E3779B97F4A7C15L;
     position = new LogPosition(index, hash ^ Checksums.computeChecksum(entry, entry.length));
+    comparator.recordEntry(previousHash, entry, position.hash);
     if (position.hash % STATE_CHECK_INTERVAL == 0) {
       checkState("in memory");
     }
@@ -166,6 +168,7 @@ final class CheckedStateMachine implements StateMachine {
     unconfirmedPositions.clear();
     onInUse.accept(this);
     isLeading = true;
+    comparator.leaderActivity.recordTerm();
     return new CheckedLeader(
         context,
         delegate.startLeading(
@@ -201,6 +204,7 @@ final class CheckedStateMachine implements StateMachine {
     @Override
     public void handleLinkMessage(int sourceShard, LinkMessage message) {
       scheduler.trace(name, "<- shard", sourceShard, message);
+      comparator.leaderActivity.recordMessage(message);
       leader.handleLinkMessage(sourceShard, message);
     }
 

@@ -1,6 +1,9 @@
 package lockstep.simulation.cluster;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import lockstep.checker.ViolationException;
 
@@ -10,8 +13,29 @@ final class ReplicaComparator {
 
   private record Report(long hash, String source) {}
 
+  private record Entry(long previousHash, byte[] bytes) {}
+
+  final LeaderActivity leaderActivity = new LeaderActivity();
+  private final Map<Long, Entry> entriesByLogHash = new HashMap<>();
   private final Map<ShardIndex, Report> committedLogHashes = new HashMap<>();
   private final Map<Long, Report> stateHashesByLogHash = new HashMap<>();
+
+  /** Reports that {@code entry} followed the entries with {@code previousHash}. */
+  void recordEntry(long previousHash, byte[] entry, long logHash) {
+    entriesByLogHash.putIfAbsent(logHash, new Entry(previousHash, entry));
+  }
+
+  /** Returns the entries that have {@code logHash}. */
+  List<byte[]> findLog(long logHash) {
+    List<byte[]> entries = new ArrayList<>();
+    for (Entry entry = entriesByLogHash.get(logHash);
+        entry != null;
+        entry = entriesByLogHash.get(entry.previousHash())) {
+      entries.add(entry.bytes());
+    }
+    Collections.reverse(entries);
+    return entries;
+  }
 
   /** Reports that the committed entries up to {@code index} have the hash {@code logHash}. */
   void checkCommittedLog(int shard, long index, long logHash, String source) {

@@ -14,6 +14,7 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
+import lockstep.checker.SequencingChecker;
 import lockstep.checker.ViolationException;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.node.NodeOptions;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The servers of a simulation, as an operator sees them. */
 public final class SimulatedCluster {
+  /** State machines for another workload. Only checked ones allow {@link #compareReplicas}. */
+  public record CustomMachines(StateMachineFactory factory, boolean isChecked) {}
+
   private static final int PORT = 7400;
   private static final Pattern ABANDONED_FILE = Pattern.compile("quarantine-.*|snapshot-.*\\.tmp");
   private static final long MAX_POLL_INTERVAL = 500 * MILLISECOND;
@@ -38,6 +42,7 @@ public final class SimulatedCluster {
   private final List<Address> addresses;
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final AdminClient admin;
+  private final ReplicaComparator comparator = new ReplicaComparator();
   private long lastNodeVersion;
 
   /** Creates stopped servers. Each wait of this class fails after {@code progressTimeout}. */
@@ -46,13 +51,12 @@ public final class SimulatedCluster {
     this(scheduler, network, profile, progressTimeout, null);
   }
 
-  /** With an {@code uncheckedFactory}, the servers use it and their replicas are not compared. */
   public SimulatedCluster(
       Scheduler scheduler,
       SimulatedNetwork network,
       ClusterProfile profile,
       long progressTimeout,
-      @Nullable StateMachineFactory uncheckedFactory) {
+      @Nullable CustomMachines customMachines) {
     this.scheduler = scheduler;
     this.profile = profile;
     this.progressTimeout = progressTimeout;
@@ -61,7 +65,6 @@ public final class SimulatedCluster {
         IntStream.range(0, profile.nodeCount())
             .mapToObj(nodeId -> new Address("server-" + nodeId, PORT))
             .toList();
-    ReplicaComparator comparator = new ReplicaComparator();
     for (int nodeId = 0; nodeId < profile.nodeCount(); nodeId++) {
       NodeOptions options =
           new NodeOptions(
@@ -76,8 +79,12 @@ public final class SimulatedCluster {
               profile.logCacheBytes(),
               ResourceLimits.createDefaults(64L << 30));
       servers.add(
-          new SimulatedServer(scheduler, network, profile, comparator, options, uncheckedFactory));
+          new SimulatedServer(scheduler, network, profile, comparator, options, customMachines));
     }
+  }
+
+  public LeaderActivity getLeaderActivity() {
+    return comparator.leaderActivity;
   }
 
   public ClusterProfile getProfile() {
@@ -245,7 +252,8 @@ public final class SimulatedCluster {
   }
 
   /** Checks that the replicas in {@code status}, which are idle and current, have equal states. */
-  public void compareReplicas(ClusterStatus status) {
+  public SequencingChecker compareReplicas(ClusterStatus status) {
+    List<List<byte[]>> logs = new ArrayList<>();
     for (int shard = 0; shard < profile.shardCount(); shard++) {
       List<CheckedStateMachine.LogPosition> positions = new ArrayList<>();
       for (NodeStatus node : status.nodes()) {
@@ -262,6 +270,8 @@ public final class SimulatedCluster {
         throw new ViolationException(
             "log agreement", "the replicas of shard " + shard + " ended at " + positions);
       }
+      logs.add(comparator.findLog(positions.get(0).hash()));
     }
+    return SequencingChecker.checkLogs(logs);
   }
 }

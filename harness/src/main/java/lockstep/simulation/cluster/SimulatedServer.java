@@ -39,7 +39,7 @@ public final class SimulatedServer {
   private final ClusterProfile profile;
   private final ReplicaComparator comparator;
   private final NodeOptions options;
-  private final @Nullable StateMachineFactory uncheckedFactory;
+  private final SimulatedCluster.@Nullable CustomMachines customMachines;
   private final Host host;
   private final SimulatedDisk disk;
   private final Map<Integer, CheckedStateMachine> stateMachines = new TreeMap<>();
@@ -60,8 +60,8 @@ public final class SimulatedServer {
       ClusterProfile profile,
       ReplicaComparator comparator,
       NodeOptions options,
-      @Nullable StateMachineFactory uncheckedFactory) {
-    this.uncheckedFactory = uncheckedFactory;
+      SimulatedCluster.@Nullable CustomMachines customMachines) {
+    this.customMachines = customMachines;
     this.scheduler = scheduler;
     this.network = network;
     this.profile = profile;
@@ -206,8 +206,10 @@ public final class SimulatedServer {
             () -> 1L << 40,
             options.limits().createMemoryBudget(),
             scheduler.getRandom().split(),
-            uncheckedFactory != null
-                ? uncheckedFactory
+            customMachines != null
+                ? (customMachines.isChecked()
+                    ? new CheckedFactory(customMachines.factory())
+                    : customMachines.factory())
                 : new CheckedFactory(
                     new ShardStateMachineFactory(
                         profile.shardOptions(), new ProgramEvaluator(scheduler, background))),

@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Callable;
+import lockstep.checker.ViolationException;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Spec;
     name = "contention",
     description = "Measure the latency of transactions on skewed keys, in virtual time.",
     showDefaultValues = true)
-public final class ContentionCommand implements Runnable {
+public final class ContentionCommand implements Callable<Integer> {
   private static final long DRAIN_TIMEOUT = 2 * SECOND;
 
   @SuppressWarnings("NullAway.Init")
@@ -67,13 +69,22 @@ public final class ContentionCommand implements Runnable {
       description = "Replace the hot keys as second S begins; 0 is never.")
   int newKeysSecond;
 
+  @Option(
+      names = "--check-logs",
+      description = "Check positions, aborts and coordinators in the logs. Slow at high rates.")
+  boolean isChecked;
+
   @Option(names = "--seed", paramLabel = "S", description = "The seed.")
   long seed = 1;
 
   @Override
-  public void run() {
+  public Integer call() {
     if (!(commitMillis >= 0.01 && commitMillis <= 50)) {
       throw new ParameterException(spec.commandLine(), "--commit-ms must be from 0.01 to 50");
+    }
+    if (isChecked && powerLossSecond > 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--check-logs needs all servers, so it excludes --power-loss-at");
     }
     if (serverCount < 3) {
       throw new ParameterException(spec.commandLine(), "--servers must be at least 3");
@@ -92,7 +103,8 @@ public final class ContentionCommand implements Runnable {
             seed,
             pattern,
             (long) (commitMillis * MILLISECOND),
-            new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount));
+            new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount),
+            isChecked);
     List<ContentionRun.Window> windows = new ArrayList<>();
     List<Long> pendingCounts = new ArrayList<>();
     for (int rate : rates) {
@@ -107,6 +119,14 @@ public final class ContentionCommand implements Runnable {
     }
     run.finishTransactions(DRAIN_TIMEOUT);
     PrintWriter output = spec.commandLine().getOut();
+    try {
+      if (isChecked) {
+        run.checkLogs();
+      }
+    } catch (ViolationException violation) {
+      output.println("seed " + seed + " failed: " + violation.getMessage());
+      return 1;
+    }
     output.println("second  submitted  pending  unfinished   p50 ms   p99 ms   max ms  over 1 s");
     for (int index = 0; index < windows.size(); index++) {
       ContentionRun.Window window = windows.get(index);
@@ -124,5 +144,6 @@ public final class ContentionCommand implements Runnable {
               latencies.getMaxValue() / 1e3,
               latencies.getCountBetweenValues(1_000_000, Long.MAX_VALUE)));
     }
+    return 0;
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.checker.SequencingChecker;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
@@ -21,6 +22,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.ShardOptions;
+import lockstep.shard.ShardStatistics;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
@@ -54,11 +56,12 @@ final class ContentionRun {
   /** The transactions that wait until fewer than {@link Size#maxInFlightCount} are in flight. */
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
 
+  private final int initialTermCount;
   private int keyGeneration;
   private long submittedCount;
   private long completedCount;
 
-  ContentionRun(long seed, KeyPattern pattern, long commitNanos, Size size) {
+  ContentionRun(long seed, KeyPattern pattern, long commitNanos, Size size, boolean isChecked) {
     this.size = size;
     this.pattern = pattern;
     scheduler = new Scheduler(seed, null);
@@ -87,7 +90,9 @@ final class ContentionRun {
             network,
             profile,
             30 * SECOND,
-            new ShardStateMachineFactory(ShardOptions.DEFAULTS, new CounterEvaluator()));
+            new SimulatedCluster.CustomMachines(
+                new ShardStateMachineFactory(ShardOptions.DEFAULTS, new CounterEvaluator()),
+                isChecked));
     cluster.createCluster();
     for (int index = 0; index < size.clientCount(); index++) {
       String name = "client" + index;
@@ -102,6 +107,7 @@ final class ContentionRun {
       clients.add(client);
     }
     scheduler.runFor(500 * MILLISECOND);
+    initialTermCount = cluster.getLeaderActivity().getTermCount();
   }
 
   /** Cuts the power of the server that leads the channel's shard, for the rest of the run. */
@@ -160,6 +166,23 @@ final class ContentionRun {
               throw new SimulationFailure(key + " never returned " + values.nextClearBit(1));
             }
           });
+    }
+  }
+
+  /** Checks the logs of a checked run. Only a change of leader excuses an abort here. */
+  void checkLogs() {
+    SequencingChecker checker =
+        cluster.compareReplicas(
+            cluster.waitForStatus(
+                "all transactions have ended on all replicas",
+                status ->
+                    status.isHealthy()
+                        && status.areReplicasCurrent()
+                        && status.sumStatistic(ShardStatistics::pendingTransactionCount) == 0
+                        && status.sumStatistic(ShardStatistics::outboxMessageCount) == 0));
+    checker.checkCoordinators(cluster.getLeaderActivity()::isDelegated);
+    if (cluster.getLeaderActivity().getTermCount() == initialTermCount) {
+      checker.checkNoAborts();
     }
   }
 

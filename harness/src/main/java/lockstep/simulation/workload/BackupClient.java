@@ -1,8 +1,5 @@
 package lockstep.simulation.workload;
 
-import lockstep.shard.transaction.Claim;
-import lockstep.shard.link.LinkCommand;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
@@ -26,9 +23,11 @@ import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Link;
+import lockstep.shard.link.LinkCommand;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.state.StateRecovery;
+import lockstep.shard.transaction.Claim;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedLoop;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -204,8 +203,7 @@ final class BackupClient {
       }
       for (ShardState state : states) {
         if (state.channels.countHeldDeliveries() > 0) {
-          throw new ViolationException(
-              "backup", "shard " + state.shard + " keeps a delivery");
+          throw new ViolationException("backup", "shard " + state.shard + " keeps a delivery");
         }
       }
       if (!isStopped) {

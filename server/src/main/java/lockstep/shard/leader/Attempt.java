@@ -1,15 +1,17 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.ordering.Affinity;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import lockstep.shard.ordering.Batch;
-import java.util.function.Consumer;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.LinkMessage;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.ordering.Affinity;
+import lockstep.shard.ordering.Batch;
 import lockstep.shard.ordering.Ticket;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that this leader coordinates, from its first proposal until it ends. */
 final class Attempt extends Ticket {
@@ -23,9 +25,6 @@ final class Attempt extends Ticket {
 
     /** The last proposal to this participant. */
     int step;
-
-    /** Whether the participant has accepted the present position. */
-    boolean hasAccepted;
 
     /** Present once the participant has granted {@link #step}. */
     LinkMessage.@Nullable GrantedValues values;
@@ -71,6 +70,11 @@ final class Attempt extends Ticket {
     advancer.accept(this);
   }
 
+  @Override
+  protected boolean isRemote() {
+    return false;
+  }
+
   @Nullable Part findPart(int shard) {
     for (int index = 0; index < parts.size(); index++) {
       if (parts.get(index).shard == shard) {
@@ -88,14 +92,15 @@ final class Attempt extends Ticket {
     return shards;
   }
 
-  /** Returns whether every participant has accepted the position, which is then final. */
-  boolean isAgreed() {
+  /**
+   * Returns the highest of the lower bounds on the position. Every participant must have granted.
+   */
+  long findLowestPosition() {
+    long position = getRank();
     for (int index = 0; index < parts.size(); index++) {
-      if (!parts.get(index).hasAccepted) {
-        return false;
-      }
+      position = Math.max(position, requireNonNull(parts.get(index).values).lowestPosition());
     }
-    return true;
+    return position;
   }
 
   boolean isGranted() {

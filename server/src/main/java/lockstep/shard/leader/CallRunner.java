@@ -1,23 +1,23 @@
 package lockstep.shard.leader;
 
-import lockstep.protocol.Call;
-import lockstep.shard.state.Command;
-import lockstep.protocol.DeliveryId;
-import lockstep.shard.ordering.DiscoveryCache;
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.ordering.KeyScheduler;
-import lockstep.shard.ordering.LastPositions;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import lockstep.protocol.Call;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.transaction.Outcome;
-import lockstep.shard.ordering.PositionClock;
-import lockstep.shard.link.RequestId;
 import lockstep.protocol.Result;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.ordering.DiscoveryCache;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.RankClock;
+import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
-import static java.util.Objects.requireNonNull;
+import lockstep.shard.transaction.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** Runs calls, and commits their outcomes. */
 final class CallRunner {
@@ -26,7 +26,6 @@ final class CallRunner {
   private final Evaluator evaluator;
   private final KeyScheduler scheduler;
   private final RemoteObjects remoteObjects;
-  private final PutSequencer putSequencer;
   private final WithheldResults withheldResults;
   private final DiscoveryCache discoveries = new DiscoveryCache();
 
@@ -35,13 +34,11 @@ final class CallRunner {
       Evaluator evaluator,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
-      PutSequencer putSequencer,
       WithheldResults withheldResults) {
     this.log = log;
     this.evaluator = evaluator;
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
-    this.putSequencer = putSequencer;
     this.withheldResults = withheldResults;
     state = log.state;
   }
@@ -94,19 +91,13 @@ final class CallRunner {
       return Footprint.EMPTY;
     }
     Outcome outcome = Outcomes.createOutcome(completed, view);
-    List<ObjectName> keys = view.getUsedKeys();
-    if (keys.size() <= 1 && completed.puts().isEmpty()) {
+    if (completed.puts().isEmpty()) {
       log.appendCommand(Outcomes.createCommit(sessionId, sequence, outcome));
       return null;
     }
-    List<ObjectName> channels = outcome.effects().listPutChannels();
-    long position = findLocalPosition(keys, channels);
-    if (scheduler.hasWaiterBelow(keys, position)) {
-      return footprint.findAddition(keys, channels);
-    }
     RequestId request = new RequestId(state.shard, sessionId, sequence);
     executeTransaction(
-        new Command.Execute(log.takeAttemptId(), position, request, List.of(), outcome),
+        new Command.Execute(log.takeAttemptId(), findPosition(0), request, List.of(), outcome),
         completed,
         view);
     return null;
@@ -115,47 +106,40 @@ final class CallRunner {
   private boolean isLocalAndFree(Footprint footprint) {
     List<ObjectName> keys = footprint.keys();
     for (int index = 0; index < keys.size(); index++) {
-      if (!state.isLocal(keys.get(index)) || !scheduler.isFree(keys.get(index))) {
+      if (!state.isLocal(keys.get(index)) || !scheduler.isAvailable(keys.get(index), null)) {
         return false;
       }
     }
     for (int index = 0; index < footprint.deliveries().size(); index++) {
       DeliveryId delivery = footprint.deliveries().get(index);
-      if (!state.isLocal(delivery.channel()) || !scheduler.isFree(delivery)) {
+      if (!state.isLocal(delivery.channel()) || !scheduler.isAvailable(delivery, null)) {
         return false;
       }
     }
-    List<ObjectName> channels = footprint.putChannels();
-    return (keys.size() <= 1 && channels.isEmpty())
-        || (channels.stream().allMatch(state::isLocal)
-            && !scheduler.hasWaiterBelow(keys, findLocalPosition(keys, channels)));
+    return footprint.putChannels().isEmpty()
+        || footprint.putChannels().stream().allMatch(state::isLocal);
   }
 
-  /** The lowest position is the one least likely to be behind an attempt that waits for votes. */
-  private long findLocalPosition(List<ObjectName> keys, List<ObjectName> channels) {
-    LastPositions positions = scheduler.lastPositions;
-    return PositionClock.findLowestPosition(state.shard,
-        positions.findHighestPosition(keys, positions.findHighestPosition(channels, 0)));
+  /**
+   * Returns the position of the transaction that executes next, given the bound of other shards.
+   */
+  long findPosition(long lowestPosition) {
+    return RankClock.roundUp(
+        Math.max(lowestPosition, state.claims.getHighestPosition() + 1), state.shard);
   }
 
   /** Appends {@code execute}, which describes {@code completed}, a run on {@code view}. */
   void executeTransaction(
       Command.Execute execute, Evaluation.Completed completed, TransactionView view) {
     log.appendCommand(execute);
-    List<ObjectName> keys = view.getUsedKeys();
-    for (int index = 0; index < keys.size(); index++) {
-      if (state.isLocal(keys.get(index))) {
-        scheduler.lastPositions.recordPosition(keys.get(index), execute.position());
-      }
-    }
     for (int index = 0; index < completed.writes().size(); index++) {
       Evaluation.Write write = completed.writes().get(index);
       if (!state.isLocal(write.name())) {
-        remoteObjects.recordWrite(requireNonNull(view.findRemoteEntry(write.name())), write.object());
+        remoteObjects.recordWrite(
+            requireNonNull(view.findRemoteEntry(write.name())), write.object());
       }
     }
     if (!completed.puts().isEmpty()) {
-      putSequencer.recordPuts(execute.outcome().effects(), execute.position());
       withheldResults.trackAttempt(execute.attemptId());
     }
   }

@@ -1,17 +1,18 @@
 package lockstep.shard.leader;
 
-import java.util.ArrayList;
-import lockstep.protocol.DeliveryId;
-import lockstep.shard.link.Footprint;
-import lockstep.protocol.Limits;
-import lockstep.shard.LinkMessage;
-import java.util.List;
-import lockstep.shard.channel.Reservation;
-import lockstep.shard.state.ShardState;
-import lockstep.protocol.StoredObject;
-import lockstep.shard.ordering.Ticket;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.ordering.Ticket;
+import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.Claim;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a granted claim lets its coordinator see. */
 final class ClaimReader {
@@ -49,11 +50,12 @@ final class ClaimReader {
             new LinkMessage.DeliverySize(delivery, state.channels.getDeliveryBytes(delivery)));
       }
     }
-    List<Reservation> reservations =
-        footprint.putChannels().isEmpty()
-            ? List.of()
-            : requireNonNull(state.claims.findClaim(ticket.coordinator, ticket.getId()))
-                .getReservations();
-    return new LinkMessage.GrantedValues(objects, revokedDeliveries, reservations, deliverySizes);
+    Claim claim = requireNonNull(state.claims.findClaim(ticket.coordinator, ticket.getId()));
+    return new LinkMessage.GrantedValues(
+        claim.getLowestPosition(),
+        objects,
+        revokedDeliveries,
+        claim.getReservations(),
+        deliverySizes);
   }
 }

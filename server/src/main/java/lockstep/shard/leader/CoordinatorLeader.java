@@ -1,27 +1,29 @@
 package lockstep.shard.leader;
 
-import lockstep.protocol.BundleId;
-import lockstep.shard.ordering.BusyKeyTable;
-import lockstep.shard.state.Command;
-import java.util.function.Consumer;
-import lockstep.evaluation.Evaluation;
-import lockstep.protocol.FailureKind;
-import lockstep.shard.link.Footprint;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
-import lockstep.shard.ordering.KeyScheduler;
-import lockstep.protocol.Limits;
-import lockstep.shard.LinkMessage;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import lockstep.evaluation.Evaluation;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.transaction.Outcome;
 import lockstep.protocol.Result;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.ordering.BusyKeyTable;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** Begins and ends the attempts that this shard coordinates, and runs their calls. */
 final class CoordinatorLeader {
-  /** Discoveries after which an attempt keeps its position, so that a moving pointer cannot starve it. */
+  /**
+   * Discoveries after which an attempt keeps its rank, so that a moving pointer cannot starve it.
+   */
   private static final int MAX_REQUEUED_DISCOVERIES = 2;
 
   private static final int MAX_BUNDLE_FETCHES = 4;
@@ -58,8 +60,8 @@ final class CoordinatorLeader {
   }
 
   /**
-   * Returns whether the shards of {@code parts} can take a transaction. One on a single key may wait
-   * for a stuck key, which keeps a session's writes in order and delays nobody else.
+   * Returns whether the shards of {@code parts} can take a transaction. One on a single key may
+   * wait for a stuck key, which keeps a session's writes in order and delays nobody else.
    */
   boolean canBegin(Int2ObjectMap<Footprint> parts) {
     for (IntIterator shards = parts.keySet().iterator(); shards.hasNext(); ) {
@@ -84,7 +86,7 @@ final class CoordinatorLeader {
     }
   }
 
-  /** Proposes a position for {@code job} on {@code footprint}, and returns the attempt's id. */
+  /** Proposes a rank for {@code job} on {@code footprint}, and returns the attempt's id. */
   long beginAttempt(
       LinkMessage.Forward job,
       Footprint footprint,
@@ -97,27 +99,33 @@ final class CoordinatorLeader {
     sequencer.addAttempt(attempt);
     sequencer.extendAttempt(attempt, footprint, parts, false);
     selector.countAttempt(attempt.localPart.keys(), attempt.affinity);
+    selector.countCoordination(match);
     return attempt.getId();
   }
 
   void handleVote(int source, LinkMessage.Vote vote) {
     Attempt attempt = sequencer.findAttempt(vote.attemptId());
-    Attempt.Part part = attempt == null ? null : attempt.findPart(source);
-    if (attempt != null && part != null) {
-      sequencer.handleVote(attempt, part, vote.position());
-      advanceAttempt(attempt);
-    } else if (attempt == null
-        && state.coordinator.findWithheldResult(vote.attemptId()) == null
-        && sequencer.canInvolve(source)) {
-      // If the attempt has executed, its decision precedes this one on the link.
-      log.appendCommand(new Command.Abort(vote.attemptId(), List.of(source)));
+    if (attempt != null) {
+      sequencer.handleVote(attempt, vote.rank());
+    } else {
+      abortUnknownAttempt(source, vote.attemptId());
+    }
+  }
+
+  /** If the attempt has executed, its decision precedes this one on the link. */
+  private void abortUnknownAttempt(int participant, long attemptId) {
+    if (state.coordinator.findWithheldResult(attemptId) == null
+        && sequencer.canInvolve(participant)) {
+      log.appendCommand(new Command.Abort(attemptId, List.of(participant)));
     }
   }
 
   void handleGranted(int source, LinkMessage.Granted granted) {
     Attempt attempt = sequencer.findAttempt(granted.attemptId());
     Attempt.Part part = attempt == null ? null : attempt.findPart(source);
-    if (attempt == null || part == null || part.step != granted.step() || part.values != null) {
+    if (attempt == null) {
+      abortUnknownAttempt(source, granted.attemptId());
+    } else if (part == null || part.step != granted.step() || part.values != null) {
       return;
     } else if (granted.values() == null) {
       abortAttempt(attempt, Outcomes.createReadLimitFailure());
@@ -138,7 +146,7 @@ final class CoordinatorLeader {
     if (!attempt.isQueued()
         || attempt.isAwaitingBundle
         || !attempt.isGranted()
-        || !scheduler.isTurnOf(attempt)) {
+        || !scheduler.requestRun(attempt)) {
       return;
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
       abortAttempt(attempt, Outcomes.createReadLimitFailure());
@@ -159,7 +167,8 @@ final class CoordinatorLeader {
     }
   }
 
-  private void executeAttempt(Attempt attempt, Evaluation.Completed completed, TransactionView view) {
+  private void executeAttempt(
+      Attempt attempt, Evaluation.Completed completed, TransactionView view) {
     Outcome outcome = Outcomes.createOutcome(completed, view);
     BundleId validatorBundle = outcome.validatorBundle();
     if (validatorBundle != null && attempt.bundle != null) {
@@ -173,20 +182,21 @@ final class CoordinatorLeader {
     runner.executeTransaction(
         new Command.Execute(
             attempt.getId(),
-            attempt.getPosition(),
+            runner.findPosition(attempt.findLowestPosition()),
             attempt.job.request(),
             attempt.listParticipants(),
             outcome),
         completed,
         view);
-    scheduler.recordExecution(attempt);
+    sequencer.recordExecution(attempt);
     sequencer.removeAttempt(attempt);
   }
 
   private void extendAttempt(Attempt attempt, Evaluation.NeedsKeys needs) {
     Footprint addition = attempt.footprint.findAddition(needs.keys(), needs.putChannels());
     attempt.discovered =
-        attempt.discovered.merge(attempt.discovered.findAddition(needs.keys(), needs.putChannels()));
+        attempt.discovered.merge(
+            attempt.discovered.findAddition(needs.keys(), needs.putChannels()));
     for (ObjectName channel : needs.putChannels()) {
       // The attempt asked for this channel and got no reservation, so the channel is full.
       if (attempt.footprint.putChannels().contains(channel)) {
@@ -257,7 +267,8 @@ final class CoordinatorLeader {
       boolean isRerouted) {
     sequencer.removeAttempt(attempt);
     declineJob(
-        attempt.job, new LinkMessage.AbortCause(failure, attempt.discovered, fullChannel, isRerouted));
+        attempt.job,
+        new LinkMessage.AbortCause(failure, attempt.discovered, fullChannel, isRerouted));
     appendAbort(attempt);
   }
 

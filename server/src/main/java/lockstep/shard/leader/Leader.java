@@ -49,11 +49,18 @@ public final class Leader implements ShardLeader {
     reads = new ReadResponder(log, transactions.releaseWaiters, watches);
     admission =
         new RequestAdmission(
-            log, gateway, bundles, transactions.releaseWaiters, watches, transactions.origin, delayTimer);
+            log,
+            gateway,
+            bundles,
+            transactions.releaseWaiters,
+            watches,
+            transactions.origin,
+            delayTimer);
 
     state.sessions.setListener(gateway::sendResult);
     state.watches.setListener(watches);
-    state.channels.setListener(new ChannelEvents(gateway, transactions.probeResponder, state.shard));
+    state.channels.setListener(
+        new ChannelEvents(gateway, transactions.probeResponder, state.shard));
     log.executeInput(this::startTerm);
   }
 

@@ -1,12 +1,11 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.transaction.AttemptIds;
-
 import java.util.ArrayDeque;
 import lockstep.protocol.Result;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.AttemptIds;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,6 @@ package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import lockstep.shard.transaction.Claim;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
@@ -97,8 +95,7 @@ final class LeaderSession {
    * Returns whether request {@code sequence} was admitted in an earlier term and awaits its copy.
    */
   boolean needsCopy(long sequence) {
-    PendingRequest pending = session.findPendingRequest(sequence);
-    return (PendingRequest.DEFERRED.equals(pending) || pending instanceof Claim.Binding)
+    return PendingRequest.DEFERRED.equals(session.findPendingRequest(sequence))
         && !runningRequests.containsKey(sequence);
   }
 

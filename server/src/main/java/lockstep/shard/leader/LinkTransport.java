@@ -71,7 +71,9 @@ final class LinkTransport {
 
   boolean isCongested(int shard) {
     Link link = getPeer(shard).link;
-    return link.isRestarting() || link.getOutboxSize() >= MAX_OUTBOX_COMMANDS || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
+    return link.isRestarting()
+        || link.getOutboxSize() >= MAX_OUTBOX_COMMANDS
+        || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
   }
 
   void sendNewCommand(Link link, LinkCommand command) {

@@ -1,28 +1,28 @@
 package lockstep.shard.leader;
 
-import lockstep.protocol.BundleId;
-import lockstep.shard.ordering.BusyKeyTable;
-import lockstep.protocol.Call;
-import lockstep.shard.transaction.Claim;
-import lockstep.shard.state.Command;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import java.time.Duration;
-import lockstep.shard.link.Footprint;
-import java.util.HashSet;
-import lockstep.shard.collection.IdTable;
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import lockstep.shard.LinkMessage;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
-import lockstep.shard.session.PendingRequest;
-import java.util.function.Predicate;
-import lockstep.shard.link.RequestId;
 import lockstep.protocol.Result;
-import java.util.Set;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.ordering.BusyKeyTable;
+import lockstep.shard.session.PendingRequest;
+import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each transaction of this shard's sessions to a coordinator, again if that attempt fails. A
@@ -46,8 +46,7 @@ final class OriginLeader {
   /** The transactions whose coordinator is another shard. */
   private final IdTable<RunningTransaction> forwarded = new IdTable<>();
 
-  /** The bound requests that their clients have abandoned. */
-  private final Set<RequestId> abandonedRequests = new HashSet<>();
+  private final Set<RunningTransaction> undispatched = new LinkedHashSet<>();
 
   private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
   private long lastTransactionId;
@@ -74,24 +73,14 @@ final class OriginLeader {
   void startTransaction(LeaderSession session, long sequence, Operation.Transact operation) {
     Footprint footprint =
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
-    boolean isNew = sequence == session.session.getNextSequence();
-    if (!isNew && session.session.findPendingRequest(sequence) instanceof Claim.Binding binding) {
-      RunningTransaction transaction = addTransaction(session, sequence, operation, footprint);
-      transaction.coordinator = binding.claim().getCoordinator();
-      transaction.attemptId = binding.claim().getId();
-      forwarded.addEntry(transaction);
-      return;
-    }
     Footprint predicted = runner.addPredictions(operation.call(), footprint);
-    Footprint addition = runner.tryRunLocally(session.getId(), sequence, operation.call(), predicted);
+    Footprint addition =
+        runner.tryRunLocally(session.getId(), sequence, operation.call(), predicted);
     if (addition != null) {
-      if (isNew) {
+      if (sequence == session.session.getNextSequence()) {
         log.appendCommand(new Command.Defer(session.getId(), sequence));
       }
-      RunningTransaction transaction =
-          addTransaction(session, sequence, operation, footprint.merge(addition));
-      transaction.attachCount = session.attachCount;
-      dispatchTransaction(transaction);
+      dispatchTransaction(addTransaction(session, sequence, operation, footprint.merge(addition)));
     }
   }
 
@@ -106,6 +95,7 @@ final class OriginLeader {
             footprint,
             bundleId == null ? null : state.bundles.getContent(bundleId),
             onStopped);
+    transaction.attachCount = session.attachCount;
     session.addRunningRequest(sequence, transaction);
     return transaction;
   }
@@ -117,7 +107,10 @@ final class OriginLeader {
             ? transaction.footprint
             : runner.addPredictions(call, transaction.footprint);
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(state.shardCount);
-    if (!coordinator.canBegin(parts)) {
+    if (selector.isAwaitingTable() && parts.size() > 1) {
+      undispatched.add(transaction);
+      return;
+    } else if (!coordinator.canBegin(parts)) {
       parkTransaction(transaction, null);
       return;
     }
@@ -144,7 +137,9 @@ final class OriginLeader {
     }
   }
 
-  /** Binds {@code request} to an attempt of {@code source}, and returns whether it is bound to it. */
+  /**
+   * Binds {@code request} to an attempt of {@code source}, and returns whether it is bound to it.
+   */
   boolean bindRequest(RequestId request, int source, long attemptId) {
     RunningTransaction transaction = findTransaction(request);
     if (transaction == null || transaction.coordinator != source) {
@@ -155,25 +150,19 @@ final class OriginLeader {
     return transaction.attemptId == attemptId;
   }
 
-  /** Ends {@code request} if the attempt to which it is bound ends with no effect. */
-  void markAbandoned(RequestId request) {
-    abandonedRequests.add(request);
-  }
-
   /** Reacts to the end of an attempt of {@code source} that was proposed with {@code request}. */
-  void handleAttemptEnded(RequestId request, int source, long attemptId) {
+  void handleAttemptEnded(RequestId request, int source, long attemptId, boolean wasInherited) {
     LeaderSession session = gateway.findSession(request.sessionId());
     PendingRequest pending =
         session == null ? null : session.session.findPendingRequest(request.sequence());
-    if (pending instanceof Claim.Binding) {
+    if (session == null || !PendingRequest.DEFERRED.equals(pending)) {
       return;
     }
-    if (!abandonedRequests.isEmpty() && abandonedRequests.remove(request) && pending != null) {
-      rejectRequest(request, new Result.NotApplied());
-      return;
-    }
-    RunningTransaction transaction = pending == null ? null : findTransaction(request);
-    if (transaction != null
+    RunningTransaction transaction = session.findTransaction(request.sequence());
+    if (transaction == null && wasInherited) {
+      // An earlier leader bound the request, so this one has ignored the client's copy.
+      gateway.detachSession(session, null);
+    } else if (transaction != null
         && transaction.coordinator == source
         && transaction.attemptId == attemptId) {
       restartTransaction(transaction);
@@ -196,7 +185,10 @@ final class OriginLeader {
   private void restartTransaction(RunningTransaction transaction) {
     LinkMessage.AbortCause cause = transaction.abortCause;
     clearCoordinator(transaction);
-    if (cause == null) {
+    if (transaction.isAbandoned) {
+      rejectRequest(transaction.request, new Result.NotApplied());
+      return;
+    } else if (cause == null) {
       dispatchTransaction(transaction);
       return;
     } else if (cause.failure() != null) {
@@ -220,6 +212,10 @@ final class OriginLeader {
     // Waiting for room says nothing about the coordinator.
     transaction.parkCount += fullChannel == null ? 1 : 0;
     parked.parkTransaction(transaction, fullChannel);
+    // A probe cannot show what keeps a coordinator from beginning, so repeated tries are paced.
+    if (fullChannel != null || transaction.parkCount == 1) {
+      parked.sendProbes(transaction);
+    }
   }
 
   void handleProbeReply(int source, LinkMessage.ProbeReply reply) {
@@ -252,6 +248,18 @@ final class OriginLeader {
   private void forgetTransaction(RunningTransaction transaction) {
     clearCoordinator(transaction);
     parked.removeTransaction(transaction);
+    if (!undispatched.isEmpty()) {
+      undispatched.remove(transaction);
+    }
+  }
+
+  /** Dispatches the transactions that have waited for the table of busy keys, once it is there. */
+  void resumeDispatch() {
+    while (!undispatched.isEmpty() && !selector.isAwaitingTable()) {
+      RunningTransaction transaction = undispatched.iterator().next();
+      undispatched.remove(transaction);
+      dispatchTransaction(transaction);
+    }
   }
 
   void handleReset(int shard) {
@@ -265,10 +273,13 @@ final class OriginLeader {
         transaction ->
             nowNanos - transaction.lastCheckNanos >= FORWARD_TIMEOUT_NANOS
                 || !log.context.isShardReachable(transaction.coordinator));
+    resumeDispatch();
     parked.handleTick();
   }
 
-  /** Restarts the forwarded transactions without an attempt that satisfy {@code isLost}, in order. */
+  /**
+   * Restarts the forwarded transactions without an attempt that satisfy {@code isLost}, in order.
+   */
   private void restartUnbound(Predicate<RunningTransaction> isLost) {
     if (forwarded.getSize() > 0) {
       forwarded.copyEntries().stream()

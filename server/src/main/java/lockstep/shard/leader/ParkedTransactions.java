@@ -2,7 +2,6 @@ package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.function.Predicate;
@@ -40,13 +39,13 @@ final class ParkedTransactions {
     transaction.unansweredShards = new IntArraySet(splitFootprint(transaction).keySet());
     transaction.unansweredShards.add(log.state.shard);
     transactions.put(transaction.getId(), transaction);
-    sendProbes(transaction);
+    transaction.lastCheckNanos = log.context.nanoTime();
   }
 
   void removeTransaction(RunningTransaction transaction) {
     if (!transactions.isEmpty()) {
- transactions.remove(transaction.getId());
-}
+      transactions.remove(transaction.getId());
+    }
   }
 
   /** Returns the transaction that {@code reply} unparks, if any. */
@@ -81,7 +80,7 @@ final class ParkedTransactions {
     return transaction.footprint.splitByShard(log.state.shardCount);
   }
 
-  private void sendProbes(RunningTransaction transaction) {
+  void sendProbes(RunningTransaction transaction) {
     transaction.lastCheckNanos = log.context.nanoTime();
     Int2ObjectMap<Footprint> parts = splitFootprint(transaction);
     if (!canBegin.test(parts)) {

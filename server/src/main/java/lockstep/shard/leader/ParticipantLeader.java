@@ -1,21 +1,21 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.transaction.Claim;
-import lockstep.shard.state.Command;
 import java.time.Duration;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.collection.IdTable;
-import lockstep.shard.ordering.KeyScheduler;
-import lockstep.shard.link.LinkCommand;
-import lockstep.shard.LinkMessage;
 import java.util.List;
+import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.ordering.PositionClock;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
-import lockstep.shard.state.ShardState;
-import java.util.stream.Stream;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.RankClock;
 import lockstep.shard.ordering.Ticket;
+import lockstep.shard.state.Command;
+import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.Claim;
 
 /** Queues the attempts of other coordinators, grants them their keys, and logs their decisions. */
 final class ParticipantLeader {
@@ -25,12 +25,20 @@ final class ParticipantLeader {
   private final class RemoteAttempt extends Ticket {
     Proposal proposal;
 
+    /** Whether an earlier leader granted the attempt. */
+    boolean isInherited;
+
     /** When the attempt arrived or was granted. */
     long startNanos = log.context.nanoTime();
 
     RemoteAttempt(int coordinator, Proposal proposal) {
       super(coordinator, proposal.attemptId());
       this.proposal = proposal;
+    }
+
+    @Override
+    protected boolean isRemote() {
+      return true;
     }
 
     @Override
@@ -44,9 +52,8 @@ final class ParticipantLeader {
   private final SessionGateway gateway;
   private final LinkTransport transport;
   private final KeyScheduler scheduler;
-  private final PositionClock clock;
+  private final RankClock clock;
   private final CoordinatorSelector selector;
-  private final PutSequencer putSequencer;
   private final OriginLeader origin;
   private final List<IdTable<RemoteAttempt>> attemptsByCoordinator;
   private long lastCheckNanos;
@@ -56,9 +63,8 @@ final class ParticipantLeader {
       SessionGateway gateway,
       LinkTransport transport,
       KeyScheduler scheduler,
-      PositionClock clock,
+      RankClock clock,
       CoordinatorSelector selector,
-      PutSequencer putSequencer,
       OriginLeader origin) {
     this.log = log;
     this.gateway = gateway;
@@ -66,7 +72,6 @@ final class ParticipantLeader {
     this.scheduler = scheduler;
     this.clock = clock;
     this.selector = selector;
-    this.putSequencer = putSequencer;
     this.origin = origin;
     state = log.state;
     attemptsByCoordinator =
@@ -79,6 +84,7 @@ final class ParticipantLeader {
     for (Claim claim : state.claims.copyClaims()) {
       if (claim.isGranted()) {
         RemoteAttempt attempt = adoptClaim(claim);
+        attempt.isInherited = true;
         sendVote(attempt);
         sendGrant(attempt, false);
       }
@@ -92,12 +98,12 @@ final class ParticipantLeader {
             new Proposal(
                 claim.getId(),
                 claim.getStep(),
-                claim.getPosition(),
+                claim.getRank(),
                 claim.getFootprint(),
                 false,
                 claim.findRequest(state.shard)));
-    scheduler.attachTicket(attempt, claim.getFootprint());
-    scheduler.enqueueTicket(attempt, claim.getPosition(), false);
+    scheduler.attachTicket(attempt, claim.getFootprint().keys(), claim.getFootprint().deliveries());
+    scheduler.enqueueTicket(attempt, claim.getRank(), false);
     scheduler.holdKeys(attempt);
     return attempt;
   }
@@ -113,7 +119,7 @@ final class ParticipantLeader {
     RemoteAttempt attempt = attemptsByCoordinator.get(source).findEntry(proposal.attemptId());
     if (attempt == null) {
       selector.countAttempt(proposal.footprint().keys(), message.affinity());
-      queueAttempt(addAttempt(source, proposal), Footprint.EMPTY, 0);
+      queueAttempt(addAttempt(source, proposal), false);
     } else if (proposal.step() > attempt.proposal.step()) {
       if (attempt.isHolding()) {
         // The coordinator has discarded the values of the earlier step.
@@ -123,8 +129,8 @@ final class ParticipantLeader {
       List<ObjectName> keys = proposal.footprint().keys();
       selector.countAttempt(keys.subList(knownPart.keys().size(), keys.size()), message.affinity());
       attempt.proposal = proposal;
-      scheduler.detachTicket(attempt);
-      queueAttempt(attempt, knownPart, attempt.getPosition());
+      queueAttempt(
+          attempt, proposal.rank() == attempt.getRank() && keys.size() > knownPart.keys().size());
     } else if (attempt.isHolding()) {
       sendGrant(attempt, false);
     } else {
@@ -132,21 +138,12 @@ final class ParticipantLeader {
     }
   }
 
-  /**
-   * Queues {@code attempt} at its proposed position, or else at the lowest possible one. On {@code
-   * knownPart} it has been queued at {@code knownPosition}, so any position from there on is in order.
-   */
-  private void queueAttempt(RemoteAttempt attempt, Footprint knownPart, long knownPosition) {
+  /** Queues {@code attempt} at its proposed rank, or else just above the holders of its keys. */
+  private void queueAttempt(RemoteAttempt attempt, boolean isBarrier) {
     Proposal proposal = attempt.proposal;
-    scheduler.attachTicket(attempt, proposal.footprint());
-    long lowest =
-        PositionClock.findLowestPosition(
-            attempt.coordinator,
-            Math.max(knownPosition, scheduler.findLowestPosition(attempt, knownPart)));
-    boolean keepsPosition =
-        proposal.position() == knownPosition
-            && proposal.footprint().countNames() > knownPart.countNames();
-    scheduler.enqueueTicket(attempt, Math.max(lowest, proposal.position()), keepsPosition);
+    scheduler.attachTicket(attempt, proposal.footprint().keys(), proposal.footprint().deliveries());
+    long lowestRank = RankClock.roundUp(scheduler.findLowestRank(attempt), attempt.coordinator);
+    scheduler.enqueueTicket(attempt, Math.max(lowestRank, proposal.rank()), isBarrier);
     if (tryGrant(attempt)) {
       return;
     } else if (!isRequestBound(attempt)
@@ -162,8 +159,8 @@ final class ParticipantLeader {
   private boolean tryGrant(RemoteAttempt attempt) {
     if (!attempt.isQueued()
         || attempt.isHolding()
-        || attempt.getPosition() != attempt.proposal.position()
-        || !scheduler.isTurnOf(attempt)) {
+        || attempt.getRank() != attempt.proposal.rank()
+        || !scheduler.canHold(attempt)) {
       return false;
     } else if (!isRequestBound(attempt) || !log.context.isShardReachable(attempt.coordinator)) {
       refuseAttempt(attempt);
@@ -185,7 +182,7 @@ final class ParticipantLeader {
     log.context.sendToShardImmediately(
         attempt.coordinator,
         new LinkMessage.Vote(
-            attempt.getId(), attempt.getPosition(), clock.getReading(log.context.nanoTime())));
+            attempt.getId(), attempt.getRank(), clock.getReading(log.context.nanoTime())));
   }
 
   private void sendGrant(RemoteAttempt attempt, boolean canOmit) {
@@ -200,7 +197,8 @@ final class ParticipantLeader {
 
   /** Drops {@code attempt}, which holds nothing. */
   private void refuseAttempt(RemoteAttempt attempt) {
-    log.context.sendToShardImmediately(attempt.coordinator, new LinkMessage.Refused(attempt.getId()));
+    log.context.sendToShardImmediately(
+        attempt.coordinator, new LinkMessage.Refused(attempt.getId()));
     removeAttempt(attempt);
   }
 
@@ -209,7 +207,7 @@ final class ParticipantLeader {
     attemptsByCoordinator.get(attempt.coordinator).removeEntry(attempt.getId());
     RequestId request = attempt.proposal.request();
     if (request != null) {
-      origin.handleAttemptEnded(request, attempt.coordinator, attempt.getId());
+      origin.handleAttemptEnded(request, attempt.coordinator, attempt.getId(), attempt.isInherited);
     }
   }
 
@@ -239,7 +237,6 @@ final class ParticipantLeader {
     } else if (attempt.isHolding()) {
       selector.recordGrantDuration(log.context.nanoTime() - attempt.startNanos);
     }
-    putSequencer.recordPuts(decision.apply().effects(), attempt.getPosition());
     removeAttempt(attempt);
     if (decision instanceof LinkCommand.Complete complete && complete.result() == null) {
       Claim claim = state.claims.findClaim(source, decision.attemptId());
@@ -257,8 +254,8 @@ final class ParticipantLeader {
     LinkCommand.Apply apply =
         new LinkCommand.Apply(decision.attemptId(), decision.apply().effects(), null);
     return decision instanceof LinkCommand.Complete complete
-        ? new LinkCommand.Complete(apply, complete.result())
-        : apply;
+        ? new LinkCommand.Complete(apply, complete.position(), complete.result())
+        : new LinkCommand.Commit(apply, decision.position());
   }
 
   /** Applies a command of format 1 or of a forced recovery, which may end claims. */
@@ -279,12 +276,16 @@ final class ParticipantLeader {
     log.appendCommand(new Command.Receive(source, command));
     for (RemoteAttempt attempt : affected) {
       Claim claim = state.claims.findClaim(source, attempt.getId());
-      if (command instanceof LinkCommand.Replay replay) {
-        putSequencer.recordPuts(replay.apply().effects(), attempt.getPosition());
-      }
       if (claim == null || !claim.isGranted()) {
         removeAttempt(attempt);
       }
+    }
+  }
+
+  void handlePutQuery(int source, LinkMessage.QueryPuts query) {
+    if (state.links.getLink(source).getReceivedCount() >= query.commandCount()
+        && !state.heldPuts.hasPuts(source, query.attemptId())) {
+      log.context.sendToShard(source, new LinkMessage.PutsAppended(query.attemptId()));
     }
   }
 
@@ -295,7 +296,8 @@ final class ParticipantLeader {
 
   List<ObjectName> findStuckKeys(int limit) {
     return findAttempts()
-        .filter(attempt -> attempt.isHolding() && !log.context.isShardReachable(attempt.coordinator))
+        .filter(
+            attempt -> attempt.isHolding() && !log.context.isShardReachable(attempt.coordinator))
         .flatMap(attempt -> attempt.proposal.footprint().keys().stream())
         .distinct()
         .limit(limit)
@@ -309,8 +311,8 @@ final class ParticipantLeader {
   }
 
   /**
-   * Drops the queued attempts of unreachable shards, and those that wait for stuck keys. Repeats the
-   * votes on the other old attempts, whose coordinators may have forgotten them.
+   * Drops the queued attempts of unreachable shards, and those that wait for stuck keys. Repeats
+   * the votes on the other old attempts, whose coordinators may have forgotten them.
    */
   void handleTick() {
     long nowNanos = log.context.nanoTime();
@@ -321,7 +323,8 @@ final class ParticipantLeader {
     for (RemoteAttempt attempt : findAttempts().toList()) {
       boolean isReachable = log.context.isShardReachable(attempt.coordinator);
       if (!attempt.isHolding()
-          && (!isReachable || StuckKeys.hasStuckKey(log, scheduler, attempt.proposal.footprint()))) {
+          && (!isReachable
+              || StuckKeys.hasStuckKey(log, scheduler, attempt.proposal.footprint()))) {
         refuseAttempt(attempt);
       } else if (isReachable && nowNanos - attempt.startNanos >= CHECK_INTERVAL_NANOS) {
         sendVote(attempt);

@@ -1,7 +1,5 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.ordering.KeyScheduler;
-
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -9,6 +7,7 @@ import java.util.Map;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
+import lockstep.shard.ordering.KeyScheduler;
 
 /** Answers the probes of parked transactions, and remembers those that wait for a full channel. */
 final class ProbeResponder {
@@ -35,7 +34,7 @@ final class ProbeResponder {
   private int waitingCount;
 
   ProbeResponder(LeaderLog log, KeyScheduler scheduler, ReplySender sender) {
- this.scheduler = scheduler;
+    this.scheduler = scheduler;
     this.log = log;
     this.sender = sender;
   }

@@ -1,12 +1,11 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.ordering.KeyScheduler;
-
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import lockstep.shard.ordering.KeyScheduler;
 
 /**
  * Holds the reads, watches and acknowledgements of a key that is granted to another shard, which
@@ -56,7 +55,7 @@ final class ReleaseWaiters {
   private final Map<Object, Set<Waiter>> waitersByKey = new HashMap<>();
 
   ReleaseWaiters(LeaderLog log, KeyScheduler scheduler) {
- this.scheduler = scheduler;
+    this.scheduler = scheduler;
     this.log = log;
   }
 
@@ -69,9 +68,7 @@ final class ReleaseWaiters {
     return StuckKeys.isStuck(log, scheduler, key);
   }
 
-  /**
-   * Runs {@code task} when the current grants of {@code key} end, unless the result is stopped.
-   */
+  /** Runs {@code task} when the current grants of {@code key} end, unless the result is stopped. */
   RunningRequest addWaiter(Object key, Runnable task) {
     Waiter waiter = new Waiter(key, task);
     waitersByKey.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(waiter);

@@ -4,15 +4,15 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import lockstep.protocol.ObjectName;
-import lockstep.shard.state.ShardState;
-import lockstep.protocol.StoredObject;
 import java.util.stream.Stream;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The state of the remote keys that this shard's attempts use. Attempts share the grant of a key, so
- * a participant can report a value that a write on its way there has replaced.
+ * The state of the remote keys that this shard's attempts use. Attempts share the grant of a key,
+ * so a participant can report a value that a write on its way there has replaced.
  */
 final class RemoteObjects {
   static final class Entry {
@@ -53,7 +53,8 @@ final class RemoteObjects {
 
   RemoteObjects(ShardState state) {
     this.state = state;
-    writesByShard = Stream.generate(() -> new ArrayDeque<Write>(0)).limit(state.shardCount).toList();
+    writesByShard =
+        Stream.generate(() -> new ArrayDeque<Write>(0)).limit(state.shardCount).toList();
   }
 
   Entry acquireEntry(ObjectName name) {

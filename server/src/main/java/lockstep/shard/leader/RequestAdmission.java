@@ -3,9 +3,6 @@ package lockstep.shard.leader;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import lockstep.shard.transaction.Claim;
-import lockstep.shard.link.RequestId;
-
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SequenceRange;
@@ -18,6 +15,7 @@ import lockstep.shard.ClientEndpoint;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;
+import lockstep.shard.transaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the requests of each session in sequence order, and starts them. */
@@ -179,11 +177,14 @@ final class RequestAdmission {
     } else if (sequence == state.getNextSequence()
         || (pending != null && pending.isAbandonable())) {
       RunningTransaction transaction = session.findTransaction(sequence);
- ObjectName fullChannel = transaction == null ? null : transaction.fullChannel;
+      ObjectName fullChannel = transaction == null ? null : transaction.fullChannel;
       Result result = fullChannel == null ? NOT_APPLIED : new Result.ChannelFull(fullChannel);
       log.appendCommand(new Command.Reject(state.getId(), sequence, result));
     } else if (pending instanceof Claim.Binding) {
-      origin.markAbandoned(new RequestId(log.state.shard, state.getId(), sequence));
+      RunningTransaction transaction = session.findTransaction(sequence);
+      if (transaction != null) {
+        transaction.isAbandoned = true;
+      }
     } else {
       resendResult(state, sequence);
     }

@@ -1,8 +1,5 @@
 package lockstep.shard.leader;
 
-import java.util.List;
-import lockstep.protocol.ServerMessage.KeyLoad;
-
 /** A pending request whose operation is in the leader's memory. */
 interface RunningRequest {
   /** Returns the size of the operation. */

@@ -1,14 +1,14 @@
 package lockstep.shard.leader;
 
-import java.util.function.Consumer;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.collection.IdTable;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import lockstep.shard.LinkMessage;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that could not commit in one step, in the memory of its origin's leader. */
 final class RunningTransaction extends IdTable.Entry implements RunningRequest {
@@ -37,8 +37,11 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
   /** What the coordinator has said about an attempt whose claim has not ended yet. */
   LinkMessage.@Nullable AbortCause abortCause;
 
-  /** The {@link LeaderSession#attachCount} before the first attempt, or 0 for an inherited one. */
+  /** The {@link LeaderSession#attachCount} before the first attempt. */
   int attachCount;
+
+  /** Whether the client gave up while another shard could decide the request. */
+  boolean isAbandoned;
 
   int parkCount;
   boolean isRetry;

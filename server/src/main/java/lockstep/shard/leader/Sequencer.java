@@ -1,55 +1,46 @@
 package lockstep.shard.leader;
 
-import java.time.Duration;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.collection.IdTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import lockstep.shard.ordering.KeyScheduler;
-import lockstep.shard.LinkMessage;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
-import lockstep.protocol.ObjectName;
-import lockstep.shard.ordering.PositionClock;
 import java.util.function.Predicate;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.link.Footprint;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
 
-/** Agrees on the position of each attempt with its participants, and collects their grants. */
+/** Agrees on the rank of each attempt with its participants, and collects their grants. */
 final class Sequencer {
   /** Attempts with one participant at which further transactions for it are parked. */
   private static final int MAX_ATTEMPTS_PER_LINK = 16_384;
 
   private static final long REPEAT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** A vote is overdue after this time plus {@link #OVERDUE_FACTOR} times the usual one. */
-  private static final long MIN_OVERDUE_NANOS = Duration.ofMillis(20).toNanos();
-
-  private static final int OVERDUE_FACTOR = 4;
-  private static final double INTERVAL_FACTOR = Double.parseDouble(System.getProperty("o.q", "0.5"));
-
   private final LeaderLog log;
   private final ShardState state;
   private final LinkTransport transport;
   private final KeyScheduler scheduler;
-  private final PositionClock clock;
+  private final RankClock clock;
   private final RemoteObjects remoteObjects;
   private final IdTable<Attempt> attempts = new IdTable<>();
   private final int[] attemptCountsByShard;
-  private final LongUnaryOperator positionFactory = this::createPosition;
+  private final LongUnaryOperator rankFactory = this::createRank;
 
-  /** A moving average of the time from a proposal to its acceptance. */
-  private long voteNanos;
-
-  /** The longest wait of an agreed attempt at the last tick. New positions are spaced by it. */
+  /** The longest wait of an attempt at the last tick. Batches are half of it apart. */
   private long waitNanos;
 
   Sequencer(
       LeaderLog log,
       LinkTransport transport,
       KeyScheduler scheduler,
-      PositionClock clock,
+      RankClock clock,
       RemoteObjects remoteObjects) {
     this.log = log;
     this.transport = transport;
@@ -84,6 +75,18 @@ final class Sequencer {
     }
   }
 
+  /** Records that the remote keys of {@code attempt} stay granted until its decisions arrive. */
+  void recordExecution(Attempt attempt) {
+    for (int partIndex = 0; partIndex < attempt.parts.size(); partIndex++) {
+      Attempt.Part part = attempt.parts.get(partIndex);
+      long commandCount = state.links.getLink(part.shard).getSentCount();
+      for (int index = 0; index < part.objects.size(); index++) {
+        RemoteObjects.Entry entry = part.objects.get(index);
+        entry.recordReport(entry.object, commandCount);
+      }
+    }
+  }
+
   void removeAttempt(Attempt attempt) {
     attempt.hasEnded = true;
     attempts.removeEntry(attempt.getId());
@@ -112,15 +115,14 @@ final class Sequencer {
   }
 
   /**
-   * Adds {@code addition}, whose parts are {@code additionsByShard}, and proposes a position. If {@code
-   * keepsPosition}, that is the present one where possible, and nothing overtakes the attempt.
+   * Adds {@code addition}, whose parts are {@code additionsByShard}, and proposes a rank. If {@code
+   * keepsRank}, that is the present one where possible, and nothing overtakes the attempt.
    */
   void extendAttempt(
       Attempt attempt,
       Footprint addition,
       Int2ObjectMap<Footprint> additionsByShard,
-      boolean keepsPosition) {
-    Footprint knownPart = getQueuedPart(attempt);
+      boolean keepsRank) {
     attempt.footprint = attempt.footprint.merge(addition);
     for (Int2ObjectMap.Entry<Footprint> entry : additionsByShard.int2ObjectEntrySet()) {
       if (entry.getIntKey() == state.shard) {
@@ -135,37 +137,31 @@ final class Sequencer {
         part.objects.add(remoteObjects.acquireEntry(keys.get(index)));
       }
     }
-    scheduler.detachTicket(attempt);
-    scheduler.attachTicket(attempt, getQueuedPart(attempt));
-    if (keepsPosition && scheduler.findLowestPosition(attempt, knownPart) <= attempt.getPosition()) {
-      scheduler.enqueueTicket(attempt, attempt.getPosition(), true);
+    scheduler.attachTicket(attempt, attempt.footprint.keys(), attempt.localPart.deliveries());
+    if (keepsRank && scheduler.findLowestRank(attempt) <= attempt.getRank()) {
+      scheduler.enqueueTicket(attempt, attempt.getRank(), true);
       sendProposals(attempt);
     } else {
-      proposePosition(attempt, 0);
+      proposeRank(attempt, 0);
     }
   }
 
-  private static Footprint getQueuedPart(Attempt attempt) {
-    return new Footprint(
-        attempt.footprint.keys(), attempt.localPart.deliveries(), attempt.localPart.putChannels());
-  }
-
   /**
-   * Moves {@code attempt} to a position of at least {@code bound}. One that uses only this shard is a
+   * Moves {@code attempt} to a rank of at least {@code bound}. One that uses only this shard is a
    * barrier, so that the next request of its session cannot overtake it.
    */
-  private void proposePosition(Attempt attempt, long bound) {
-    long lowest = Math.max(attempt.getPosition(), scheduler.findLowestPosition(attempt, Footprint.EMPTY));
-    attempt.batch = scheduler.joinBatch(attempt, Math.max(bound, lowest), positionFactory);
-    scheduler.enqueueTicket(attempt, attempt.batch.position, attempt.parts.isEmpty());
+  private void proposeRank(Attempt attempt, long bound) {
+    long lowest = Math.max(attempt.getRank(), scheduler.findLowestRank(attempt));
+    attempt.batch = scheduler.joinBatch(attempt, Math.max(bound, lowest), rankFactory);
+    scheduler.enqueueTicket(attempt, attempt.batch.rank, attempt.parts.isEmpty());
     for (int index = 0; index < attempt.parts.size(); index++) {
       discardGrant(attempt.parts.get(index));
     }
     sendProposals(attempt);
   }
 
-  private long createPosition(long bound) {
-    return clock.createPosition(bound, (long) (waitNanos * INTERVAL_FACTOR), log.context.nanoTime());
+  private long createRank(long bound) {
+    return clock.createRank(bound, waitNanos / 2, log.context.nanoTime());
   }
 
   private static void discardGrant(Attempt.Part part) {
@@ -173,7 +169,6 @@ final class Sequencer {
       countGrant(part, -1);
     }
     part.values = null;
-    part.hasAccepted = false;
   }
 
   private static void countGrant(Attempt.Part part, int change) {
@@ -209,18 +204,16 @@ final class Sequencer {
             new Proposal(
                 attempt.getId(),
                 part.step,
-                attempt.getPosition(),
+                attempt.getRank(),
                 part.footprint,
                 attempt.job.canOverflow(),
                 request.origin() == part.shard ? request : null),
             attempt.affinity));
   }
 
-  void handleVote(Attempt attempt, Attempt.Part part, long position) {
-    if (position > attempt.getPosition()) {
-      proposePosition(attempt, position);
-    } else if (position == attempt.getPosition()) {
-      recordAcceptance(attempt, part);
+  void handleVote(Attempt attempt, long rank) {
+    if (rank > attempt.getRank()) {
+      proposeRank(attempt, rank);
     }
   }
 
@@ -242,23 +235,6 @@ final class Sequencer {
     }
     part.values = values;
     countGrant(part, 1);
-    recordAcceptance(attempt, part);
-  }
-
-  private void recordAcceptance(Attempt attempt, Attempt.Part part) {
-    if (part.hasAccepted) {
-      return;
-    }
-    part.hasAccepted = true;
-    if (!attempt.isAgreed()) {
-      return;
-    } else if (attempt.isQueued()) {
-      voteNanos += (log.context.nanoTime() - attempt.proposalNanos - voteNanos) / 16;
-    } else if (scheduler.findLowestPosition(attempt, Footprint.EMPTY) <= attempt.getPosition()) {
-      scheduler.enqueueTicket(attempt, attempt.getPosition(), false);
-    } else {
-      proposePosition(attempt, 0);
-    }
   }
 
   /** Repeats the proposals that {@code shard} has not granted. */
@@ -273,24 +249,13 @@ final class Sequencer {
     }
   }
 
-  /**
-   * Dequeues the attempts with an overdue vote, so that a failing shard does not stop the keys of
-   * this one. Repeats the proposals of old attempts, unless {@code abortIfStalled} returns true.
-   */
+  /** Repeats the proposals of old attempts, unless {@code abortIfStalled} returns true. */
   void handleTick(Predicate<Attempt> abortIfStalled) {
     long nowNanos = log.context.nanoTime();
-    long overdueNanos =
-        MIN_OVERDUE_NANOS
-            + OVERDUE_FACTOR * Math.max(voteNanos, log.context.getCommitLatencyNanos());
     waitNanos = 0;
     for (Attempt attempt : attempts.getSize() == 0 ? List.<Attempt>of() : copyAttempts()) {
-      long ageNanos = nowNanos - attempt.proposalNanos;
-      if (!attempt.isAgreed()) {
-        if (ageNanos > overdueNanos) {
-          scheduler.dequeueTicket(attempt);
-        }
-      } else if (!attempt.parts.isEmpty()) {
-        waitNanos = Math.max(waitNanos, ageNanos - voteNanos);
+      if (!attempt.parts.isEmpty()) {
+        waitNanos = Math.max(waitNanos, nowNanos - attempt.proposalNanos);
       }
       if (nowNanos - attempt.lastCheckNanos >= REPEAT_INTERVAL_NANOS
           && !abortIfStalled.test(attempt)) {

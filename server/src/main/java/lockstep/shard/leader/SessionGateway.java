@@ -1,7 +1,5 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.link.RequestId;
-
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -18,8 +16,8 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
-import lockstep.protocol.ServerMessage.KeyLoad;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.link.RequestId;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;
 import org.jspecify.annotations.Nullable;
@@ -225,7 +223,8 @@ final class SessionGateway {
             && transaction.request.equals(decidedRequest);
     long index = isDecided ? log.context.getCommitIndex() : log.getStateIndex();
     ServerMessage reply =
-        new ServerMessage.Reply(log.state.shard, session.getId(), sequence, index, result, List.of());
+        new ServerMessage.Reply(
+            log.state.shard, session.getId(), sequence, index, result, List.of());
     if (isDecided && target.isAttached) {
       log.context.sendToClientImmediately(requireNonNull(target.client), reply);
     } else {

@@ -1,8 +1,8 @@
 package lockstep.shard.leader;
 
+import java.util.List;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.ordering.KeyScheduler;
-import java.util.List;
 import lockstep.shard.ordering.Ticket;
 
 /** A key is stuck while it is granted to a coordinator that is unreachable. */

@@ -1,13 +1,12 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.state.Command;
-import lockstep.evaluation.Evaluator;
-import lockstep.shard.ordering.KeyScheduler;
-import lockstep.shard.ordering.LastPositions;
-import lockstep.shard.LinkMessage;
 import java.util.List;
+import lockstep.evaluation.Evaluator;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.ordering.PositionClock;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.RankClock;
+import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 
 /** Connects the parts of a leader that handle transactions, and routes link messages to them. */
@@ -18,10 +17,9 @@ final class TransactionLeader {
 
   private final LeaderLog log;
   private final BundleManager bundles;
-  private final PositionClock clock;
+  private final RankClock clock;
   private final LinkTransport transport;
   private final RemoteObjects remoteObjects;
-  private final PutSequencer putSequencer;
   private final WithheldResults withheldResults;
   private final CoordinatorSelector selector;
   private final Sequencer sequencer;
@@ -34,31 +32,22 @@ final class TransactionLeader {
     this.log = log;
     this.bundles = bundles;
     ShardState state = log.state;
-    long highestPosition = state.claims.getHighestPosition();
-    clock = new PositionClock(state.shard, highestPosition, log.context.nanoTime());
-    KeyScheduler scheduler =
-        new KeyScheduler(
-            new LastPositions(state.shardCount, highestPosition),
-            state::isLocal,
-            log::scheduleTask,
-            new QueueEvents());
+    clock = new RankClock(state.shard, state.claims.getHighestPosition(), log.context.nanoTime());
+    KeyScheduler scheduler = new KeyScheduler(log::scheduleTask, this::resumeWaiters);
     transport = new LinkTransport(log);
     remoteObjects = new RemoteObjects(state);
     releaseWaiters = new ReleaseWaiters(log, scheduler);
     probeResponder = new ProbeResponder(log, scheduler, this::sendProbeReply);
-    putSequencer = new PutSequencer(log, scheduler);
     withheldResults = new WithheldResults(log, gateway);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, transport, scheduler, clock, remoteObjects);
-    CallRunner runner =
-        new CallRunner(log, evaluator, scheduler, remoteObjects, putSequencer, withheldResults);
+    CallRunner runner = new CallRunner(log, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
             log, runner, bundles, scheduler, sequencer, selector, this::handleLocalDecline);
     origin = new OriginLeader(log, gateway, bundles, runner, selector, coordinator, probeResponder);
     participant =
-        new ParticipantLeader(
-            log, gateway, transport, scheduler, clock, selector, putSequencer, origin);
+        new ParticipantLeader(log, gateway, transport, scheduler, clock, selector, origin);
     linkRestarts = new LinkRestarts(log, transport, coordinator);
 
     state.links.setListener(transport::sendNewCommand);
@@ -73,7 +62,6 @@ final class TransactionLeader {
     }
     participant.start();
     withheldResults.start();
-    putSequencer.start();
   }
 
   void handleMessage(int source, LinkMessage message) {
@@ -98,12 +86,13 @@ final class TransactionLeader {
       withheldResults.handleAppended(source, appended.attemptId());
     } else if (message instanceof LinkMessage.BusyKeys busyKeys) {
       selector.handleBusyKeys(busyKeys);
+      origin.resumeDispatch();
     } else if (message instanceof LinkMessage.Refused refused) {
       coordinator.handleRefused(refused.attemptId());
     } else if (message instanceof LinkMessage.Declined declined) {
       origin.handleDeclined(source, declined);
     } else if (message instanceof LinkMessage.QueryPuts query) {
-      putSequencer.handleQuery(source, query);
+      participant.handlePutQuery(source, query);
     } else if (message instanceof LinkMessage.Probe probe) {
       probeResponder.handleProbe(source, probe);
     } else if (message instanceof LinkMessage.ProbeReply reply) {
@@ -164,15 +153,7 @@ final class TransactionLeader {
     }
   }
 
-  private final class QueueEvents implements KeyScheduler.Listener {
-    @Override
-    public void onHoldEnded(Object key) {
-      releaseWaiters.resumeWaiters(key);
-    }
-
-    @Override
-    public void onChannelAdvanced(ObjectName channel) {
-      putSequencer.scheduleChannel(channel);
-    }
+  private void resumeWaiters(Object key) {
+    releaseWaiters.resumeWaiters(key);
   }
 }

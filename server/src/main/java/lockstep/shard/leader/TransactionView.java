@@ -1,21 +1,22 @@
 package lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import lockstep.protocol.BundleId;
-import lockstep.protocol.DeliveryId;
 import java.util.HashMap;
-import lockstep.shard.ordering.KeyScheduler;
-import lockstep.shard.LinkMessage;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import lockstep.protocol.ObjectName;
-import lockstep.evaluation.TransactionInput.PutAccess;
-import lockstep.shard.channel.Reservation;
-import lockstep.shard.state.ShardState;
-import lockstep.protocol.StoredObject;
 import lockstep.evaluation.TransactionInput;
-import static java.util.Objects.requireNonNull;
+import lockstep.evaluation.TransactionInput.PutAccess;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.channel.Reservation;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
 
 /** What one run of a call may read: this shard's state, and the values that others granted. */
 final class TransactionView implements TransactionInput {
@@ -27,10 +28,10 @@ final class TransactionView implements TransactionInput {
   private final List<DeliveryId> deliveries;
   private final @Nullable Attempt attempt;
   private final List<Attempt.Part> parts;
-  private final List<ObjectName> usedKeys = new ArrayList<>(2);
+  private final List<ObjectName> usedKeys = new ArrayList<>();
 
-  /** Only for a large attempt: its keys, each with its entry if it is remote. */
-  private @Nullable Map<ObjectName, RemoteObjects.@Nullable Entry> entriesByKey;
+  /** Only for a large attempt: its remote keys. */
+  private @Nullable Map<ObjectName, RemoteObjects.Entry> entriesByKey;
 
   private @Nullable ObjectName lastName;
   private @Nullable StoredObject lastObject;
@@ -47,8 +48,7 @@ final class TransactionView implements TransactionInput {
     this.attempt = attempt;
     parts = attempt == null ? List.of() : attempt.parts;
     if (attempt != null && attempt.footprint.keys().size() > MAX_SCANNED_KEYS) {
-      Map<ObjectName, RemoteObjects.@Nullable Entry> entries = new HashMap<>();
-      attempt.localPart.keys().forEach(name -> entries.put(name, null));
+      Map<ObjectName, RemoteObjects.Entry> entries = new HashMap<>();
       parts.forEach(part -> part.objects.forEach(entry -> entries.put(entry.name, entry)));
       entriesByKey = entries;
     }
@@ -56,16 +56,9 @@ final class TransactionView implements TransactionInput {
 
   @Override
   public boolean isAvailable(ObjectName name) {
-    if (!state.isLocal(name)) {
-      return findRemoteEntry(name) != null;
-    } else if (attempt == null) {
-      return scheduler.isFree(name);
-    }
-    boolean isQueued =
-        entriesByKey == null
-            ? attempt.localPart.keys().contains(name)
-            : entriesByKey.containsKey(name);
-    return isQueued || scheduler.isAvailable(name, attempt);
+    return state.isLocal(name)
+        ? scheduler.isAvailable(name, attempt)
+        : findRemoteEntry(name) != null;
   }
 
   RemoteObjects.@Nullable Entry findRemoteEntry(ObjectName name) {
@@ -96,13 +89,11 @@ final class TransactionView implements TransactionInput {
             ? state.objects.findObject(name)
             : requireNonNull(findRemoteEntry(name)).object;
     lastName = name;
-    if (usedKeys.size() > MAX_SCANNED_KEYS || !usedKeys.contains(name)) {
-      usedKeys.add(name);
-    }
+    usedKeys.add(name);
     return lastObject;
   }
 
-  /** Returns the keys that were read. A long list can repeat a key. */
+  /** Returns the keys that were read, possibly with repetitions. */
   List<ObjectName> getUsedKeys() {
     return usedKeys;
   }
@@ -124,17 +115,12 @@ final class TransactionView implements TransactionInput {
   @Override
   public PutAccess getPutAccess(ObjectName channel) {
     if (state.isLocal(channel)) {
-      boolean isInOrder =
-          attempt == null
-              || attempt.localPart.putChannels().contains(channel)
-              || scheduler.lastPositions.getPosition(channel) <= attempt.getPosition();
       boolean canOverflow = attempt != null && attempt.job.canOverflow();
-      return isInOrder
-          ? state.channels.getPutAccess(channel, canOverflow, deliveries)
-          : PutAccess.NOT_RESERVED;
+      return state.channels.getPutAccess(channel, canOverflow, deliveries);
     }
     LinkMessage.GrantedValues values = findValues(channel);
-    for (Reservation reservation : values == null ? List.<Reservation>of() : values.reservations()) {
+    for (Reservation reservation :
+        values == null ? List.<Reservation>of() : values.reservations()) {
       if (reservation.channel().equals(channel)) {
         return reservation.access();
       }

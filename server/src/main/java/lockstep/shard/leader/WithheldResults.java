@@ -1,15 +1,14 @@
 package lockstep.shard.leader;
 
-import java.util.ArrayList;
-import lockstep.shard.state.Command;
-import lockstep.shard.transaction.Coordinator;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.LinkPosition;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import static java.util.Objects.requireNonNull;
+import lockstep.shard.state.Command;
+import lockstep.shard.transaction.Coordinator;
 
 /** Reveals the result of a transaction once all its puts are in their channels. */
 final class WithheldResults {
@@ -21,9 +20,11 @@ final class WithheldResults {
     /** The puts that are not known to be appended. */
     final List<LinkPosition> positions;
 
+    final boolean isHeldHere;
     long lastQueryNanos;
 
-    Waiter(Coordinator.WithheldResult withheld, long nowNanos) {
+    Waiter(Coordinator.WithheldResult withheld, int shard, long nowNanos) {
+      isHeldHere = withheld.putPositions().contains(new LinkPosition(shard, 0));
       this.withheld = withheld;
       positions = new ArrayList<>(withheld.putPositions());
       lastQueryNanos = nowNanos;
@@ -54,11 +55,12 @@ final class WithheldResults {
     }
   }
 
-  /** Starts waiting for the puts of an executed attempt. */
+  /** Starts waiting for the puts of an executed attempt, unless they are in their channels. */
   void trackAttempt(long attemptId) {
-    Coordinator.WithheldResult withheld =
-        requireNonNull(log.state.coordinator.findWithheldResult(attemptId));
-    waiters.put(attemptId, new Waiter(withheld, log.context.nanoTime()));
+    Coordinator.WithheldResult withheld = log.state.coordinator.findWithheldResult(attemptId);
+    if (withheld != null) {
+      waiters.put(attemptId, new Waiter(withheld, shard, log.context.nanoTime()));
+    }
   }
 
   /** Reacts to the puts of an attempt being in their channels on shard {@code source}. */
@@ -74,10 +76,8 @@ final class WithheldResults {
     waiters.remove(attemptId);
     if (log.state.coordinator.findWithheldResult(attemptId) != null) {
       // Another shard appends only what has committed here, and reports only its own commits.
-      boolean isCommitted =
-          waiter.withheld.putPositions().stream().noneMatch(position -> position.shard() == shard);
       gateway.appendCompletion(
-          new Command.Reveal(attemptId), isCommitted ? waiter.withheld.request() : null);
+          new Command.Reveal(attemptId), waiter.isHeldHere ? null : waiter.withheld.request());
     }
   }
 

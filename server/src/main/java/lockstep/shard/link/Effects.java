@@ -1,11 +1,8 @@
 package lockstep.shard.link;
 
-import java.util.function.Function;
-
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.object.ObjectWrite;
@@ -32,7 +29,8 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
       T element = elements.get(index);
       if (nameGetter.apply(element).getShard(shardCount) != shard) {
         continue;
-      } else if (selected.isEmpty()) {
+      }
+      if (selected.isEmpty()) {
         selected = List.of(element);
       } else {
         selected = selected.size() == 1 ? new ArrayList<>(selected) : selected;
@@ -40,10 +38,6 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
       }
     }
     return selected;
-  }
-
-  public List<ObjectName> listPutChannels() {
-    return puts.isEmpty() ? List.of() : puts.stream().map(Put::channel).distinct().toList();
   }
 
   public boolean isEmpty() {

@@ -1,14 +1,13 @@
 package lockstep.shard.link;
 
-import java.util.HashSet;
-import lockstep.protocol.Limits;
-import java.util.Set;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 
 /** The objects, deliveries and channels that a transaction may use, each listed once. */
@@ -27,9 +26,11 @@ public record Footprint(
   /** Returns those of the given names that this footprint lacks, in order and up to the limits. */
   public Footprint findAddition(List<ObjectName> neededKeys, List<ObjectName> neededChannels) {
     return new Footprint(
-        findNewNames(neededKeys, keys, Limits.MAX_TRANSACTION_KEYS - keys.size() - deliveries.size()),
+        findNewNames(
+            neededKeys, keys, Limits.MAX_TRANSACTION_KEYS - keys.size() - deliveries.size()),
         List.of(),
-        findNewNames(neededChannels, putChannels, Limits.MAX_TRANSACTION_PUTS - putChannels.size()));
+        findNewNames(
+            neededChannels, putChannels, Limits.MAX_TRANSACTION_PUTS - putChannels.size()));
   }
 
   private static List<ObjectName> findNewNames(
@@ -81,9 +82,7 @@ public record Footprint(
     if (part == null) {
       part =
           new Footprint(
-              createPartList(keys),
-              createPartList(deliveries),
-              createPartList(putChannels));
+              createPartList(keys), createPartList(deliveries), createPartList(putChannels));
       parts.put(shard, part);
     }
     return part;

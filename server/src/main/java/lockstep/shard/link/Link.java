@@ -119,8 +119,13 @@ public final class Link {
     for (LinkCommand command : commands) {
       if (command instanceof LinkCommand.Replay) {
         addCommand(command);
-      } else if (command instanceof LinkCommand.Decision decision && !decision.apply().effects().isEmpty()) {
-        addCommand(new LinkCommand.Replay(decision.apply()));
+      } else if (command instanceof LinkCommand.Decision decision
+          && !decision.apply().effects().isEmpty()) {
+        addCommand(
+            decision instanceof LinkCommand.Apply apply
+                ? new LinkCommand.ReplayApply(apply)
+                : new LinkCommand.ReplayCommit(
+                    new LinkCommand.Commit(decision.apply(), decision.position())));
       }
     }
     addCommand(new LinkCommand.DropAttempts());

@@ -1,9 +1,9 @@
 package lockstep.shard.link;
 
 import lockstep.protocol.BundleId;
-import org.jspecify.annotations.Nullable;
 import lockstep.protocol.Result;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** A step of a transaction, which a participant applies exactly once and in the order sent. */
 public sealed interface LinkCommand {
@@ -13,10 +13,19 @@ public sealed interface LinkCommand {
   /** The end of an attempt. */
   sealed interface Decision extends LinkCommand {
     Apply apply();
+
+    /** Returns the position of the transaction, or 0 if this decision carries none. */
+    long position();
+
+    @Override
+    default long attemptId() {
+      return apply().attemptId();
+    }
   }
 
   /**
-   * Installs {@code effects} and ends the claim. With no effects it is also the abort.
+   * Installs {@code effects} and ends the claim. On its own it is an abort, or a commit of format
+   * 1.
    *
    * @param bundle the code of a validator that {@code effects} installs
    */
@@ -30,32 +39,45 @@ public sealed interface LinkCommand {
     public Apply apply() {
       return this;
     }
+
+    @Override
+    public long position() {
+      return 0;
+    }
   }
 
+  /** The attempt has executed at {@code position}. */
+  @Tag(4)
+  record Commit(Apply apply, long position) implements Decision {}
+
   /**
-   * The {@link Apply} for the shard that forwarded the transaction.
+   * The {@link Commit} for the shard that forwarded the transaction.
    *
    * @param result null if a second command brings it, once the puts are in their channels
    */
-  @Tag(4)
-  record Complete(Apply apply, @Nullable Result result) implements Decision {
-    @Override
-    public long attemptId() {
-      return apply.attemptId();
-    }
-  }
+  @Tag(5)
+  record Complete(Apply apply, long position, @Nullable Result result) implements Decision {}
 
   /** One of the first commands of a link's epoch; see {@link Link#restart}. */
   sealed interface Recovery extends LinkCommand {}
 
-  /** An {@link Apply} of an earlier epoch, which the receiver may have applied. */
-  @Tag(20)
-  record Replay(Apply apply) implements Recovery {
+  /** A decision of an earlier epoch, which the receiver may have applied. */
+  sealed interface Replay extends Recovery {
+    Decision decision();
+
     @Override
-    public long attemptId() {
-      return apply.attemptId();
+    default long attemptId() {
+      return decision().attemptId();
     }
   }
+
+  /** The {@link Replay} of a commit of format 1. */
+  @Tag(20)
+  record ReplayApply(Apply decision) implements Replay {}
+
+  /** The {@link Replay} of a {@link Commit} or a {@link Complete}. */
+  @Tag(22)
+  record ReplayCommit(Commit decision) implements Replay {}
 
   /** Ends every claim of the sender. */
   @Tag(21)

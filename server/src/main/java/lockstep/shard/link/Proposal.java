@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What a coordinator asks of one participant.
  *
  * @param step increases with each proposal of the attempt, and supersedes the earlier ones
+ * @param rank the order among waiting attempts, and a lower bound on the position
  * @param footprint the part on the participant; a later step only appends to its lists
  * @param canOverflow see {@link lockstep.shard.channel.Channel#countTransactionRoom}
  * @param request present if the participant has forwarded the transaction
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record Proposal(
     long attemptId,
     int step,
-    long position,
+    long rank,
     Footprint footprint,
     boolean canOverflow,
     @Nullable RequestId request) {}

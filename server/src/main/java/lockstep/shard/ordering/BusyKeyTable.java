@@ -1,12 +1,12 @@
 package lockstep.shard.ordering;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.function.IntPredicate;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
 
 /** The busy keys of the cluster, as their shards have announced them to this leader. */
 public final class BusyKeyTable {
@@ -15,9 +15,9 @@ public final class BusyKeyTable {
 
   private static final long LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private record Announcement(Affinity affinity, long nanos) {}
+  private record Announcement(BusyKey key, long nanos) {}
 
-  private final Map<ObjectName, Announcement> announcements = new HashMap<>();
+  private final Map<ObjectName, Announcement> announcements = new LinkedHashMap<>();
   private long lastSweepNanos;
 
   public BusyKeyTable(long nowNanos) {
@@ -25,7 +25,7 @@ public final class BusyKeyTable {
   }
 
   public void recordKeys(List<BusyKey> keys, long nowNanos) {
-    keys.forEach(key -> announcements.put(key.name(), new Announcement(key.affinity(), nowNanos)));
+    keys.forEach(key -> announcements.put(key.name(), new Announcement(key, nowNanos)));
   }
 
   /** Returns the match among those {@code keys} whose coordinator {@code isReachable}, or null. */
@@ -34,12 +34,16 @@ public final class BusyKeyTable {
     int busyCount = 0;
     for (int index = 0; index < keys.size() && !announcements.isEmpty(); index++) {
       Announcement announcement = announcements.get(keys.get(index));
-      if (announcement != null && isReachable.test(announcement.affinity().coordinator())) {
-        strongest = announcement.affinity().selectStronger(strongest);
+      if (announcement != null && isReachable.test(announcement.key().affinity().coordinator())) {
+        strongest = announcement.key().affinity().selectStronger(strongest);
         busyCount++;
       }
     }
     return strongest == null ? null : new Match(strongest, busyCount > 1);
+  }
+
+  public List<BusyKey> copyKeys() {
+    return announcements.values().stream().map(Announcement::key).toList();
   }
 
   public void removeExpired(long nowNanos) {

@@ -1,18 +1,17 @@
 package lockstep.shard.ordering;
 
-import lockstep.evaluation.Evaluation;
-
+import java.time.Duration;
 import java.util.ArrayList;
-import lockstep.protocol.BundleId;
 import java.util.Collections;
 import java.util.Comparator;
-import java.time.Duration;
-import lockstep.shard.link.Footprint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import lockstep.evaluation.Evaluation;
+import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.link.Footprint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the keys and channels that each piece of code has needed beyond its prediction. A name
@@ -89,7 +88,8 @@ public final class DiscoveryCache {
       }
     }
     if (known.size() == MAX_NAMES_PER_BUNDLE) {
-      known.remove(Collections.min(known, Comparator.comparingLong(old -> old.lastUseNanos - nowNanos)));
+      known.remove(
+          Collections.min(known, Comparator.comparingLong(old -> old.lastUseNanos - nowNanos)));
     }
     Discovery discovery = new Discovery(name, isChannel);
     discovery.lastUseNanos = nowNanos;
@@ -98,7 +98,10 @@ public final class DiscoveryCache {
 
   /** Records that a call of {@code bundleId} has completed with these keys and puts. */
   public void recordCompletion(
-      @Nullable BundleId bundleId, List<ObjectName> usedKeys, List<Evaluation.Put> puts, long nowNanos) {
+      @Nullable BundleId bundleId,
+      List<ObjectName> usedKeys,
+      List<Evaluation.Put> puts,
+      long nowNanos) {
     List<Discovery> known = discoveries.isEmpty() ? null : discoveries.get(bundleId);
     for (int index = 0; known != null && index < known.size(); index++) {
       Discovery discovery = known.get(index);

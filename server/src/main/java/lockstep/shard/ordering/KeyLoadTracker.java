@@ -1,14 +1,14 @@
 package lockstep.shard.ordering;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.time.Duration;
-import java.util.function.IntPredicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the busy keys of this shard, and their affinities. A key is busy if a change of coordinator
@@ -18,15 +18,14 @@ import lockstep.protocol.ObjectName;
 public final class KeyLoadTracker {
   private static final long DECAY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
   private static final float DECAY_FACTOR = 0.75f;
+  private static final float WEIGHT_DECAY_FACTOR = 0.95f;
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The shares of its time in hand-over from which a key is busy, and follows another. */
-  private static final float BUSY_SHARE = Float.parseFloat(System.getProperty("o.busy", "0.05"));
-
-  private static final float FOLLOWING_SHARE = Float.parseFloat(System.getProperty("o.follow", "0.1"));
+  /** The share of its time in hand-over from which a key is busy, or follows another. */
+  private static final float BUSY_SHARE = 0.05f;
 
   /** Lower loads are mostly noise. */
-  private static final float MIN_LOAD = Float.parseFloat(System.getProperty("o.min", "3"));
+  private static final float MIN_LOAD = 2f;
 
   private static final float MIN_TRACKED_LOAD = 0.6f;
 
@@ -34,7 +33,7 @@ public final class KeyLoadTracker {
   private static final int COMMITS_PER_HANDOVER = 3;
 
   private static final int MAX_TRACKED_KEYS = 8192;
-  private static final int MAX_BUSY_KEYS_PER_CLUSTER = Integer.getInteger("o.keys", 2048);
+  private static final int MAX_BUSY_KEYS_PER_CLUSTER = 4096;
   private static final int MIN_BUSY_KEY_LIMIT = 16;
 
   /** The counts decay so that they approximate attempts per second. */
@@ -50,6 +49,9 @@ public final class KeyLoadTracker {
 
     @Nullable Affinity announced;
 
+    /** The coordinator that the other shards were last told, which can lag {@link #announced}. */
+    int publishedCoordinator = -1;
+
     Load(ObjectName name) {
       this.name = name;
     }
@@ -59,6 +61,13 @@ public final class KeyLoadTracker {
   private final int maxBusyCount;
   private final Map<ObjectName, Load> loads = new LinkedHashMap<>();
   private List<BusyKey> busyKeys = List.of();
+
+  /** Counts the attempts that this shard coordinates because of a busy key. */
+  private float groupCount;
+
+  /** The recent peak of {@link #groupCount}, which outlasts a failover. */
+  private float groupWeight;
+
   private int urgentCount;
   private long lastDecayNanos;
   private long lastRefreshNanos;
@@ -91,6 +100,28 @@ public final class KeyLoadTracker {
     }
   }
 
+  public void countCoordination() {
+    groupCount++;
+  }
+
+  /** Continues from what an earlier leader of this shard announced, unless the key is known. */
+  public void inheritKey(BusyKey key) {
+    Load load = loads.computeIfAbsent(key.name(), Load::new);
+    if (load.announced == null) {
+      load.announced = key.affinity();
+      load.publishedCoordinator = key.affinity().coordinator();
+      load.count = Math.max(load.count, key.attemptsPerSecond());
+      if (key.affinity().coordinator() != shard
+          || key.affinity().weight() > key.attemptsPerSecond()) {
+        load.partner = key.affinity();
+        load.sharedCount = load.count;
+      }
+      if (key.affinity().coordinator() == shard) {
+        groupWeight = Math.max(groupWeight, key.affinity().weight());
+      }
+    }
+  }
+
   public void recordGrantDuration(long durationNanos) {
     long maxStepNanos = grantNanos / 256 + 1000;
     grantNanos += Math.max(-maxStepNanos, Math.min(durationNanos - grantNanos, maxStepNanos));
@@ -105,14 +136,14 @@ public final class KeyLoadTracker {
     if (load == null || urgentCount >= maxBusyCount) {
       return null;
     }
-    Affinity previous = load.announced;
     Affinity affinity = selectAffinity(load, true, reading);
-    if (previous != null && previous.coordinator() == affinity.coordinator()) {
+    if (load.announced != null && load.publishedCoordinator == affinity.coordinator()) {
       return null;
     }
     urgentCount++;
     load.announced = affinity;
-    return new BusyKey(name, affinity);
+    load.publishedCoordinator = affinity.coordinator();
+    return new BusyKey(name, Math.round(load.count), affinity);
   }
 
   /** Decays the loads when that is due, and returns the keys to announce. */
@@ -123,6 +154,8 @@ public final class KeyLoadTracker {
     }
     lastDecayNanos = nowNanos;
     urgentCount = 0;
+    groupWeight = Math.max(groupCount, groupWeight * WEIGHT_DECAY_FACTOR);
+    groupCount *= DECAY_FACTOR;
     float handoverSeconds = Math.max(grantNanos, COMMITS_PER_HANDOVER * commitNanos) / 1e9f;
     // The estimate must not outlive the last grant.
     grantNanos -= grantNanos / 16;
@@ -132,7 +165,7 @@ public final class KeyLoadTracker {
           && (load.partner.isExpired(reading) || !isReachable.test(load.partner.coordinator()))) {
         load.partner = null;
       }
-      if (exceedsShare(load.count, handoverSeconds, BUSY_SHARE, load.announced != null)) {
+      if (exceedsShare(load.count, handoverSeconds, load.announced != null)) {
         busyLoads.add(load);
       } else {
         load.announced = null;
@@ -145,6 +178,9 @@ public final class KeyLoadTracker {
       return List.of();
     }
     lastRefreshNanos = nowNanos;
+    for (Load load : loads.values()) {
+      load.publishedCoordinator = load.announced == null ? -1 : load.announced.coordinator();
+    }
     return busyKeys;
   }
 
@@ -154,39 +190,45 @@ public final class KeyLoadTracker {
     busyKeys = new ArrayList<>();
     for (Load load : busyLoads) {
       Affinity previous = load.announced;
-      load.announced = null;
-      if (busyKeys.size() < maxBusyCount) {
+      if (busyKeys.size() >= maxBusyCount) {
+        load.announced = null;
+      } else {
         boolean isFollowing = previous != null && previous.coordinator() != shard;
         load.announced =
             selectAffinity(
-                load,
-                exceedsShare(load.sharedCount, handoverSeconds, FOLLOWING_SHARE, isFollowing),
-                reading);
-        busyKeys.add(new BusyKey(load.name, load.announced));
+                load, exceedsShare(load.sharedCount, handoverSeconds, isFollowing), reading);
+        busyKeys.add(new BusyKey(load.name, Math.round(load.count), load.announced));
         hasChanged |=
             load.count * handoverSeconds > 4 * BUSY_SHARE
-                && (previous == null || previous.coordinator() != load.announced.coordinator());
+                && load.publishedCoordinator != load.announced.coordinator();
       }
     }
     return hasChanged;
   }
 
   /** A threshold that {@code wasExceeded} counts half, so that keys near it do not alternate. */
-  private static boolean exceedsShare(
-      float count, float handoverSeconds, float share, boolean wasExceeded) {
+  private static boolean exceedsShare(float count, float handoverSeconds, boolean wasExceeded) {
     float weighted = wasExceeded ? 2 * count : count;
-    return weighted >= MIN_LOAD && weighted * handoverSeconds >= share;
+    return weighted >= MIN_LOAD && weighted * handoverSeconds >= BUSY_SHARE;
   }
 
-  /** A key that follows no other counts twice, so that similar loads do not swap their roles. */
-  private Affinity selectAffinity(Load load, boolean canFollow, long reading) {
-    Affinity own = new Affinity(shard, 2 * Math.round(load.count), reading);
+  /**
+   * A key that {@code isShared} has the weight of its whole group, so a group that has won keeps
+   * winning. Only published weights are compared, so that two shards cannot follow each other.
+   */
+  private Affinity selectAffinity(Load load, boolean isShared, long reading) {
+    int keyWeight = Math.round(load.count);
     Affinity partner = load.partner;
-    if (!canFollow || partner == null) {
-      return own;
+    if (!isShared || partner == null) {
+      return new Affinity(shard, keyWeight, reading);
     }
-    boolean isFollowing = load.announced != null && load.announced.coordinator() != shard;
-    return partner.weight() > own.weight() / (isFollowing ? 2 : 1) ? partner : own;
+    Affinity previous = load.announced;
+    boolean wasLocal = previous != null && previous.coordinator() == shard;
+    Affinity own =
+        previous != null && wasLocal ? previous : new Affinity(shard, keyWeight, reading);
+    return partner.selectStronger(own).coordinator() != shard
+        ? partner
+        : new Affinity(shard, Math.max(keyWeight, Math.round(groupWeight)), reading);
   }
 
   /** Returns whether {@code load} has become too low to track. */

@@ -1,11 +1,14 @@
 package lockstep.shard.ordering;
 
-import lockstep.shard.transaction.AttemptIds;
-import lockstep.protocol.DeliveryId;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
-/** The tickets that hold one key, and those that wait for it in the order of their positions. */
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.protocol.DeliveryId;
+import lockstep.shard.transaction.AttemptIds;
+import org.jspecify.annotations.Nullable;
+
+/** The tickets that hold one key, and those that wait for it in the order of their ranks. */
 final class KeyQueue {
   /** The place of a ticket in one {@link NodeList}. */
   static final class Node {
@@ -24,15 +27,15 @@ final class KeyQueue {
     }
   }
 
-  /** The waiters with one position, and so with one coordinator, ordered by attempt id. */
+  /** The waiters with one rank, and so with one coordinator, ordered by attempt id. */
   static final class Slot extends NodeList {
-    final long position;
+    final long rank;
     int barrierCount;
     @Nullable Slot previousSlot;
     @Nullable Slot nextSlot;
 
-    Slot(long position) {
-      this.position = position;
+    Slot(long rank) {
+      this.rank = rank;
     }
   }
 
@@ -89,8 +92,11 @@ final class KeyQueue {
   /** The batch of the last attempt of this shard that used the key. */
   @Nullable Batch lastBatch;
 
-  /** The position of the last attempt of this shard that executed while the queue existed. */
-  long executedPosition;
+  /** The highest rank of a holder since the key was last free. */
+  long highestHolderRank;
+
+  /** The tickets of this shard that need only their keys, and have found this one taken. */
+  private List<Ticket> readyTickets = List.of();
 
   boolean isScheduled;
 
@@ -103,9 +109,29 @@ final class KeyQueue {
     return holders.first != holders.last;
   }
 
+  void addHolder(Node node) {
+    highestHolderRank = Math.max(holders.first == null ? 0 : highestHolderRank, node.ticket.rank);
+    holders.insertAfter(holders.last, node);
+  }
+
+  void addReadyTicket(Ticket ticket) {
+    readyTickets = readyTickets.isEmpty() ? new ArrayList<>() : readyTickets;
+    readyTickets.add(ticket);
+  }
+
+  boolean hasReadyTickets() {
+    return !readyTickets.isEmpty();
+  }
+
+  List<Ticket> takeReadyTickets() {
+    List<Ticket> tickets = readyTickets;
+    readyTickets = List.of();
+    return tickets;
+  }
+
   void addWaiter(Node node) {
     Ticket ticket = node.ticket;
-    Slot slot = getSlot(ticket.position);
+    Slot slot = getSlot(ticket.rank);
     Node previous = slot.last;
     while (previous != null && previous.ticket.getId() > ticket.getId()) {
       previous = previous.previous;
@@ -118,15 +144,15 @@ final class KeyQueue {
     }
   }
 
-  private Slot getSlot(long position) {
+  private Slot getSlot(long rank) {
     Slot previous = lastSlot;
-    while (previous != null && previous.position > position) {
+    while (previous != null && previous.rank > rank) {
       previous = previous.previousSlot;
     }
-    if (previous != null && previous.position == position) {
+    if (previous != null && previous.rank == rank) {
       return previous;
     }
-    Slot slot = new Slot(position);
+    Slot slot = new Slot(rank);
     linkSlots(slot, previous == null ? firstSlot : previous.nextSlot);
     linkSlots(previous, slot);
     slotCount++;
@@ -160,7 +186,7 @@ final class KeyQueue {
       linkSlots(slot.previousSlot, slot.nextSlot);
       slotCount--;
     }
-    return isFirstSlot && (slot.first == null || node.ticket.isBarrier || isExclusive());
+    return node.ticket.isBarrier || (isFirstSlot && (slot.first == null || isExclusive()));
   }
 
   /** A coordinator does not track its acknowledgements of a delivery, so it cannot share one. */
@@ -168,28 +194,43 @@ final class KeyQueue {
     return key instanceof DeliveryId;
   }
 
-  /** Returns whether no holder and no waiter precedes {@code ticket}, waiting or not. */
-  boolean isTurnOf(Ticket ticket) {
-    if (holders.first != null) {
-      Ticket holder = holders.first.ticket;
-      if (isExclusive()
-          || holder.coordinator != ticket.coordinator
-          || !AttemptIds.haveSameTerm(holder.getId(), ticket.getId())) {
-        return false;
+  /** Returns whether the key has holders with which {@code ticket} cannot share it. */
+  boolean isHeldAgainst(Ticket ticket) {
+    Ticket holder = holders.first == null ? null : holders.first.ticket;
+    return holder != null
+        && (isExclusive()
+            || holder.coordinator != ticket.coordinator
+            || !AttemptIds.haveSameTerm(holder.getId(), ticket.getId()));
+  }
+
+  /** Returns whether the waiting {@code ticket} of another shard is next. */
+  boolean canHold(Ticket ticket) {
+    Slot slot = requireNonNull(firstSlot);
+    if (slot.rank != ticket.rank || isHeldAgainst(ticket)) {
+      return false;
+    }
+    return isExclusive()
+        ? requireNonNull(slot.first).ticket.equals(ticket)
+        : !hasBarrierBefore(ticket);
+  }
+
+  /** Returns whether {@code ticket} of this shard, waiting here or not, may use the key. */
+  boolean canRun(Ticket ticket) {
+    return holders.first == null && !hasBarrierBefore(ticket);
+  }
+
+  private boolean hasBarrierBefore(Ticket ticket) {
+    for (Slot slot = barrierCount == 0 ? null : firstSlot;
+        slot != null && slot.rank <= ticket.rank;
+        slot = slot.nextSlot) {
+      for (Node node = slot.barrierCount == 0 ? null : slot.first;
+          node != null && (slot.rank < ticket.rank || node.ticket.getId() < ticket.getId());
+          node = node.next) {
+        if (node.ticket.isBarrier) {
+          return true;
+        }
       }
     }
-    if (firstSlot == null || firstSlot.position != ticket.position) {
-      return firstSlot == null || firstSlot.position > ticket.position;
-    } else if (firstSlot.barrierCount == 0 && !isExclusive()) {
-      return true;
-    }
-    for (Node node = firstSlot.first;
-        node != null && node.ticket.getId() < ticket.getId();
-        node = node.next) {
-      if (node.ticket.isBarrier || isExclusive()) {
-        return false;
-      }
-    }
-    return true;
+    return false;
   }
 }

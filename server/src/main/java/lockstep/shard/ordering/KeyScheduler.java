@@ -1,179 +1,130 @@
 package lockstep.shard.ordering;
 
-import java.util.function.Consumer;
-import lockstep.protocol.DeliveryId;
-import lockstep.shard.link.Footprint;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The queues of a leader. Tickets use a key in the order of their positions. Those with one position
- * go in any order, except that none overtakes a barrier with a lower attempt id. Every wait is
- * therefore for a lower pair of position and id, which excludes deadlock.
+ * The queues of a leader. Another shard's attempt holds its keys for a round trip, so it takes them
+ * in the order of the ranks. An attempt of this shard holds nothing, so it runs as soon as its keys
+ * have no holder and no earlier barrier. Every wait is for a lower pair of rank and attempt id,
+ * which excludes deadlock.
  *
- * <p>An attempt of this shard is queued on its keys of all shards, because it may share the grant of
- * a remote key with others. An attempt of another shard is queued on the keys of this shard.
+ * <p>An attempt of this shard is also queued on its remote keys, for their batches and barriers.
  */
 public final class KeyScheduler {
-  /** Observes the queues. It is called within an update, so it must only schedule its work. */
-  public interface Listener {
-    /** A holder of {@code key} has left. */
-    void onHoldEnded(Object key);
-
-    /** {@link #getLowestPutPosition} of {@code channel} may have risen. */
-    void onChannelAdvanced(ObjectName channel);
-  }
-
-  public final LastPositions lastPositions;
   private final Consumer<Runnable> executor;
-  private final Predicate<ObjectName> isLocal;
-  private final Listener listener;
+  private final Consumer<Object> onHoldEnded;
   private final Map<Object, KeyQueue> queues = new HashMap<>();
-
-  /** The tickets that may put on each channel. They never wait for each other. */
-  private final Map<Object, KeyQueue> channelQueues = new HashMap<>();
-
   private long holdCount;
 
-  /** {@code executor} runs a task after the present one. */
-  public KeyScheduler(LastPositions lastPositions, Predicate<ObjectName> isLocal, Consumer<Runnable> executor, Listener listener) {
-    this.lastPositions = lastPositions;
-    this.isLocal = isLocal;
+  /**
+   * {@code executor} runs a task after the present one. {@code onHoldEnded} gets the key of a
+   * holder that is leaving, and must only schedule its work.
+   */
+  public KeyScheduler(Consumer<Runnable> executor, Consumer<Object> onHoldEnded) {
     this.executor = executor;
-    this.listener = listener;
+    this.onHoldEnded = onHoldEnded;
   }
 
-  /** Gives {@code ticket} the keys of {@code footprint}, without queueing it. */
-  public void attachTicket(Ticket ticket, Footprint footprint) {
-    List<ObjectName> keys = footprint.keys();
-    List<DeliveryId> deliveries = footprint.deliveries();
-    List<ObjectName> channels = footprint.putChannels();
-    ticket.keyNodes = new KeyQueue.Node[keys.size() + deliveries.size()];
-    for (int index = 0; index < ticket.keyNodes.length; index++) {
+  /** Gives {@code ticket} these keys in place of its present ones, without queueing it. */
+  public void attachTicket(Ticket ticket, List<ObjectName> keys, List<DeliveryId> deliveries) {
+    KeyQueue.Node[] nodes = new KeyQueue.Node[keys.size() + deliveries.size()];
+    for (int index = 0; index < nodes.length; index++) {
       Object key = index < keys.size() ? keys.get(index) : deliveries.get(index - keys.size());
-      ticket.keyNodes[index] = createNode(queues, key, ticket);
+      KeyQueue queue = queues.computeIfAbsent(key, KeyQueue::new);
+      queue.nodeCount++;
+      nodes[index] = new KeyQueue.Node(ticket, queue);
     }
-    ticket.channelNodes = channels.isEmpty() ? Ticket.NO_NODES : new KeyQueue.Node[channels.size()];
-    for (int index = 0; index < channels.size(); index++) {
-      ticket.channelNodes[index] = createNode(channelQueues, channels.get(index), ticket);
-    }
+    detachTicket(ticket);
+    ticket.nodes = nodes;
   }
 
-  private static KeyQueue.Node createNode(Map<Object, KeyQueue> table, Object key, Ticket ticket) {
-    KeyQueue queue = table.computeIfAbsent(key, KeyQueue::new);
-    queue.nodeCount++;
-    return new KeyQueue.Node(ticket, queue);
-  }
-
-  /** Dequeues {@code ticket}, and undoes {@link #attachTicket}. */
+  /** Ends the wait or the hold of {@code ticket}, and undoes {@link #attachTicket}. */
   public void detachTicket(Ticket ticket) {
     dequeueTicket(ticket);
-    releaseNodes(queues, ticket.keyNodes);
-    releaseNodes(channelQueues, ticket.channelNodes);
-    ticket.keyNodes = Ticket.NO_NODES;
-    ticket.channelNodes = Ticket.NO_NODES;
-  }
-
-  private static void releaseNodes(Map<Object, KeyQueue> table, KeyQueue.Node[] nodes) {
-    for (KeyQueue.Node node : nodes) {
+    for (KeyQueue.Node node : ticket.nodes) {
       if (--node.queue.nodeCount == 0) {
-        table.remove(node.queue.key);
+        queues.remove(node.queue.key);
       }
     }
+    ticket.nodes = Ticket.NO_NODES;
   }
 
   /**
-   * Returns the lowest position at which the attached {@code ticket} follows every transaction that
-   * has taken one of its keys or channels. It skips those that {@code knownPart} lists first.
+   * Returns the lowest rank at which the attached {@code ticket} follows all whom it must wait for.
    */
-  public long findLowestPosition(Ticket ticket, Footprint knownPart) {
-    long position = 0;
-    for (int index = knownPart.keys().size(); index < ticket.keyNodes.length; index++) {
-      KeyQueue queue = ticket.keyNodes[index].queue;
-      if (queue.key instanceof ObjectName name) {
-        position = Math.max(position, isLocal.test(name) ? lastPositions.getPosition(name) : queue.executedPosition);
-      } else if (queue.holders.first != null) {
-        position = Math.max(position, queue.holders.first.ticket.position + 1);
+  public long findLowestRank(Ticket ticket) {
+    long rank = 0;
+    for (KeyQueue.Node node : ticket.nodes) {
+      if (node.queue.isHeldAgainst(ticket)) {
+        rank = Math.max(rank, node.queue.highestHolderRank + 1);
       }
     }
-    for (int index = knownPart.putChannels().size(); index < ticket.channelNodes.length; index++) {
-      ObjectName channel = (ObjectName) ticket.channelNodes[index].queue.key;
-      position = Math.max(position, lastPositions.getPosition(channel));
-    }
-    return position;
+    return rank;
   }
 
   /**
-   * Returns the batch for the attached {@code ticket} of this shard: the last one on its keys if that
-   * is open and not below {@code bound}, or else a new one, whose position {@code positionFactory}
+   * Returns the batch for the attached {@code ticket} of this shard: the last one on its keys if
+   * that is open and not below {@code bound}, or else a later one, whose rank {@code rankFactory}
    * computes from a lower bound.
    */
-  public Batch joinBatch(Ticket ticket, long bound, LongUnaryOperator positionFactory) {
+  public Batch joinBatch(Ticket ticket, long bound, LongUnaryOperator rankFactory) {
     Batch batch = null;
-    for (KeyQueue.Node node : ticket.keyNodes) {
+    for (KeyQueue.Node node : ticket.nodes) {
       Batch last = node.queue.lastBatch;
-      if (last != null && (batch == null || last.position > batch.position)) {
+      if (last != null && (batch == null || last.rank > batch.rank)) {
         batch = last;
       }
     }
-    if (batch == null || !batch.isOpen || batch.position < bound) {
+    if (batch == null || !batch.isOpen || batch.rank < bound) {
       batch =
-          new Batch(
-              positionFactory.applyAsLong(batch == null ? bound : Math.max(bound, batch.position)));
+          new Batch(rankFactory.applyAsLong(batch == null ? bound : Math.max(bound, batch.rank)));
     }
-    for (KeyQueue.Node node : ticket.keyNodes) {
+    for (KeyQueue.Node node : ticket.nodes) {
       node.queue.lastBatch = batch;
     }
     return batch;
   }
 
-  /** Makes the attached {@code ticket} wait at {@code position}. */
-  public void enqueueTicket(Ticket ticket, long position, boolean isBarrier) {
+  /** Makes the attached {@code ticket} wait at {@code rank}. Nothing overtakes a barrier. */
+  public void enqueueTicket(Ticket ticket, long rank, boolean isBarrier) {
     dequeueTicket(ticket);
-    ticket.position = position;
+    ticket.rank = rank;
     ticket.isBarrier = isBarrier;
     ticket.isQueued = true;
-    for (KeyQueue.Node node : ticket.keyNodes) {
-      node.queue.addWaiter(node);
-    }
-    for (KeyQueue.Node node : ticket.channelNodes) {
+    for (KeyQueue.Node node : ticket.nodes) {
       node.queue.addWaiter(node);
     }
   }
 
-  /** Ends the wait or the hold of {@code ticket}, if any. */
-  public void dequeueTicket(Ticket ticket) {
+  private void dequeueTicket(Ticket ticket) {
     if (!ticket.isQueued) {
       return;
     }
-    for (KeyQueue.Node node : ticket.keyNodes) {
+    for (KeyQueue.Node node : ticket.nodes) {
       KeyQueue queue = node.queue;
       if (ticket.isHolding) {
         queue.holders.removeNode(node);
-        listener.onHoldEnded(queue.key);
+        onHoldEnded.accept(queue.key);
       }
       if (ticket.isHolding ? queue.holders.first == null : queue.removeWaiter(node)) {
         scheduleQueue(queue);
-      }
-    }
-    for (KeyQueue.Node node : ticket.channelNodes) {
-      if (node.queue.removeWaiter(node)) {
-        listener.onChannelAdvanced((ObjectName) node.queue.key);
       }
     }
     ticket.isQueued = false;
     ticket.isHolding = false;
   }
 
-  /** Returns whether nothing precedes the waiting {@code ticket} on any of its keys. */
-  public boolean isTurnOf(Ticket ticket) {
-    for (KeyQueue.Node node : ticket.keyNodes) {
-      if (!node.queue.isTurnOf(ticket)) {
+  /** Returns whether the waiting {@code ticket} of another shard is next on all its keys. */
+  public boolean canHold(Ticket ticket) {
+    for (KeyQueue.Node node : ticket.nodes) {
+      if (!node.queue.canHold(ticket)) {
         return false;
       }
     }
@@ -182,25 +133,29 @@ public final class KeyScheduler {
 
   /** Makes the waiting {@code ticket} a holder of its keys. */
   public void holdKeys(Ticket ticket) {
-    for (KeyQueue.Node node : ticket.keyNodes) {
+    for (KeyQueue.Node node : ticket.nodes) {
       KeyQueue queue = node.queue;
       if (queue.removeWaiter(node)) {
         scheduleQueue(queue);
       }
-      queue.holders.insertAfter(queue.holders.last, node);
-      if (queue.key instanceof ObjectName name) {
-        lastPositions.recordPosition(name, ticket.position);
-      }
+      queue.addHolder(node);
     }
     ticket.isHolding = true;
     ticket.holdNumber = ++holdCount;
   }
 
-  /** Records that {@code ticket}, an attempt of this shard, has executed. */
-  public void recordExecution(Ticket ticket) {
-    for (KeyQueue.Node node : ticket.keyNodes) {
-      node.queue.executedPosition = ticket.position;
+  /**
+   * Returns whether the waiting {@code ticket} of this shard may run. If not, it is advanced when
+   * the obstacle has left.
+   */
+  public boolean requestRun(Ticket ticket) {
+    for (KeyQueue.Node node : ticket.nodes) {
+      if (!node.queue.canRun(ticket)) {
+        node.queue.addReadyTicket(ticket);
+        return false;
+      }
     }
+    return true;
   }
 
   /** Calls {@link Ticket#advance} in a later task. */
@@ -216,51 +171,34 @@ public final class KeyScheduler {
   }
 
   private void scheduleQueue(KeyQueue queue) {
-    if (queue.firstSlot != null && !queue.isScheduled) {
+    if ((queue.firstSlot != null || queue.hasReadyTickets()) && !queue.isScheduled) {
       queue.isScheduled = true;
-      executor.accept(
-          () -> {
-            queue.isScheduled = false;
-            KeyQueue.Slot slot = queue.firstSlot;
-            for (KeyQueue.Node node = slot == null ? null : slot.first;
-                node != null;
-                node = node.next) {
-              scheduleTicket(node.ticket);
-            }
-          });
+      executor.accept(() -> advanceQueue(queue));
     }
   }
 
-  /** Returns whether {@code ticket} may use {@code name}, on which it is not queued. */
-  public boolean isAvailable(ObjectName name, Ticket ticket) {
-    KeyQueue queue = findQueue(name);
-    return lastPositions.getPosition(name) <= ticket.position
-        && (queue == null || queue.isTurnOf(ticket));
+  /** The attempts of this shard go first, because they delay nobody. */
+  private void advanceQueue(KeyQueue queue) {
+    queue.isScheduled = false;
+    queue.takeReadyTickets().forEach(this::scheduleTicket);
+    KeyQueue.Slot slot = queue.firstSlot;
+    for (KeyQueue.Node node = slot == null ? null : slot.first;
+        node != null && node.ticket.isRemote();
+        node = node.next) {
+      scheduleTicket(node.ticket);
+    }
   }
 
-  /** Returns whether {@code key} has no holder and no barrier. */
-  public boolean isFree(Object key) {
+  /**
+   * Returns whether {@code ticket} of this shard may use {@code key} now. Null stands for a new
+   * transaction, which follows every barrier.
+   */
+  public boolean isAvailable(Object key, @Nullable Ticket ticket) {
     KeyQueue queue = findQueue(key);
-    return queue == null || (queue.holders.first == null && queue.barrierCount == 0);
-  }
-
-  /** Returns whether a ticket waits for one of {@code names} below {@code position}. */
-  public boolean hasWaiterBelow(List<ObjectName> names, long position) {
-    for (int index = 0; index < names.size(); index++) {
-      if (getFirstPosition(findQueue(names.get(index))) < position) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns the lowest position of a ticket that may put on {@code channel}, or the maximum. */
-  public long getLowestPutPosition(ObjectName channel) {
-    return getFirstPosition(channelQueues.get(channel));
-  }
-
-  private static long getFirstPosition(@Nullable KeyQueue queue) {
-    return queue == null || queue.firstSlot == null ? Long.MAX_VALUE : queue.firstSlot.position;
+    return queue == null
+        || (ticket == null
+            ? queue.holders.first == null && queue.barrierCount == 0
+            : queue.canRun(ticket));
   }
 
   /** Returns the oldest holder of an {@link ObjectName} or a {@link DeliveryId}, if any. */

@@ -9,10 +9,9 @@ public abstract class Ticket extends IdTable.Entry {
   public final int coordinator;
 
   /** One per key and delivery, in the order of the footprint. */
-  KeyQueue.Node[] keyNodes = NO_NODES;
+  KeyQueue.Node[] nodes = NO_NODES;
 
-  KeyQueue.Node[] channelNodes = NO_NODES;
-  long position;
+  long rank;
   boolean isQueued;
   boolean isHolding;
   boolean isBarrier;
@@ -26,8 +25,8 @@ public abstract class Ticket extends IdTable.Entry {
     this.coordinator = coordinator;
   }
 
-  public final long getPosition() {
-    return position;
+  public final long getRank() {
+    return rank;
   }
 
   public final boolean isQueued() {
@@ -41,13 +40,16 @@ public abstract class Ticket extends IdTable.Entry {
 
   /** Returns whether key number {@code index} has another holder. */
   public final boolean isSharingKey(int index) {
-    return keyNodes[index].queue.hasSeveralHolders();
+    return nodes[index].queue.hasSeveralHolders();
   }
 
-  /** Returns the number of positions that wait for key number {@code index}. */
-  public final int countWaitingPositions(int index) {
-    return keyNodes[index].queue.slotCount;
+  /** Returns the number of ranks that wait for key number {@code index}. */
+  public final int countWaitingRanks(int index) {
+    return nodes[index].queue.slotCount;
   }
+
+  /** Returns whether another shard coordinates the attempt. */
+  protected abstract boolean isRemote();
 
   /** Called as a task of its own when a ticket that this one may have waited for has left. */
   protected abstract void advance();

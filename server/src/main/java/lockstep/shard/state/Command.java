@@ -1,8 +1,5 @@
 package lockstep.shard.state;
 
-import lockstep.shard.link.Proposal;
-import lockstep.shard.link.RequestId;
-
 import java.util.List;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage.SequenceRange;
@@ -15,6 +12,8 @@ import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.transaction.Outcome;
 import lockstep.wire.Codec;
@@ -203,7 +202,7 @@ public sealed interface Command {
     }
   }
 
-  /** A whole transaction that needs no position: it used one free key of this shard at most. */
+  /** A whole transaction on free keys of this shard, whose position is its place in this log. */
   @Tag(21)
   record Commit(long sessionId, long sequence, Outcome outcome) implements Command {
     @Override
@@ -232,21 +231,12 @@ public sealed interface Command {
     }
   }
 
-  /** Accepts the position of another shard's attempt, and lets that shard use its keys. */
+  /** Lets another shard's attempt use its keys, and gives it a lower bound on its position. */
   @Tag(62)
   record Grant(int coordinator, Proposal proposal) implements Command {
     @Override
     public void applyTo(ShardState state) {
       state.participant.grantClaim(coordinator, proposal);
-    }
-  }
-
-  /** Appends the held puts up to {@code position} to {@code channel}. */
-  @Tag(63)
-  record AppendPuts(ObjectName channel, long position) implements Command {
-    @Override
-    public void applyTo(ShardState state) {
-      state.heldPuts.appendPuts(channel, position);
     }
   }
 
@@ -308,10 +298,13 @@ public sealed interface Command {
   sealed interface Legacy extends Command {
     /** Starts an attempt with the next id, and proposes it to the other shards. */
     @Tag(22)
-    record Begin(long sessionId, long sequence, long timestamp, Footprint footprint, boolean canOverflow) implements Legacy {
+    record Begin(
+        long sessionId, long sequence, long timestamp, Footprint footprint, boolean canOverflow)
+        implements Legacy {
       @Override
       public void applyTo(ShardState state) {
-        state.legacyAttempts.beginAttempt(state.sessions.getSession(sessionId), sequence, timestamp, footprint, canOverflow);
+        state.legacyAttempts.beginAttempt(
+            state.sessions.getSession(sessionId), sequence, timestamp, footprint, canOverflow);
       }
     }
 

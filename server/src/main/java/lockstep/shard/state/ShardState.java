@@ -1,9 +1,5 @@
 package lockstep.shard.state;
 
-import lockstep.shard.transaction.EffectApplier;
-import lockstep.shard.transaction.HeldPuts;
-import lockstep.shard.transaction.LegacyAttempts;
-
 import java.io.IOException;
 import java.io.InputStream;
 import lockstep.protocol.ObjectName;
@@ -20,6 +16,9 @@ import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.shard.transaction.ClaimTable;
 import lockstep.shard.transaction.Coordinator;
+import lockstep.shard.transaction.EffectApplier;
+import lockstep.shard.transaction.HeldPuts;
+import lockstep.shard.transaction.LegacyAttempts;
 import lockstep.shard.transaction.Participant;
 import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
@@ -49,7 +48,7 @@ public final class ShardState {
     this.shard = shard;
     this.shardCount = shardCount;
     links = new LinkTable(shardCount);
-    claims = new ClaimTable(shard, shardCount, sessions, channels);
+    claims = new ClaimTable(shard, shardCount, sessions, channels, heldPuts);
     EffectApplier applier = new EffectApplier(objects, channels, heldPuts);
     coordinator = new Coordinator(shard, sessions, objects, claims, links, bundles, applier);
     participant = new Participant(sessions, claims, objects, bundles, applier);

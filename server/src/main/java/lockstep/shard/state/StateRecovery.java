@@ -38,8 +38,8 @@ public final class StateRecovery {
   /** Applies a command that {@link Link#restart} put in the outbox of {@code source}. */
   static void applyCommand(ShardState state, int source, LinkCommand.Recovery command) {
     if (command instanceof LinkCommand.Replay replay) {
-      if (canReplay(state, source, replay.apply())) {
-        state.participant.applyDecision(source, replay.apply());
+      if (canReplay(state, source, replay.decision())) {
+        state.participant.applyDecision(source, replay.decision());
       }
       return;
     }
@@ -54,9 +54,13 @@ public final class StateRecovery {
    * Returns whether the attempt still holds everything that it changes. If not, it has either been
    * applied, or its earlier steps are lost and other transactions may have used its keys since.
    */
-  private static boolean canReplay(ShardState state, int source, LinkCommand.Apply apply) {
+  private static boolean canReplay(ShardState state, int source, LinkCommand.Decision decision) {
+    LinkCommand.Apply apply = decision.apply();
     Claim claim = state.claims.findClaim(source, apply.attemptId());
-    if (claim == null || !state.participant.canApply(source, apply)) {
+    // A late copy of the proposal can have made a new claim, which is then above the position.
+    if (claim == null
+        || claim.getLowestPosition() > decision.position()
+        || !state.participant.canApply(source, apply)) {
       return false;
     }
     Footprint footprint = claim.getFootprint();

@@ -1,22 +1,22 @@
 package lockstep.shard.transaction;
 
 import java.util.Comparator;
-import lockstep.shard.link.Footprint;
-import lockstep.shard.collection.IdTable;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import lockstep.protocol.ObjectName;
-import lockstep.shard.session.PendingRequest;
 import lockstep.evaluation.TransactionInput.PutAccess;
-import lockstep.shard.link.RequestId;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
+import org.jspecify.annotations.Nullable;
 
 /** The part of another shard's attempt that this shard has granted. */
 public final class Claim extends IdTable.Entry {
   /** All replicas order two claims alike. */
   public static final Comparator<Claim> ORDER =
-      Comparator.comparingLong(Claim::getPosition)
+      Comparator.comparingLong(Claim::getRank)
           .thenComparingInt(Claim::getCoordinator)
           .thenComparingLong(Claim::getId);
 
@@ -34,8 +34,9 @@ public final class Claim extends IdTable.Entry {
   }
 
   private final int coordinator;
-  private final long position;
+  private final long rank;
   private final int step;
+  private final long lowestPosition;
   Footprint footprint;
 
   /** Immutable. */
@@ -46,12 +47,29 @@ public final class Claim extends IdTable.Entry {
 
   @Nullable Binding binding;
 
-  Claim(int coordinator, long attemptId, int step, long position, Footprint footprint) {
+  Claim(
+      int coordinator,
+      long attemptId,
+      int step,
+      long rank,
+      long lowestPosition,
+      Footprint footprint) {
     super(attemptId);
+    this.lowestPosition = lowestPosition;
     this.coordinator = coordinator;
     this.step = step;
-    this.position = position;
+    this.rank = rank;
     this.footprint = footprint;
+  }
+
+  /** Creates a claim of format 1. */
+  Claim(int coordinator, long attemptId, long timestamp, Footprint footprint) {
+    this(coordinator, attemptId, 0, timestamp, 0, footprint);
+  }
+
+  /** Returns this shard's lower bound on the position of the attempt. */
+  public long getLowestPosition() {
+    return lowestPosition;
   }
 
   public int getCoordinator() {
@@ -62,8 +80,8 @@ public final class Claim extends IdTable.Entry {
     return step;
   }
 
-  public long getPosition() {
-    return position;
+  public long getRank() {
+    return rank;
   }
 
   public Footprint getFootprint() {

@@ -1,36 +1,36 @@
 package lockstep.shard.transaction;
 
-import java.util.ArrayList;
-import lockstep.shard.channel.ChannelTable;
-import lockstep.wire.Codec;
-import java.util.Collections;
-import lockstep.protocol.DeliveryId;
-import lockstep.shard.link.Footprint;
 import java.io.IOException;
-import lockstep.shard.collection.IdTable;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.session.PendingRequest;
-import lockstep.shard.link.RequestId;
+import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
-import java.util.stream.Stream;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
 
 /** The claims on a shard, with their reservations and their locks on deliveries. */
 public final class ClaimTable {
   private record ClaimImage(
       int coordinator,
       long attemptId,
-      long position,
+      long rank,
       boolean isGranted,
       Footprint footprint,
       List<Reservation> reservations) {}
 
   /** What format 2 adds to a {@link ClaimImage}. */
-  private record ProposalImage(int step, @Nullable RequestId request) {}
+  private record ProposalImage(int step, long lowestPosition, @Nullable RequestId request) {}
 
   private static final Codec<ClaimImage> CLAIM_CODEC = Codec.of(ClaimImage.class);
   private static final Codec<ProposalImage> PROPOSAL_CODEC = Codec.of(ProposalImage.class);
@@ -39,11 +39,14 @@ public final class ClaimTable {
   private final int shard;
   private final SessionTable sessions;
   private final ChannelTable channels;
+  private final HeldPuts heldPuts;
   private final List<IdTable<Claim>> claimsByCoordinator;
   private int claimCount;
   private long highestPosition;
 
-  public ClaimTable(int shard, int shardCount, SessionTable sessions, ChannelTable channels) {
+  public ClaimTable(
+      int shard, int shardCount, SessionTable sessions, ChannelTable channels, HeldPuts heldPuts) {
+    this.heldPuts = heldPuts;
     this.shard = shard;
     this.sessions = sessions;
     this.channels = channels;
@@ -54,7 +57,7 @@ public final class ClaimTable {
     return claimCount;
   }
 
-  /** Returns the highest position that this shard has granted or executed. */
+  /** Returns the highest position that this shard has seen take effect. It is its logical clock. */
   public long getHighestPosition() {
     return highestPosition;
   }
@@ -84,6 +87,9 @@ public final class ClaimTable {
   private void registerClaim(Claim claim) {
     claimsByCoordinator.get(claim.getCoordinator()).addEntry(claim);
     claimCount++;
+    if (!AttemptIds.isLegacy(claim.getId())) {
+      heldPuts.addClaim(claim);
+    }
   }
 
   void reserveRoom(Claim claim, List<ObjectName> putChannels, boolean canOverflow) {
@@ -123,6 +129,9 @@ public final class ClaimTable {
     for (int index = 0; index < claim.reservations.size(); index++) {
       channels.endReservation(claim.reservations.get(index));
     }
+    if (!AttemptIds.isLegacy(claim.getId())) {
+      heldPuts.removeClaim(claim);
+    }
     if (claim.binding != null) {
       claim.binding.session().setPending(claim.binding.sequence(), PendingRequest.DEFERRED);
     }
@@ -136,11 +145,12 @@ public final class ClaimTable {
           new ClaimImage(
               claim.getCoordinator(),
               claim.getId(),
-              claim.getPosition(),
+              claim.getRank(),
               claim.isGranted,
               claim.footprint,
               claim.reservations));
-      proposals.add(new ProposalImage(claim.getStep(), claim.findRequest(shard)));
+      proposals.add(
+          new ProposalImage(claim.getStep(), claim.getLowestPosition(), claim.findRequest(shard)));
     }
     snapshot.addAll(CLAIM_CODEC, images);
     snapshot.addAll(PROPOSAL_CODEC, proposals);
@@ -149,7 +159,8 @@ public final class ClaimTable {
 
   public void restore(SnapshotReader snapshot) throws IOException {
     List<ClaimImage> images = snapshot.readAll(CLAIM_CODEC);
-    List<ProposalImage> proposals = Collections.nCopies(images.size(), new ProposalImage(0, null));
+    List<ProposalImage> proposals =
+        Collections.nCopies(images.size(), new ProposalImage(0, 0, null));
     if (snapshot.getFormatVersion() > 1) {
       proposals = snapshot.readAll(PROPOSAL_CODEC);
       highestPosition = snapshot.read(POSITION_CODEC);
@@ -161,7 +172,8 @@ public final class ClaimTable {
               image.coordinator(),
               image.attemptId(),
               proposals.get(index).step(),
-              image.position(),
+              image.rank(),
+              proposals.get(index).lowestPosition(),
               image.footprint());
       claim.reservations = List.copyOf(image.reservations());
       claim.isGranted = image.isGranted();

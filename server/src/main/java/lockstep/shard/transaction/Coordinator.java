@@ -1,28 +1,29 @@
 package lockstep.shard.transaction;
 
-import java.util.ArrayList;
-import lockstep.protocol.BundleId;
-import lockstep.shard.object.BundleStore;
-import lockstep.wire.Codec;
-import java.util.Collection;
-import lockstep.shard.link.Effects;
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Result;
+import lockstep.shard.link.Effects;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.LinkTable;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import org.jspecify.annotations.Nullable;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.object.BundleStore;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
-import lockstep.shard.link.RequestId;
-import lockstep.protocol.Result;
 import lockstep.shard.session.Session;
 import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
-import static java.util.Objects.requireNonNull;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated side of the transactions that this shard coordinates. An attempt has no state here
@@ -109,9 +110,10 @@ public final class Coordinator {
     claims.recordPosition(position);
     applier.applyExecuted(localEffects, shard, attemptId, position);
     Result result = outcome.createResult(objects);
-    boolean hasPuts = !outcome.effects().puts().isEmpty();
-    List<LinkPosition> putPositions = hasPuts ? new ArrayList<>(1) : List.of();
-    if (!localEffects.puts().isEmpty()) {
+    boolean isHeldHere = !localEffects.puts().isEmpty() && applier.hasHeldPuts(shard, attemptId);
+    boolean isWithheld = isHeldHere || outcome.effects().puts().size() > localEffects.puts().size();
+    List<LinkPosition> putPositions = isWithheld ? new ArrayList<>(1) : List.of();
+    if (isHeldHere) {
       putPositions.add(new LinkPosition(shard, 0));
     }
     for (int index = 0; index < participants.size(); index++) {
@@ -120,13 +122,13 @@ public final class Coordinator {
       links.sendCommand(
           participant,
           participant == request.origin()
-              ? new LinkCommand.Complete(apply, hasPuts ? null : result)
-              : apply);
+              ? new LinkCommand.Complete(apply, position, isWithheld ? null : result)
+              : new LinkCommand.Commit(apply, position));
       if (!apply.effects().puts().isEmpty()) {
         putPositions.add(new LinkPosition(participant, links.getLink(participant).getSentCount()));
       }
     }
-    if (hasPuts) {
+    if (isWithheld) {
       withholdResult(new WithheldResult(attemptId, request, result, putPositions));
     } else if (request.origin() == shard) {
       completeRequest(request, result);
@@ -149,7 +151,7 @@ public final class Coordinator {
     } else {
       links.sendCommand(
           request.origin(),
-          new LinkCommand.Complete(LinkCommand.Apply.createAbort(attemptId), withheld.result()));
+          new LinkCommand.Complete(LinkCommand.Apply.createAbort(attemptId), 0, withheld.result()));
     }
   }
 

@@ -1,15 +1,15 @@
 package lockstep.shard.transaction;
 
 import java.util.ArrayList;
-import lockstep.shard.channel.ChannelTable;
-import lockstep.shard.link.Effects;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.object.ObjectTable;
+import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.link.Effects;
+import lockstep.shard.object.ObjectTable;
+import org.jspecify.annotations.Nullable;
 
 /** Installs the effects of committed transactions on this shard. */
 public final class EffectApplier {
@@ -23,8 +23,11 @@ public final class EffectApplier {
     this.heldPuts = heldPuts;
   }
 
-  /** Installs {@code effects} of the attempt of {@code claim}, and holds its puts. */
-  void applyClaimed(Effects effects, Claim claim) {
+  /**
+   * Installs {@code effects} of the attempt of {@code claim}, and holds its puts until the claim
+   * ends.
+   */
+  void applyClaimed(Effects effects, Claim claim, long position) {
     if (AttemptIds.isLegacy(claim.getId())) {
       applyUnordered(effects, claim);
       return;
@@ -41,11 +44,7 @@ public final class EffectApplier {
                   unused.remove(reservation);
                   heldPuts.addPuts(
                       new HeldPuts.Puts(
-                          claim.getCoordinator(),
-                          claim.getId(),
-                          claim.getPosition(),
-                          reservation,
-                          values));
+                          claim.getCoordinator(), claim.getId(), position, reservation, values));
                 }
               });
       claim.reservations = List.copyOf(unused);
@@ -54,15 +53,22 @@ public final class EffectApplier {
 
   /** Installs {@code effects} of an attempt that {@code shard}, this one, has executed. */
   void applyExecuted(Effects effects, int shard, long attemptId, long position) {
-    if (!effects.puts().isEmpty()) {
-      groupPuts(effects)
-          .forEach(
-              (channel, values) ->
-                  heldPuts.addPuts(
-                      new HeldPuts.Puts(
-                          shard, attemptId, position, channels.forceReservation(channel), values)));
+    if (effects.puts().isEmpty()) {
+      applyWrites(effects);
+      return;
     }
+    Map<ObjectName, List<byte[]>> valuesByChannel = groupPuts(effects);
+    valuesByChannel.forEach(
+        (channel, values) ->
+            heldPuts.addPuts(
+                new HeldPuts.Puts(
+                    shard, attemptId, position, channels.forceReservation(channel), values)));
     applyWrites(effects);
+    valuesByChannel.keySet().forEach(heldPuts::appendPuts);
+  }
+
+  boolean hasHeldPuts(int coordinator, long attemptId) {
+    return heldPuts.hasPuts(coordinator, attemptId);
   }
 
   /** Installs {@code effects} that have no position. Only format 1 logs puts among them. */

@@ -1,26 +1,24 @@
 package lockstep.shard.transaction;
 
-import java.util.ArrayList;
-import lockstep.shard.channel.ChannelTable;
-import lockstep.wire.Codec;
-import java.util.HashMap;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
-import static java.util.Objects.requireNonNull;
+import lockstep.wire.Codec;
 
 /**
- * The puts of committed transactions that are not in their channels yet, because a transaction with
- * a lower position may still put there.
+ * Appends the puts of transactions to their channels in the order of their positions. It holds a
+ * put while a claim on its channel may still get a lower position.
  */
 public final class HeldPuts {
   /** The puts of one attempt on the channel of {@code reservation}, whose room they keep. */
-  public record Puts(
+  record Puts(
       int coordinator,
       long attemptId,
       long position,
@@ -31,19 +29,24 @@ public final class HeldPuts {
   public interface Listener {
     Listener NONE = (coordinator, attemptId) -> {};
 
-    /** The last held put of an attempt has been appended. */
+    /** The last put of an attempt on this shard has been appended. */
     void onAppended(int coordinator, long attemptId);
   }
 
   private record AttemptKey(int coordinator, long attemptId) {}
 
+  /** Exists while the channel has a claim or a held put. */
+  private static final class ChannelOrder {
+    /** The number of claims with each lowest position. */
+    final TreeMap<Long, Integer> claimCounts = new TreeMap<>();
+
+    final TreeMap<Long, Puts> putsByPosition = new TreeMap<>();
+  }
+
   private static final Codec<Puts> PUTS_CODEC = Codec.of(Puts.class);
 
   private final ChannelTable channels;
-
-  /** Each list is ordered by position, and then by the coordinator's log. */
-  private final Map<ObjectName, List<Puts>> putsByChannel = new LinkedHashMap<>();
-
+  private final Map<ObjectName, ChannelOrder> orders = new HashMap<>();
   private final Map<AttemptKey, Integer> channelCounts = new HashMap<>();
   private long byteCount;
   private Listener listener = Listener.NONE;
@@ -54,10 +57,6 @@ public final class HeldPuts {
 
   public void setListener(Listener listener) {
     this.listener = listener;
-  }
-
-  public List<ObjectName> copyChannels() {
-    return List.copyOf(putsByChannel.keySet());
   }
 
   public int getAttemptCount() {
@@ -72,30 +71,43 @@ public final class HeldPuts {
     return channelCounts.containsKey(new AttemptKey(coordinator, attemptId));
   }
 
-  /** Returns whether {@link #appendPuts} would append a value. */
-  public boolean hasPutsUpTo(ObjectName channel, long position) {
-    List<Puts> queue = putsByChannel.get(channel);
-    return queue != null && queue.get(0).position() <= position;
+  /** Makes the puts above the lowest position of {@code claim} wait for its end. */
+  void addClaim(Claim claim) {
+    List<ObjectName> names = claim.footprint.putChannels();
+    for (int index = 0; index < names.size(); index++) {
+      getOrder(names.get(index)).claimCounts.merge(claim.getLowestPosition(), 1, Integer::sum);
+    }
   }
 
-  void addPuts(Puts puts) {
-    List<Puts> queue =
-        putsByChannel.computeIfAbsent(puts.reservation().channel(), unused -> new ArrayList<>(1));
-    int index = queue.size();
-    while (index > 0 && queue.get(index - 1).position() > puts.position()) {
-      index--;
+  void removeClaim(Claim claim) {
+    List<ObjectName> names = claim.footprint.putChannels();
+    for (int index = 0; index < names.size(); index++) {
+      getOrder(names.get(index))
+          .claimCounts
+          .computeIfPresent(
+              claim.getLowestPosition(), (unused, count) -> count == 1 ? null : count - 1);
+      appendPuts(names.get(index));
     }
-    queue.add(index, puts);
+  }
+
+  /** Holds {@code puts} at least until the next {@link #appendPuts} on their channel. */
+  void addPuts(Puts puts) {
+    TreeMap<Long, Puts> queue = getOrder(puts.reservation().channel()).putsByPosition;
+    long position = puts.position();
+    // Only a forced recovery can repeat a position.
+    while (queue.putIfAbsent(position, puts) != null) {
+      position++;
+    }
     channelCounts.merge(new AttemptKey(puts.coordinator(), puts.attemptId()), 1, Integer::sum);
     puts.values().forEach(value -> byteCount += value.length);
   }
 
-  /** Appends the held puts of {@code channel} whose position is at most {@code position}. */
-  public void appendPuts(ObjectName channel, long position) {
-    List<Puts> queue = requireNonNull(putsByChannel.get(channel), "held puts");
-    int count = 0;
-    for (; count < queue.size() && queue.get(count).position() <= position; count++) {
-      Puts puts = queue.get(count);
+  /** Appends the puts that no claim on {@code channel} can precede. */
+  void appendPuts(ObjectName channel) {
+    ChannelOrder order = getOrder(channel);
+    long limit = order.claimCounts.isEmpty() ? Long.MAX_VALUE : order.claimCounts.firstKey();
+    while (!order.putsByPosition.isEmpty() && order.putsByPosition.firstKey() <= limit) {
+      Puts puts = order.putsByPosition.pollFirstEntry().getValue();
       for (byte[] value : puts.values()) {
         channels.putValue(channel, value, puts.reservation());
         byteCount -= value.length;
@@ -107,14 +119,20 @@ public final class HeldPuts {
         listener.onAppended(puts.coordinator(), puts.attemptId());
       }
     }
-    queue.subList(0, count).clear();
-    if (queue.isEmpty()) {
-      putsByChannel.remove(channel);
+    if (order.claimCounts.isEmpty()) {
+      orders.remove(channel);
     }
   }
 
+  private ChannelOrder getOrder(ObjectName channel) {
+    return orders.computeIfAbsent(channel, unused -> new ChannelOrder());
+  }
+
   public void capture(SnapshotWriter snapshot) {
-    snapshot.addAll(PUTS_CODEC, putsByChannel.values().stream().flatMap(List::stream).toList());
+    snapshot.addAll(
+        PUTS_CODEC,
+        new TreeMap<>(orders)
+            .values().stream().flatMap(order -> order.putsByPosition.values().stream()).toList());
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {

@@ -1,26 +1,27 @@
 package lockstep.shard.transaction;
 
-import java.util.ArrayList;
-import lockstep.wire.Codec;
-import lockstep.shard.link.Footprint;
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import lockstep.protocol.Result;
+import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.LinkTable;
-import java.util.List;
-import java.util.Map;
+import lockstep.shard.link.RequestId;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.session.PendingRequest;
-import lockstep.shard.link.RequestId;
-import lockstep.protocol.Result;
 import lockstep.shard.session.Session;
 import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
-import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import lockstep.wire.Codec;
 
 /**
  * Replays the transaction steps of format 1, which logged an attempt before it executed. No leader
@@ -99,7 +100,7 @@ public final class LegacyAttempts {
     long attemptId = ++lastAttemptId;
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(links.getShardCount());
     Claim claim =
-        new Claim(shard, attemptId, 0, timestamp, parts.getOrDefault(shard, Footprint.EMPTY));
+        new Claim(shard, attemptId, timestamp, parts.getOrDefault(shard, Footprint.EMPTY));
     claims.addClaim(claim, canOverflow);
     Attempt attempt = new Attempt(session, sequence, claim);
     for (Int2ObjectMap.Entry<Footprint> part : parts.int2ObjectEntrySet()) {
@@ -125,8 +126,7 @@ public final class LegacyAttempts {
         attempt.participants.add(partShard);
       }
       links.sendCommand(
-          partShard,
-          new LinkCommand.Extend(attemptId, attempt.claim.getPosition(), part.getValue()));
+          partShard, new LinkCommand.Extend(attemptId, attempt.claim.getRank(), part.getValue()));
     }
   }
 
@@ -173,12 +173,12 @@ public final class LegacyAttempts {
     Claim claim = claims.findClaim(source, attemptId);
     if (command instanceof LinkCommand.Propose propose) {
       claims.addClaim(
-          new Claim(source, attemptId, 0, propose.timestamp(), propose.footprint()),
+          new Claim(source, attemptId, propose.timestamp(), propose.footprint()),
           propose.canOverflow());
     } else if (command instanceof LinkCommand.Extend extend) {
       if (claim == null) {
         claims.addClaim(
-            new Claim(source, attemptId, 0, extend.timestamp(), extend.footprint()), false);
+            new Claim(source, attemptId, extend.timestamp(), extend.footprint()), false);
       } else {
         extendClaim(claim, extend.footprint());
       }

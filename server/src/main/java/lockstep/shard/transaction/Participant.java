@@ -1,17 +1,17 @@
 package lockstep.shard.transaction;
 
+import java.util.List;
 import lockstep.protocol.BundleId;
-import lockstep.shard.object.BundleStore;
+import lockstep.protocol.Result;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import lockstep.shard.object.ObjectTable;
-import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
-import lockstep.protocol.Result;
+import lockstep.shard.object.BundleStore;
+import lockstep.shard.object.ObjectTable;
+import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.SessionTable;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the steps of the transactions that other shards coordinate. */
 public final class Participant {
@@ -41,11 +41,11 @@ public final class Participant {
             coordinator,
             proposal.attemptId(),
             proposal.step(),
-            proposal.position(),
+            proposal.rank(),
+            Math.max(proposal.rank(), claims.getHighestPosition() + 1),
             proposal.footprint());
     claims.addClaim(claim, proposal.canOverflow());
     claims.grantClaim(claim);
-    claims.recordPosition(proposal.position());
     RequestId request = proposal.request();
     if (request != null) {
       claim.bindRequest(sessions.getSession(request.sessionId()), request.sequence());
@@ -103,8 +103,9 @@ public final class Participant {
       if (bundle != null) {
         bundles.installBundle(bundle.id(), bundle.content());
       }
-      applier.applyClaimed(apply.effects(), claim);
+      applier.applyClaimed(apply.effects(), claim, decision.position());
     }
+    claims.recordPosition(decision.position());
     if (claim == null) {
       return;
     }
@@ -126,7 +127,8 @@ public final class Participant {
             ended.getCoordinator(),
             ended.getId(),
             ended.getStep(),
-            ended.getPosition(),
+            ended.getRank(),
+            ended.getLowestPosition(),
             Footprint.EMPTY);
     claims.addClaim(claim, false);
     claims.grantClaim(claim);

@@ -1,0 +1,203 @@
+package lockstep.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.link.Effects;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.object.ObjectWrite;
+import lockstep.shard.state.Command;
+import lockstep.shard.state.ShardState;
+import lockstep.wire.WireReader;
+
+/** Checks the order of transactions from the committed logs of all shards. */
+public final class SequencingChecker {
+  private record AttemptKey(int coordinator, long attemptId) {}
+
+  /** What a participant had granted when the decision of an attempt arrived. */
+  private record Decision(long position, Proposal proposal) {}
+
+  private final int shardCount;
+  private final Map<AttemptKey, Command.Execute> executions = new LinkedHashMap<>();
+  private final Map<AttemptKey, Map<Integer, Decision>> decisions = new HashMap<>();
+  private final Set<RequestId> executedRequests = new HashSet<>();
+  private final Map<ObjectName, Long> lastPositions = new HashMap<>();
+  private int abortCount;
+
+  /** The position of each value that a transaction has put. A workload's values are distinct. */
+  private final Map<ByteBuffer, Long> putPositions = new HashMap<>();
+
+  private final Map<ObjectName, TreeMap<Long, ByteBuffer>> valuesByChannel = new HashMap<>();
+
+  private SequencingChecker(int shardCount) {
+    this.shardCount = shardCount;
+  }
+
+  /**
+   * Checks that each transaction has one position, which its shards and no others have logged, and
+   * that keys and channels follow the positions. All transactions in {@code logs} must have ended.
+   *
+   * @param logs the entries of each shard
+   * @return the checker, for the rules that only some runs can be held to
+   */
+  public static SequencingChecker checkLogs(List<List<byte[]>> logs) {
+    SequencingChecker checker = new SequencingChecker(logs.size());
+    for (int shard = 0; shard < logs.size(); shard++) {
+      checker.replayLog(shard, logs.get(shard));
+    }
+    checker.executions.forEach(checker::checkAgreement);
+    require(checker.decisions.isEmpty(), "one position", "never executed", checker.decisions);
+    checker.valuesByChannel.forEach(checker::checkChannelOrder);
+    return checker;
+  }
+
+  private void replayLog(int shard, List<byte[]> entries) {
+    ShardState state = new ShardState(shard, shardCount);
+    state.channels.setListener(
+        new ChannelListener() {
+          @Override
+          public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
+            valuesByChannel
+                .computeIfAbsent(delivery.id().channel(), unused -> new TreeMap<>())
+                .put(delivery.id().valueId(), ByteBuffer.wrap(delivery.value()));
+          }
+        });
+    Map<AttemptKey, Proposal> grants = new HashMap<>();
+    for (byte[] entry : entries) {
+      for (WireReader reader = new WireReader(entry); reader.hasRemaining(); ) {
+        Command command = Command.CODEC.read(reader);
+        readCommand(shard, command, grants);
+        command.applyTo(state);
+      }
+    }
+  }
+
+  private void readCommand(int shard, Command command, Map<AttemptKey, Proposal> grants) {
+    if (command instanceof Command.Grant grant) {
+      Proposal proposal = grant.proposal();
+      Set<Integer> owners = proposal.footprint().splitByShard(shardCount).keySet();
+      require(
+          owners.equals(Set.of(shard)) || (owners.isEmpty() && proposal.request() != null),
+          "own shards",
+          "is not for shard " + shard,
+          grant);
+      grants.put(new AttemptKey(grant.coordinator(), proposal.attemptId()), proposal);
+    } else if (command instanceof Command.Withdraw withdraw) {
+      grants.remove(new AttemptKey(withdraw.coordinator(), withdraw.attemptId()));
+    } else if (command instanceof Command.Abort) {
+      abortCount++;
+    } else if (command instanceof Command.Execute execute) {
+      readExecution(shard, execute);
+    } else if (command instanceof Command.Receive receive
+        && receive.command() instanceof LinkCommand.Decision decision) {
+      AttemptKey key = new AttemptKey(receive.source(), decision.attemptId());
+      Proposal proposal = grants.remove(key);
+      if (decision.position() > 0) {
+        require(proposal != null, "one position", "has no grant on shard " + shard, receive);
+        requireNonNull(proposal)
+            .footprint()
+            .keys()
+            .forEach(name -> useKey(name, decision.position()));
+        decisions
+            .computeIfAbsent(key, unused -> new TreeMap<>())
+            .put(shard, new Decision(decision.position(), proposal));
+      }
+    }
+  }
+
+  private void readExecution(int shard, Command.Execute execute) {
+    require(executedRequests.add(execute.request()), "one position", "is repeated", execute);
+    executions.put(new AttemptKey(shard, execute.attemptId()), execute);
+    Effects effects = execute.outcome().effects();
+    effects
+        .selectShard(shard, shardCount)
+        .writes()
+        .forEach(write -> useKey(write.name(), execute.position()));
+    effects
+        .puts()
+        .forEach(put -> putPositions.put(ByteBuffer.wrap(put.value()), execute.position()));
+  }
+
+  private void useKey(ObjectName name, long position) {
+    Long previous = lastPositions.put(name, position);
+    require(
+        previous == null || previous < position,
+        "position order",
+        "has position " + position + " after " + previous,
+        name);
+  }
+
+  private void checkAgreement(AttemptKey key, Command.Execute execute) {
+    Map<Integer, Decision> byShard = Objects.requireNonNullElse(decisions.remove(key), Map.of());
+    require(
+        byShard.keySet().equals(Set.copyOf(execute.participants())),
+        "one position",
+        "was logged by shards " + byShard.keySet(),
+        execute);
+    for (Decision decision : byShard.values()) {
+      require(
+          decision.position() == execute.position()
+              && decision.proposal().rank() <= execute.position(),
+          "one position",
+          "disagrees with " + decision,
+          execute);
+    }
+  }
+
+  private void checkChannelOrder(ObjectName channel, Map<Long, ByteBuffer> values) {
+    long lastPosition = 0;
+    for (ByteBuffer value : values.values()) {
+      long position = putPositions.getOrDefault(value, lastPosition);
+      require(
+          position >= lastPosition,
+          "position order",
+          "has a put of position " + position + " after " + lastPosition,
+          channel);
+      lastPosition = position;
+    }
+  }
+
+  /** Checks a run in which nothing failed and no key was discovered, whatever its conflicts. */
+  public void checkNoAborts() {
+    require(abortCount == 0, "no aborts", "attempts were aborted", abortCount);
+  }
+
+  /**
+   * Checks, for transactions that write all their keys, that each coordinator owned one of them or
+   * {@code isDelegated} to it by its owner.
+   */
+  public void checkCoordinators(BiPredicate<ObjectName, Integer> isDelegated) {
+    executions.forEach(
+        (key, execute) ->
+            require(
+                execute.outcome().effects().writes().stream()
+                    .map(ObjectWrite::name)
+                    .anyMatch(
+                        name ->
+                            name.getShard(shardCount) == key.coordinator()
+                                || isDelegated.test(name, key.coordinator())),
+                "own shards",
+                "ran on shard " + key.coordinator(),
+                execute));
+  }
+
+  private static void require(boolean condition, String guarantee, String problem, Object subject) {
+    if (!condition) {
+      throw new ViolationException(guarantee, subject + " " + problem);
+    }
+  }
+}
