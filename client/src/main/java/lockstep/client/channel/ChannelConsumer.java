@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * closed, or when the channel is closed and drained. Thread-safe.
  */
 public final class ChannelConsumer implements Closeable {
-  private static final ThreadLocal<ChannelConsumer> THREAD_OWNER = new ThreadLocal<>();
-
   private final RemoteChannel<?> channel;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
@@ -50,25 +47,7 @@ public final class ChannelConsumer implements Closeable {
     this.channel = channel;
     this.processor = processor;
     this.options = options;
-    this.executor =
-        new HandlerPool(
-            wrapFactory(ConsumerOptions.DEFAULTS.threadFactory()),
-            wrapFactory(options.threadFactory()));
-  }
-
-  private ThreadFactory wrapFactory(ThreadFactory factory) {
-    ClassLoader applicationLoader = Thread.currentThread().getContextClassLoader();
-    return task -> {
-      Thread thread =
-          factory.newThread(
-              () -> {
-                THREAD_OWNER.set(this);
-                task.run();
-              });
-      thread.setDaemon(true);
-      thread.setContextClassLoader(applicationLoader);
-      return thread;
-    };
+    this.executor = new HandlerPool(options.threadFactory());
   }
 
   synchronized void start() {
@@ -88,7 +67,7 @@ public final class ChannelConsumer implements Closeable {
   @Override
   public void close() {
     stop();
-    if (!equals(THREAD_OWNER.get())) {
+    if (!executor.ownsCurrentThread()) {
       completion.join();
     }
   }
@@ -143,7 +122,6 @@ public final class ChannelConsumer implements Closeable {
     isStopping = true;
     if (channel.channels.consumers.remove(this)) {
       executor.execute(() -> completion.complete(null));
-      executor.shutDown();
     }
   }
 

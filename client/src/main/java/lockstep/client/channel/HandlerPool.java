@@ -1,68 +1,71 @@
 package lockstep.client.channel;
 
+import clojure.lang.Var;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.client.runtime.WorkerPool;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cached thread pool that starts its threads on a thread of its own. Starting them on the event
- * loop would delay the replies that the running handlers wait for, so that each further delivery
- * would need a new thread too. journal/tail-latency.md has the measurements.
+ * Runs one consumer's handlers, each at once. All consumers with the default thread factory share
+ * their threads, because the idle threads of earlier bursts make each wake-up in the process
+ * dearer.
  */
 final class HandlerPool implements Executor {
-  /** The idle threads of an earlier burst make each wake-up in the process dearer. */
-  private static final int IDLE_TIMEOUT_SECONDS = 10;
+  /** A handler usually blocks, so further tasks wait for a chain of this many wake-ups. */
+  private static final int TASKS_PER_WAKE_UP = Integer.getInteger("x.h", 4);
 
-  private final ThreadPoolExecutor handlers;
+  private static final ThreadFactory DEFAULT_FACTORY = ConsumerOptions.DEFAULTS.threadFactory();
+  private static final WorkerPool SHARED_WORKERS = createWorkers(DEFAULT_FACTORY);
+  private static final ThreadLocal<@Nullable HandlerPool> CURRENT = new ThreadLocal<>();
 
-  /** Passes on, in order, the tasks that found no idle thread. */
-  private final ThreadPoolExecutor starter;
+  private final ClassLoader applicationLoader = Thread.currentThread().getContextClassLoader();
+  private final WorkerPool workers;
 
-  HandlerPool(ThreadFactory starterFactory, ThreadFactory handlerFactory) {
-    handlers =
-        new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            IDLE_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            handlerFactory);
-    starter =
-        new ThreadPoolExecutor(
-            0,
-            1,
-            IDLE_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            starterFactory);
+  HandlerPool(ThreadFactory factory) {
+    workers = factory.equals(DEFAULT_FACTORY) && !Boolean.getBoolean("x.own") ? SHARED_WORKERS : createWorkers(factory);
+  }
+
+  private static WorkerPool createWorkers(ThreadFactory factory) {
+    return new WorkerPool(
+        task -> createThread(factory, task), Integer.MAX_VALUE, TASKS_PER_WAKE_UP, () -> {});
+  }
+
+  /** Uses the default factory if {@code factory} fails, so that the held values are settled. */
+  private static Thread createThread(ThreadFactory factory, Runnable task) {
+    try {
+      return createDaemonThread(factory, task);
+    } catch (RuntimeException e) {
+      UncaughtErrors.reportError(e);
+      return createDaemonThread(DEFAULT_FACTORY, task);
+    }
+  }
+
+  private static Thread createDaemonThread(ThreadFactory factory, Runnable task) {
+    Thread thread = factory.newThread(task);
+    thread.setDaemon(true);
+    return thread;
   }
 
   @Override
   public void execute(Runnable task) {
-    if (!starter.getQueue().isEmpty() || !handlers.getQueue().offer(task)) {
-      starter.execute(() -> startThread(task));
-    }
+    workers.execute(() -> runTask(task));
   }
 
-  /** If no thread can be started, the task runs on the starter's, so that its value is settled. */
-  private void startThread(Runnable task) {
+  boolean ownsCurrentThread() {
+    return equals(CURRENT.get());
+  }
+
+  private void runTask(Runnable task) {
+    Object bindingFrame = Var.getThreadBindingFrame();
+    Thread.currentThread().setContextClassLoader(applicationLoader);
+    CURRENT.set(this);
     try {
-      handlers.execute(task);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      UncaughtErrors.reportError(e);
       task.run();
+    } finally {
+      CURRENT.set(null);
+      Var.resetThreadBindingFrame(bindingFrame);
     }
-  }
-
-  /**
-   * Ends each thread once it is idle. Later tasks still run: a handler may outlive its consumer.
-   */
-  void shutDown() {
-    handlers.setKeepAliveTime(1, TimeUnit.NANOSECONDS);
-    starter.setKeepAliveTime(1, TimeUnit.NANOSECONDS);
   }
 }

@@ -3,9 +3,7 @@ package lockstep.client.runtime;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +18,7 @@ public final class CallbackPool {
   private static final int PARALLELISM =
       Math.min(MAX_THREAD_COUNT / 4, Math.max(4, Runtime.getRuntime().availableProcessors() / 4));
   private static final long CHECK_INTERVAL_MILLIS = 5;
-  private static final long IDLE_TIMEOUT_SECONDS = 5;
+  private static final int TASKS_PER_WAKE_UP = Integer.getInteger("x.cb", 32);
 
   /** The number of checks without progress after which a full pool is reported. */
   private static final long STALLED_CHECK_COUNT = 10_000 / CHECK_INTERVAL_MILLIS;
@@ -33,7 +31,7 @@ public final class CallbackPool {
   static final CallbackPool WATCHES = new CallbackPool("lockstep-watch");
 
   private final String name;
-  private final ThreadPoolExecutor executor;
+  private final WorkerPool executor;
   private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isCheckScheduled = new AtomicBoolean();
   private long stalledCheckCount;
@@ -62,15 +60,7 @@ public final class CallbackPool {
 
   private CallbackPool(String name) {
     this.name = name;
-    executor =
-        new ThreadPoolExecutor(
-            PARALLELISM,
-            MAX_THREAD_COUNT,
-            IDLE_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedTransferQueue<>(),
-            Worker::new);
-    executor.allowCoreThreadTimeOut(true);
+    executor = new WorkerPool(Worker::new, PARALLELISM, TASKS_PER_WAKE_UP, this::scheduleCheck);
   }
 
   private static ScheduledThreadPoolExecutor createMonitor() {
@@ -82,7 +72,7 @@ public final class CallbackPool {
               thread.setDaemon(true);
               return thread;
             });
-    monitor.setKeepAliveTime(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    monitor.setKeepAliveTime(WorkerPool.IDLE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
     monitor.allowCoreThreadTimeOut(true);
     return monitor;
   }
@@ -92,7 +82,9 @@ public final class CallbackPool {
     ClassLoader applicationLoader = Thread.currentThread().getContextClassLoader();
     return task -> {
       executor.execute(() -> runTask(task, applicationLoader));
-      scheduleCheck();
+      if (executor.getMaxActiveCount() > PARALLELISM) {
+        scheduleCheck();
+      }
     };
   }
 
@@ -133,10 +125,10 @@ public final class CallbackPool {
       }
       worker.checkedTransitionCount = transitionCount;
     }
-    if (!executor.getQueue().isEmpty()) {
+    if (executor.hasQueuedTasks()) {
       scheduleCheck();
     }
-    executor.setCorePoolSize(Math.min(PARALLELISM + blockedCount, MAX_THREAD_COUNT));
+    executor.setMaxActiveCount(Math.min(PARALLELISM + blockedCount, MAX_THREAD_COUNT));
     stalledCheckCount = stalledCount < MAX_THREAD_COUNT ? 0 : stalledCheckCount + 1;
     if (stalledCheckCount == STALLED_CHECK_COUNT) {
       UncaughtErrors.reportError(

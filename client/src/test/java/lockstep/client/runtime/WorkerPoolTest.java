@@ -1,0 +1,68 @@
+package lockstep.client.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WorkerPoolTest {
+  @Test
+  void burstOfShortTasksStartsOneThreadAndOneSpare() {
+    List<Runnable> loops = new ArrayList<>();
+    WorkerPool pool =
+        new WorkerPool(
+            loop -> {
+              loops.add(loop);
+              return new Thread(() -> {});
+            },
+            8,
+            4,
+            () -> {});
+    CompletableFuture<Integer> threadCount = new CompletableFuture<>();
+    IntStream.range(0, 100).forEach(index -> pool.execute(() -> {}));
+    pool.execute(() -> threadCount.complete(loops.size()));
+    assertThat(loops).hasSize(1);
+    new Thread(loops.get(0)).start();
+    assertThat(threadCount.join()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsSaturationAndResumesWhenLimitIsRaised() {
+    CompletableFuture<Boolean> saturation = new CompletableFuture<>();
+    WorkerPool pool = new WorkerPool(Thread::new, 1, 4, () -> saturation.complete(true));
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    CompletableFuture<Boolean> blocked = CompletableFuture.supplyAsync(release::join, pool);
+    pool.execute(() -> release.complete(true));
+    saturation.join();
+    assertThat(release).isNotDone();
+    pool.setMaxActiveCount(2);
+    assertThat(blocked.join()).isTrue();
+  }
+
+  @Test
+  void losesNoWakeUpWhileThreadsBecomeIdle() throws InterruptedException {
+    WorkerPool pool = new WorkerPool(Thread::new, 2, 32, () -> {});
+    CountDownLatch remainingProducers = new CountDownLatch(4);
+    for (int producer = 0; producer < 4; producer++) {
+      new Thread(
+              () -> {
+                Semaphore completions = new Semaphore(0);
+                for (int count = 0; count < 5_000; count++) {
+                  pool.execute(completions::release);
+                  completions.acquireUninterruptibly();
+                }
+                remainingProducers.countDown();
+              })
+          .start();
+    }
+    remainingProducers.await();
+    assertThat(pool.hasQueuedTasks()).isFalse();
+  }
+}
