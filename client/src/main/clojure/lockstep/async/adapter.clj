@@ -62,6 +62,10 @@
   "The ::on-error of this thread's current alts!. The do-alts of core.async 1.6 drops metadata."
   (ThreadLocal.))
 
+(def ^:private ^ThreadLocal unordered-call?
+  "True while this thread starts an alts! that has neither :priority nor :default."
+  (ThreadLocal.))
+
 (defn- start-clause
   "Calls start with the PortHandler for the clause handler of an alts! on channel."
   [channel handler start]
@@ -73,6 +77,7 @@
           (box-result (start (reify PortHandler
                                (getLock [_] handler)
                                (getCallId [_] (long (impl/lock-id handler)))
+                               (isOrderSignificant [_] (not (.get unordered-call?)))
                                (isActive [_] (boolean (impl/active? handler)))
                                (commit [_]
                                  (vreset! selected? true)
@@ -89,6 +94,7 @@
   [callback clauses options]
   (.set parked-clause nil)
   (.set alts-error-handler (::on-error (meta callback)))
+  (.set unordered-call? (not (or (:priority options) (contains? options :default))))
   (try
     [(a/do-alts callback clauses options) (.get parked-clause)]
     (catch Throwable e
@@ -97,7 +103,8 @@
         (throw e)))
     (finally
       (.set parked-clause nil)
-      (.set alts-error-handler nil))))
+      (.set alts-error-handler nil)
+      (.set unordered-call? nil))))
 
 (def ^:private ignoring-handler
   "The handler of a put! without a callback."

@@ -202,6 +202,22 @@ public sealed interface Operation {
   }
 
   /**
+   * Like {@link AwaitValue}, which only format 1 logs, but each value ends only one wait. Result:
+   * {@link Result.Notified} with at most {@code takeCount} notices, or as for {@link AwaitValue}.
+   */
+  @Tag(41)
+  record AwaitNotice(ObjectName channel, int takeCount) implements ChannelOperation {
+    @Override
+    public boolean canPark() {
+      return true;
+    }
+  }
+
+  /** Passes the session's unused notices on to other sessions. Result: {@link Result.Done}. */
+  @Tag(42)
+  record ReleaseNotices(ObjectName channel) implements ChannelOperation {}
+
+  /**
    * Takes nothing and does not wait. Result: {@link Result.WouldBlock} or {@link Result.Closed} as
    * for a {@link Poll}, and otherwise {@link Result.Done}.
    */

@@ -70,6 +70,16 @@ public sealed interface Result {
   @Tag(6)
   record Taken(DeliveredValue delivery) implements Result {}
 
+  /**
+   * Asks the session for {@code noticeCount} polls. A notice reserves no value, but no other session
+   * is told of that value until a poll, {@link Operation.ReleaseNotices} or the end of the taker
+   * epoch has ended the notice.
+   *
+   * @param hasMoreValues whether the channel has further values, for which nobody has a notice
+   */
+  @Tag(30)
+  record Notified(int noticeCount, boolean hasMoreValues) implements Result {}
+
   /** The channel exists with {@code buffer}, which is the one that it was first created with. */
   @Tag(7)
   record ChannelOpened(ChannelBuffer buffer) implements Result {}

@@ -1,7 +1,12 @@
 package lockstep.client.channel;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParkedClauses {
   private static final long MIN_SWEEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_SWEEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
+  private static final long MAX_SWEEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** Bounds the calls of {@code alts!} that one round trip locks. */
+  private static final int MAX_POLLS_PER_NOTICE = 256;
 
   private final ClientCore core;
   private final Executor executor;
 
   /** Modified under this object's monitor, like everything below. */
   private final Map<ObjectName, ChannelClauses> clausesByChannel = new ConcurrentHashMap<>();
+
+  /** The calls of {@code alts!} for which a notice is being served. */
+  private final Set<Long> pollingCallIds = new HashSet<>();
 
   private long sweepDelayNanos;
   private boolean isSweepScheduled;
@@ -42,10 +53,23 @@ final class ParkedClauses {
     this.executor = runtime.getPortExecutor();
   }
 
+  /** Parks {@code clause}, which has found {@code channel} empty. */
   synchronized void addTake(ObjectName channel, TakeClause clause) {
     ChannelClauses clauses = getClauses(channel);
     clauses.takes.add(clause);
-    clauses.awaitValue();
+    clauses.wasEmpty = true;
+    clauses.wasUnusedAtSweep = false;
+    clauses.awaitNotice();
+  }
+
+  /** Parks {@code clause} and returns true if the shard's last answer was that nothing is left. */
+  synchronized boolean addTakeIfEmpty(ObjectName channel, TakeClause clause) {
+    ChannelClauses clauses = clausesByChannel.get(channel);
+    if (clauses == null || !clauses.wasEmpty) {
+      return false;
+    }
+    addTake(channel, clause);
+    return true;
   }
 
   synchronized void addPut(ObjectName channel, PutClause clause) {
@@ -75,13 +99,20 @@ final class ParkedClauses {
     }
   }
 
+  /** A loop calls {@code alts!} again soon, so a notice without takes lasts one more sweep. */
   private synchronized void sweep() {
     isSweepScheduled = false;
+    sweepDelayNanos = Math.min(2 * sweepDelayNanos, MAX_SWEEP_DELAY_NANOS);
     for (ChannelClauses clauses : clausesByChannel.values()) {
       clauses.takes.removeIf(take -> !take.handler.isActive());
-      clauses.removeInactive();
+      if (clauses.takes.isEmpty() && clauses.wasEmpty && !clauses.wasUnusedAtSweep) {
+        clauses.wasUnusedAtSweep = true;
+        clauses.removeInactivePuts();
+        sweepDelayNanos = MIN_SWEEP_DELAY_NANOS;
+      } else {
+        clauses.removeInactive();
+      }
     }
-    sweepDelayNanos = Math.min(2 * sweepDelayNanos, MAX_SWEEP_DELAY_NANOS);
     if (!clausesByChannel.isEmpty()) {
       scheduleSweep();
     }
@@ -100,6 +131,11 @@ final class ParkedClauses {
     /** Present from asking for a notice until the takes have been served. */
     @Nullable Notice notice;
 
+    /** Whether a poll would probably find nothing. */
+    boolean wasEmpty;
+
+    boolean wasUnusedAtSweep;
+
     ChannelClauses(ObjectName channel) {
       this.channel = channel;
     }
@@ -113,10 +149,20 @@ final class ParkedClauses {
 
     void removeInactive() {
       removeLeadingInactiveTakes();
-      if (takes.isEmpty() && notice != null) {
-        Objects.requireNonNull(notice.request).cancel();
-        notice = null;
+      if (takes.isEmpty()) {
+        wasEmpty = false;
+        if (notice != null) {
+          Objects.requireNonNull(notice.request).cancel();
+          notice = null;
+        }
       }
+      removeInactivePuts();
+      if (takes.isEmpty() && puts.isEmpty()) {
+        clausesByChannel.remove(channel, this);
+      }
+    }
+
+    void removeInactivePuts() {
       for (var iterator = puts.entrySet().iterator(); iterator.hasNext(); ) {
         Map.Entry<PutClause, Cancellable> put = iterator.next();
         if (!put.getKey().handler.isActive()) {
@@ -124,9 +170,6 @@ final class ParkedClauses {
           core.getBudget().puts.addUsage(-put.getKey().getEncodedBytes());
           iterator.remove();
         }
-      }
-      if (takes.isEmpty() && puts.isEmpty()) {
-        clausesByChannel.remove(channel, this);
       }
     }
 
@@ -148,57 +191,127 @@ final class ParkedClauses {
       clause.resume(outcome);
     }
 
-    void awaitValue() {
+    void awaitNotice() {
+      removeLeadingInactiveTakes();
       if (notice != null || takes.isEmpty()) {
         return;
       }
       Notice requested = new Notice();
       notice = requested;
+      int takeCount = (int) streamActiveTakes().limit(MAX_POLLS_PER_NOTICE).count();
       requested.request =
           core.submit(
-              new Operation.AwaitValue(channel),
+              new Operation.AwaitNotice(channel, takeCount),
               null,
               ClientCore.NO_TIMEOUT,
               new ResultHandler() {
                 @Override
                 public void handleResult(Result result) {
-                  TakeOutcome ending =
-                      RemoteChannel.isClosedResult(result) ? new TakeOutcome.Drained() : null;
-                  executor.execute(() -> serveTakes(requested, ending));
+                  executor.execute(() -> handleNotice(requested, result));
                 }
 
                 @Override
                 public void handleFailure(RequestFailure failure) {
                   // After a session has expired, the takes wait on the next one.
                   boolean isFinal = failure.kind() != RequestFailure.Kind.OUTCOME_UNKNOWN;
-                  TakeOutcome ending = isFinal ? new TakeOutcome.Failed(failure) : null;
-                  executor.execute(() -> serveTakes(requested, ending));
+                  executor.execute(
+                      () -> {
+                        if (isFinal) {
+                          endTakes(requested, new TakeOutcome.Failed(failure));
+                        }
+                        renewNotice(requested);
+                      });
                 }
               });
     }
 
-    /** Lets the oldest takes poll until one finds nothing, or ends them with {@code ending}. */
-    private void serveTakes(Notice received, @Nullable TakeOutcome ending) {
-      TakeClause take;
-      while ((take = findOldestTake(received)) != null) {
-        if (ending != null) {
-          take.end(ending);
-        } else if (!take.resume()) {
-          break;
+    private Stream<TakeClause> streamActiveTakes() {
+      return takes.stream().filter(take -> take.handler.isActive());
+    }
+
+    private void handleNotice(Notice received, Result result) {
+      if (result instanceof Result.Notified notified) {
+        int noticeCount = notified.noticeCount();
+        if (serveTakes(received, noticeCount, notified.hasMoreValues()) < noticeCount) {
+          core.submit(
+              new Operation.ReleaseNotices(channel),
+              null,
+              ClientCore.NO_TIMEOUT,
+              ResultHandler.onCompletion(() -> {}));
         }
+      } else if (RemoteChannel.isClosedResult(result)) {
+        endTakes(received, new TakeOutcome.Drained());
+      } else {
+        // The channel was deleted, or the shard refused to park the request.
+        serveTakes(received, 1, /* hasMoreValues= */ true);
       }
+      renewNotice(received);
+    }
+
+    private void renewNotice(Notice received) {
       synchronized (ParkedClauses.this) {
         if (received.equals(notice)) {
           notice = null;
-          awaitValue();
+          awaitNotice();
         }
+      }
+    }
+
+    /** Lets the oldest takes poll, and returns how many of at most {@code pollCount} did. */
+    private int serveTakes(Notice received, int pollCount, boolean hasMoreValues) {
+      int answeredCount = 0;
+      List<TakeClause> batch;
+      while (answeredCount < pollCount
+          && !(batch = selectTakes(received, pollCount - answeredCount, hasMoreValues)).isEmpty()) {
+        try {
+          int count = TakeClause.resumeAll(batch);
+          answeredCount += count;
+          if (count < batch.size() && batch.stream().anyMatch(take -> take.handler.isActive())) {
+            break;
+          }
+        } finally {
+          synchronized (ParkedClauses.this) {
+            batch.forEach(take -> pollingCallIds.remove(take.handler.getCallId()));
+          }
+        }
+      }
+      return answeredCount;
+    }
+
+    /** A call that is polling another channel will probably win there, so it is chosen last. */
+    private List<TakeClause> selectTakes(Notice received, int maxCount, boolean hasMoreValues) {
+      synchronized (ParkedClauses.this) {
+        if (!received.equals(notice)) {
+          return List.of();
+        }
+        wasEmpty = !hasMoreValues;
+        removeLeadingInactiveTakes();
+        List<TakeClause> batch = new ArrayList<>();
+        for (var iterator = takes.iterator(); iterator.hasNext() && batch.size() < maxCount; ) {
+          TakeClause take = iterator.next();
+          if (take.handler.isActive() && pollingCallIds.add(take.handler.getCallId())) {
+            batch.add(take);
+          }
+        }
+        return batch.isEmpty() && !takes.isEmpty() ? List.of(takes.element()) : batch;
+      }
+    }
+
+    private void endTakes(Notice received, TakeOutcome ending) {
+      TakeClause take;
+      while ((take = findOldestTake(received)) != null) {
+        take.end(ending);
       }
     }
 
     private @Nullable TakeClause findOldestTake(Notice received) {
       synchronized (ParkedClauses.this) {
+        if (!received.equals(notice)) {
+          return null;
+        }
+        wasEmpty = false;
         removeLeadingInactiveTakes();
-        return received.equals(notice) ? takes.peek() : null;
+        return takes.peek();
       }
     }
   }

@@ -10,6 +10,12 @@ public interface PortHandler {
   /** Returns a number that all clauses of one {@code alts!} share, and no other call has. */
   long getCallId();
 
+  /**
+   * Returns false if the call is known to have neither {@code :priority} nor {@code :default}, so
+   * that any ready clause may win.
+   */
+  boolean isOrderSignificant();
+
   /** Returns false once this or another clause has been committed. Needs no lock. */
   boolean isActive();
 

@@ -53,12 +53,44 @@ final class ChannelActions {
         ClientCore.NO_TIMEOUT);
   }
 
+  /** Waits as {@code alts!} does, and then uses the notices or passes them on. */
   void awaitValue(Channel channel) {
-    submitWithoutEffects(
-        channel,
-        new Operation.AwaitValue(channel.name()),
-        List.of(new Result.Done(), new Result.Closed(), new Result.NotApplied()),
-        scheduler.drawLogUniform(MILLISECOND, SECOND));
+    long id = context.history.takeId();
+    int takeCount = 1 + scheduler.getRandom().nextInt(3);
+    context.submitOperation(
+        id,
+        List.of(),
+        new Operation.AwaitNotice(channel.name(), takeCount),
+        null,
+        scheduler.drawLogUniform(MILLISECOND, SECOND),
+        result -> {
+          if (result instanceof Result.Notified notified
+              && notified.noticeCount() >= 1
+              && notified.noticeCount() <= takeCount) {
+            endNotices(channel, notified.noticeCount());
+          } else if (!(result instanceof Result.Closed || result instanceof Result.NotApplied)
+              && !(result instanceof Result.Done && channel.isTemporary())
+              && !isAbsent(channel, result)) {
+            throw ClientContext.createUnexpectedResult(id, result);
+          }
+        });
+  }
+
+  private void endNotices(Channel channel, int noticeCount) {
+    if (context.isClosing) {
+      return;
+    }
+    int pollCount = context.isFinishing ? 0 : scheduler.getRandom().nextInt(noticeCount + 1);
+    for (int count = 0; count < pollCount; count++) {
+      pollValue(channel);
+    }
+    if (pollCount < noticeCount) {
+      submitWithoutEffects(
+          channel,
+          new Operation.ReleaseNotices(channel.name()),
+          List.of(new Result.Done()),
+          ClientCore.NO_TIMEOUT);
+    }
   }
 
   private void submitWithoutEffects(

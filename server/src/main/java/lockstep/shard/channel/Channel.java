@@ -58,6 +58,7 @@ public final class Channel {
   boolean wasDrained;
 
   long totalDemand;
+  long totalNoticeCount;
   long matchCount;
 
   /** The size of the buffered, delayed and held values. */
@@ -116,7 +117,7 @@ public final class Channel {
 
   /** Returns whether a session holds a value or waits on a take. */
   public boolean hasTaker() {
-    return totalDemand > 0 || !parkedAwaits.isEmpty() || deliveries.getSize() > 0;
+    return totalDemand > 0 || countAwaitingTakes() > 0 || deliveries.getSize() > 0;
   }
 
   /** Returns the count of buffered, delayed and held values. */
@@ -151,10 +152,22 @@ public final class Channel {
   boolean hasRoom(boolean countsAwaits) {
     long usedCount = countUsedRoom();
     return switch (buffer.kind()) {
-      case UNBUFFERED -> usedCount < totalDemand + (countsAwaits ? parkedAwaits.size() : 0);
+      case UNBUFFERED -> usedCount < totalDemand + (countsAwaits ? countAwaitingTakes() : 0);
       case FIXED -> usedCount + transactionReservationCount < buffer.size() + totalDemand;
       case DROPPING, SLIDING, PROMISE -> true;
     };
+  }
+
+  private long countAwaitingTakes() {
+    return parkedAwaits.size() + totalNoticeCount;
+  }
+
+  /** Returns how many polls would get a value, less those that sessions were asked to make. */
+  long countUnannouncedValues() {
+    if (isPromise() && hasValue()) {
+      return Long.MAX_VALUE;
+    }
+    return (long) countValues() + parkedPutCount + (hasDueValue ? 1 : 0) - totalNoticeCount;
   }
 
   private long countUsedRoom() {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 
@@ -28,13 +29,28 @@ final class ChannelMatcher {
       serveDemand(channel);
       admitParkedWrites(channel);
     }
-    if (channel.hasValue()) {
-      completeAll(channel.parkedAwaits, DONE);
-    }
+    notifyAwaits(channel);
     if (channel.isClosed) {
       settleClosedChannel(channel);
     }
     table.listener.onSettled(channel);
+  }
+
+  /** Gives out one notice for each value, so that only as many takers poll as can succeed. */
+  private void notifyAwaits(Channel channel) {
+    while (!channel.parkedAwaits.isEmpty() && channel.countUnannouncedValues() > 0) {
+      ParkedRequest request = channel.parkedAwaits.iterator().next();
+      if (request.operation instanceof Operation.AwaitNotice await) {
+        int count = (int) Math.min(Math.max(await.takeCount(), 1), channel.countUnannouncedValues());
+        count = Math.min(count, Limits.MAX_PARKED_REQUESTS);
+        if (!channel.isPromise()) {
+          table.getTaker(request.session.getId()).subscribe(channel).addNotices(count);
+        }
+        request.complete(new Result.Notified(count, channel.countUnannouncedValues() > 0));
+      } else {
+        request.complete(DONE);
+      }
+    }
   }
 
   private void settleClosedChannel(Channel channel) {

@@ -63,10 +63,14 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, channel.name);
     } else if (operation instanceof Operation.Poll) {
+      endNotices(channel, session, 1);
       return pollValue(channel, session);
+    } else if (operation instanceof Operation.ReleaseNotices) {
+      endNotices(channel, session, Integer.MAX_VALUE);
+      return DONE;
     } else if (operation instanceof Operation.Peek) {
       return channel.hasValue() ? DONE : describeEmptyChannel(channel, session);
-    } else if (operation instanceof Operation.AwaitValue) {
+    } else if (operation instanceof Operation.AwaitNotice || operation instanceof Operation.AwaitValue) {
       return parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.Offer offer) {
       return offerValue(channel, offer.value(), true);
@@ -192,6 +196,13 @@ public final class ChannelRequests {
       }
     }
     return DONE;
+  }
+
+  private static void endNotices(Channel channel, Session session, int maxCount) {
+    Subscription subscription = channel.subscriptions.get(session.getId());
+    if (subscription != null) {
+      subscription.addNotices(-maxCount);
+    }
   }
 
   private Result pollValue(Channel channel, Session session) {

@@ -42,6 +42,8 @@ public final class ChannelSnapshots {
 
   private record DemandImage(long sessionId, int demand) {}
 
+  private record NoticeImage(long sessionId, int noticeCount) {}
+
   /** {@code sessionId} is null for a delivery whose taker has expired. */
   private record DeliveryImage(
       @Nullable Long sessionId, DeliveredValue delivery, long number, boolean isLocked) {}
@@ -56,6 +58,7 @@ public final class ChannelSnapshots {
   private static final Codec<TableImage> TABLE_CODEC = Codec.of(TableImage.class);
   private static final Codec<DelayedValue> DELAYED_CODEC = Codec.of(DelayedValue.class);
   private static final Codec<DemandImage> DEMAND_CODEC = Codec.of(DemandImage.class);
+  private static final Codec<NoticeImage> NOTICE_CODEC = Codec.of(NoticeImage.class);
   private static final Codec<DeliveryImage> DELIVERY_CODEC = Codec.of(DeliveryImage.class);
   private static final Codec<RequestImage> REQUEST_CODEC = Codec.of(RequestImage.class);
 
@@ -108,6 +111,13 @@ public final class ChannelSnapshots {
     List<DelayedValue> delayedValues = new ArrayList<>(channel.delayedValues);
     snapshot.addLazily(
         DELAYED_CODEC, () -> delayedValues.stream().sorted(DelayedValue.ORDER).toList());
+    snapshot.addAll(
+        NOTICE_CODEC,
+        channel.subscriptions.values().stream()
+            .filter(subscription -> subscription.getNoticeCount() > 0)
+            .map(holder -> new NoticeImage(holder.taker.sessionId, holder.getNoticeCount()))
+            .sorted(Comparator.comparingLong(NoticeImage::sessionId))
+            .toList());
     List<DemandImage> demands = new ArrayList<>();
     for (Subscription subscription : channel.demandQueue.values()) {
       demands.add(new DemandImage(subscription.taker.sessionId, subscription.getDemand()));
@@ -178,6 +188,9 @@ public final class ChannelSnapshots {
       for (DelayedValue value : snapshot.readAll(DELAYED_CODEC)) {
         table.delays.addValue(channel, value);
         channel.byteCount += value.value().length;
+      }
+      for (NoticeImage image : snapshot.readAll(NOTICE_CODEC)) {
+        channel.subscriptions.get(image.sessionId()).addNotices(image.noticeCount());
       }
     }
     for (DemandImage image : snapshot.readAll(DEMAND_CODEC)) {

@@ -97,7 +97,7 @@ public final class ChannelTable {
     }
   }
 
-  /** Ends the taker epoch of a session: its demand, reservations and deliveries. */
+  /** Ends the taker epoch of a session: its demand, notices, reservations and deliveries. */
   public void expireTaker(long sessionId) {
     Taker taker = getTaker(sessionId);
     taker.epoch++;
@@ -106,6 +106,7 @@ public final class ChannelTable {
     for (Subscription subscription : List.copyOf(taker.subscriptions.values())) {
       Channel channel = subscription.channel;
       subscription.addDemand(-subscription.getDemand());
+      subscription.addNotices(-subscription.getNoticeCount());
       for (long sequence : subscription.reservations.toLongArray()) {
         subscription.removeReservation(sequence);
       }

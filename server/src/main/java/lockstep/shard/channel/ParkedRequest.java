@@ -74,13 +74,17 @@ final class ParkedRequest implements PendingRequest {
   private void updateCounts(int delta) {
     if (operation.isPut()) {
       channel.parkedPutCount += delta;
-    } else if (operation instanceof Operation.AwaitValue) {
+    } else if (isAwait()) {
       table.getTaker(session.getId()).subscribe(channel).addAwaitCount(delta);
     }
   }
 
+  private boolean isAwait() {
+    return operation instanceof Operation.AwaitNotice || operation instanceof Operation.AwaitValue;
+  }
+
   private Set<ParkedRequest> getQueue() {
-    if (operation instanceof Operation.AwaitValue) {
+    if (isAwait()) {
       return channel.parkedAwaits;
     }
     return operation instanceof Operation.CloseChannel

@@ -17,6 +17,10 @@ final class Subscription {
 
   private int demand;
   private int awaitCount;
+
+  /** The polls that the session was asked to make, and has not made. */
+  private int noticeCount;
+
   private boolean isIdleHolder;
 
   Subscription(Taker taker, Channel channel) {
@@ -34,7 +38,7 @@ final class Subscription {
   }
 
   boolean hasExpirableState() {
-    return demand > 0 || !deliveries.isEmpty() || !reservations.isEmpty();
+    return demand > 0 || noticeCount > 0 || !deliveries.isEmpty() || !reservations.isEmpty();
   }
 
   void addDemand(int delta) {
@@ -52,6 +56,18 @@ final class Subscription {
 
   void addAwaitCount(int delta) {
     awaitCount += delta;
+    updateRegistration();
+  }
+
+  int getNoticeCount() {
+    return noticeCount;
+  }
+
+  /** Adds {@code delta}, but does not go below 0. */
+  void addNotices(int delta) {
+    int change = Math.max(delta, -noticeCount);
+    noticeCount += change;
+    channel.totalNoticeCount += change;
     updateRegistration();
   }
 

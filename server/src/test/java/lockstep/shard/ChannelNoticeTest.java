@@ -1,0 +1,116 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The notices with which the takes of {@code alts!} wait. */
+class ChannelNoticeTest {
+  private static final Result ONE_NOTICE = new Result.Notified(1, false);
+
+  private final ShardFixture fixture = new ShardFixture(1);
+  private final TestClient producer = fixture.connect(0);
+  private final TestClient first = fixture.connect(0);
+  private final TestClient second = fixture.connect(0);
+  private final ObjectName channel = ObjectName.of("tasks");
+
+  @AfterEach
+  void checkQuiescence() {
+    fixture.checkQuiescence();
+  }
+
+  private void createChannel(ChannelBuffer.Kind kind, int size) {
+    producer.call(new Operation.CreateChannel(channel, new ChannelBuffer(kind, size)));
+  }
+
+  private void putValues(String... values) {
+    for (String value : values) {
+      producer.put(channel, value);
+    }
+    fixture.settle();
+    fixture.checkReplicas();
+  }
+
+  /** Leaves {@code first} with the notice for one value, and {@code second} waiting. */
+  private void notifyFirstOfTwo() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    first.call(new Operation.AwaitNotice(channel, 4));
+    second.call(new Operation.AwaitNotice(channel, 4));
+    putValues("a");
+    assertThat(first.results.get(1L)).isEqualTo(ONE_NOTICE);
+    assertThat(second.unanswered).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void eachValueEndsOneWait() {
+    notifyFirstOfTwo();
+    assertThat(first.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
+    assertThat(first.call(new Operation.AwaitNotice(channel, 1))).isNull();
+    assertThat(second.unanswered).containsOnlyKeys(1L);
+    putValues("b");
+    assertThat(second.results.get(1L)).isEqualTo(ONE_NOTICE);
+    assertThat(first.unanswered).hasSize(1);
+  }
+
+  @Test
+  void oneWaitGetsNoticesForAllItsTakes() {
+    createChannel(ChannelBuffer.Kind.FIXED, 2);
+    putValues("a", "b", "c", "d", "e");
+    assertThat(first.call(new Operation.AwaitNotice(channel, 3)))
+        .isEqualTo(new Result.Notified(3, true));
+    assertThat(second.call(new Operation.AwaitNotice(channel, 3)))
+        .isEqualTo(new Result.Notified(2, false));
+  }
+
+  @Test
+  void noticeReservesNoValue() {
+    notifyFirstOfTwo();
+    producer.demand(channel, 1);
+    assertThat(producer.getDeliveredValues()).containsExactly("a");
+    assertThat(first.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
+    putValues("b");
+    assertThat(second.results.get(1L)).isEqualTo(ONE_NOTICE);
+  }
+
+  @Test
+  void releasedNoticeGoesToNextWait() {
+    notifyFirstOfTwo();
+    first.call(new Operation.ReleaseNotices(channel));
+    assertThat(second.results.get(1L)).isEqualTo(ONE_NOTICE);
+  }
+
+  @Test
+  void noticeOfFailedTakerGoesToNextWait() {
+    notifyFirstOfTwo();
+    first.connection.close();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(second.results.get(1L)).isEqualTo(ONE_NOTICE);
+  }
+
+  @Test
+  void promisedValueEndsEveryWait() {
+    createChannel(ChannelBuffer.Kind.PROMISE, 1);
+    first.call(new Operation.AwaitNotice(channel, 4));
+    second.call(new Operation.AwaitNotice(channel, 2));
+    putValues("a");
+    assertThat(first.results.get(1L)).isEqualTo(new Result.Notified(4, true));
+    assertThat(second.results.get(1L)).isEqualTo(new Result.Notified(2, true));
+  }
+
+  @Test
+  void unbufferedChannelAcceptsOneOfferForEachWait() {
+    createChannel(ChannelBuffer.Kind.UNBUFFERED, 0);
+    first.call(new Operation.AwaitNotice(channel, 1));
+    second.call(new Operation.AwaitNotice(channel, 1));
+    Operation offer = new Operation.Offer(channel, new byte[1]);
+    assertThat(producer.call(offer)).isEqualTo(new Result.Done());
+    assertThat(producer.call(offer)).isEqualTo(new Result.Done());
+    assertThat(producer.call(offer)).isEqualTo(new Result.WouldBlock());
+  }
+}
