@@ -29,10 +29,30 @@ The first two were rejected by these counterexamples, and not built. The costs o
 - The poll waits up to 2 s, so that a failover does not make a channel look empty to `:default`. Paying
   that on every call would let one dead shard throttle a loop that also serves other channels, so after
   one timeout the channel's clauses stop waiting until the shard answers.
-- The parked clauses of one client and channel poll one at a time: one value per round trip. Polling
-  for several would hold several `alts!` locks at once, in an order that core.async does not share.
+- The parked clauses of one client and channel first polled one at a time, on the guess that several
+  `alts!` locks have no safe order. That was wrong: core.async locks two handlers by ascending lock id.
+  Up to 256 clauses now lock in that order and poll in one round trip.
 
 Plain takes cannot lose, so they use demand, and any number of them share one request.
+
+## Many waiting clients
+
+With 48 clients that wait on the same 4 channels, a value cost 60 to 71 logged requests, against 3 with `<!!`. It ended every
+client's wait, so each polled and waited again; and every new call polled each empty channel.
+
+| Option | Outcome |
+|---|---|
+| End one wait for each value, and store nothing | A client that is frozen, or whose clause has lost, leaves the value in the channel while others wait. Not built. |
+| Hold the value for the notified client | That is demand, and giving it back breaks FIFO order. Not built. |
+| Count notices for each session, as a hint that reserves nothing | Chosen. Any poll still gets the oldest value. A poll ends one notice, a client with no active clause releases the rest, and they expire with the taker. |
+
+The second half is in the client. The wrappers of `alts!` and `alts!!` see the options. Without `:default` and `:priority` any ready
+clause may win, so a clause parks without a poll if the shard's last answer was that nothing is left. A notice says so too, and a loop
+that calls `alts!` again within 10 ms keeps its waits on the other channels.
+
+A value now costs 4.0 requests (put, wait, poll, acknowledgement) in three runs of three. Sending the next wait together with the poll
+would save a round trip, but a session with a parked wait does not keep a closed channel from ending, although it holds a value.
+The price of one notice per value is that a frozen client delays that value until its taker expires, as with a plain take.
 
 ## Puts
 

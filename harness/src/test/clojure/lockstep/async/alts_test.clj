@@ -1,0 +1,88 @@
+(ns lockstep.async.alts-test
+  "Many clients that wait in alts! on the same channels."
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.async.fixtures
+             :refer [*client* *cluster* *other-client* connect-client create-name run-with-cluster
+                     take-value]])
+  (:import [java.io Closeable]
+           [lockstep.local LocalCluster]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once run-with-cluster)
+
+(defn- count-requests []
+  (reduce + (for [node (range 3)]
+              (->> (slurp (str "http://" (.findHttpAddress ^LocalCluster *cluster* node) "/metrics"))
+                   (re-find #"(?m)^lockstep_requests_total (\S+)")
+                   second
+                   parse-double))))
+
+(defn- open-channels [client names]
+  (mapv #(lsa/auto-ack (lsa/chan client % 1000)) names))
+
+(defn- forward-values
+  "Puts each value of channels on output, until one of them is closed."
+  [channels output]
+  (a/thread (loop []
+              (when-some [value (first (a/alts!! channels))]
+                (a/>!! output value)
+                (recur)))))
+
+(deftest a-value-costs-at-most-five-requests-however-many-clients-wait
+  (let [names (vec (repeatedly 3 create-name))
+        clients (vec (repeatedly 12 connect-client))
+        channels (open-channels *client* names)
+        output (a/chan)
+        transfer-values (fn [values]
+                          (mapv (fn [value]
+                                  (a/>!! (channels (mod value 3)) value)
+                                  (take-value output))
+                                values))]
+    (try
+      (let [loops (vec (for [client clients, _ (range 2)]
+                         (forward-values (open-channels client names) output)))
+            _ (transfer-values (range 50))
+            initial-count (count-requests)]
+        (is (= (range 200) (transfer-values (range 200))))
+        (is (<= (- (count-requests) initial-count) (* 5 200)))
+        (run! a/close! channels)
+        (run! take-value loops))
+      (finally (run! #(.close ^Closeable %) clients)))))
+
+(deftest waiting-calls-of-one-client-get-a-burst-in-order
+  (let [name (create-name)
+        [channel] (open-channels *client* [name])
+        results (vec (repeatedly 300 a/promise-chan))]
+    (doseq [result results]
+      (is (nil? (a/do-alts #(a/put! result (first %)) [channel (a/chan)] {}))))
+    (let [writer (lsa/chan *other-client* name)]
+      (dotimes [value 300] (a/put! writer value)))
+    (is (= (range 300) (mapv take-value results)))))
+
+(deftest the-notice-of-a-lost-clause-goes-to-another-client
+  (let [name (create-name)
+        [losing] (open-channels *client* [name])
+        [waiting] (open-channels *other-client* [name])]
+    (with-open [producer (connect-client)]
+      (dotimes [value 20]
+        (let [local (a/chan 1)
+              result (a/promise-chan)]
+          (is (nil? (a/do-alts identity [losing local] {})))
+          (is (nil? (a/do-alts #(a/put! result (first %)) [waiting] {})))
+          (a/>!! local :wins)
+          (a/>!! (lsa/chan producer name) value)
+          (is (= value (take-value result))))))))
+
+(deftest default-and-priority-see-a-completed-put-after-a-call-has-waited
+  (doseq [options [[:default :none] [:priority true]]
+          value (range 20)
+          :let [name (create-name)
+                [channel] (open-channels *client* [name])
+                local (doto (a/chan 1) (a/>!! :local))]]
+    (is (= :timeout (a/alt!! channel :taken (a/timeout 1) :timeout)))
+    (a/>!! (lsa/chan *other-client* name) value)
+    (is (= value (first (apply a/alts!! (cond-> [channel] (= :priority (first options)) (conj local))
+                               options))))))
