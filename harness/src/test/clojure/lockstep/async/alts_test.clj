@@ -4,21 +4,29 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *cluster* *other-client* connect-client create-name run-with-cluster
-                     take-value]])
+             :refer [*client* *other-client* connect-client create-name run-with-cluster
+                     take-value]]
+            [lockstep.core :as ls]
+            [lockstep.testing :as testing])
   (:import [java.io Closeable]
-           [lockstep.local LocalCluster]))
+           [java.util.function Consumer]
+           [lockstep.local LocalClusterOptions]
+           [lockstep.testing TestCluster]))
 
 (set! *warn-on-reflection* true)
 
 (use-fixtures :once run-with-cluster)
 
-(defn- count-requests []
-  (reduce + (for [node (range 3)]
-              (->> (slurp (str "http://" (.findHttpAddress ^LocalCluster *cluster* node) "/metrics"))
-                   (re-find #"(?m)^lockstep_requests_total (\S+)")
-                   second
-                   parse-double))))
+(defn- count-requests [^TestCluster cluster]
+  (->> (slurp (str "http://" (.findHttpAddress cluster 0) "/metrics"))
+       (re-find #"(?m)^lockstep_requests_total (\S+)")
+       second
+       parse-double))
+
+(defn- start-monitored-server ^TestCluster []
+  (TestCluster/start (reify Consumer
+                       (accept [_ options]
+                         (-> ^LocalClusterOptions options (.setNodeCount 1) .enableHttp)))))
 
 (defn- open-channels [client names]
   (mapv #(lsa/auto-ack (lsa/chan client % 1000)) names))
@@ -32,25 +40,24 @@
                 (recur)))))
 
 (deftest a-value-costs-at-most-five-requests-however-many-clients-wait
-  (let [names (vec (repeatedly 3 create-name))
-        clients (vec (repeatedly 12 connect-client))
-        channels (open-channels *client* names)
-        output (a/chan)
-        transfer-values (fn [values]
-                          (mapv (fn [value]
-                                  (a/>!! (channels (mod value 3)) value)
-                                  (take-value output))
-                                values))]
-    (try
-      (let [loops (vec (for [client clients, _ (range 2)]
-                         (forward-values (open-channels client names) output)))
-            _ (transfer-values (range 50))
-            initial-count (count-requests)]
-        (is (= (range 200) (transfer-values (range 200))))
-        (is (<= (- (count-requests) initial-count) (* 5 200)))
-        (run! a/close! channels)
-        (run! take-value loops))
-      (finally (run! #(.close ^Closeable %) clients)))))
+  (with-open [cluster (start-monitored-server)]
+    (let [names (vec (repeatedly 3 create-name))
+          [producer & workers :as clients] (vec (repeatedly 13 #(ls/connect (testing/servers cluster))))
+          channels (open-channels producer names)
+          output (a/chan)
+          transfer-value (fn [value]
+                           (a/>!! (channels (mod value 3)) value)
+                           (take-value output))]
+      (try
+        (let [loops (vec (for [worker workers, _ (range 2)]
+                           (forward-values (open-channels worker names) output)))
+              _ (run! transfer-value (range 50))
+              initial-count (count-requests cluster)]
+          (is (= (range 200) (mapv transfer-value (range 200))))
+          (is (<= (- (count-requests cluster) initial-count) (* 5 200)))
+          (run! a/close! channels)
+          (run! take-value loops))
+        (finally (run! #(.close ^Closeable %) clients))))))
 
 (deftest waiting-calls-of-one-client-get-a-burst-in-order
   (let [name (create-name)
