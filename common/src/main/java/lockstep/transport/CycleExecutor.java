@@ -19,6 +19,8 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
   /** Netty's own limit on the tasks of a cycle, which {@link #pollTask} replaces. */
   private static final long MAX_TASK_MILLIS = 1000;
 
+  final RequestPacer requestPacer = new RequestPacer();
+
   /** This loop's thread, while it does not poll. */
   private volatile @Nullable Thread pausedThread;
 
@@ -27,7 +29,7 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
   private long idleStartNanos;
   private boolean hasWorked;
   private int dueTaskCount;
-  private long lateTaskDeadlineNanos;
+  private long pollEndNanos;
 
   CycleExecutor(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
     super(
@@ -68,6 +70,10 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
+    long sleepNanos = requestPacer.finishCycle(System.nanoTime() - pollEndNanos);
+    if (sleepNanos > 0) {
+      LockSupport.parkNanos(sleepNanos);
+    }
     int eventCount = 0;
     if (awaitEndOfPause()) {
       if (hasWorked) {
@@ -81,7 +87,7 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
       eventCount = super.runIo();
     }
     dueTaskCount = pendingTasks();
-    lateTaskDeadlineNanos = System.nanoTime() + LATE_TASK_NANOS;
+    pollEndNanos = System.nanoTime();
     return eventCount;
   }
 
@@ -103,7 +109,7 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
 
   @Override
   protected @Nullable Runnable pollTask() {
-    return dueTaskCount-- > 0 || System.nanoTime() - lateTaskDeadlineNanos < 0
+    return dueTaskCount-- > 0 || System.nanoTime() - pollEndNanos < LATE_TASK_NANOS
         ? super.pollTask()
         : null;
   }

@@ -38,4 +38,13 @@ public interface EventLoop extends Executor {
    * single caller waits for them.
    */
   default void requestSpinning() {}
+
+  /**
+   * Reports, on the loop, a request whose result is expected soon. While there are many, the loop
+   * may sleep between cycles for a small part of their round trip.
+   */
+  default void countRequest() {}
+
+  /** Reports, on the loop, the end of a request of {@link #countRequest}. */
+  default void countResult(long roundTripNanos) {}
 }

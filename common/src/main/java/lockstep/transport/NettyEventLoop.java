@@ -69,6 +69,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void countRequest() {
+    executor.requestPacer.countRequest();
+  }
+
+  @Override
+  public void countResult(long roundTripNanos) {
+    executor.requestPacer.countResult(roundTripNanos);
+  }
+
+  @Override
   public long nanoTime() {
     return System.nanoTime();
   }

@@ -19,12 +19,20 @@ abstract class Command {
   /** In the time of {@link Scheduler}; set when the command reaches the loop. */
   long deadline = Scheduler.NEVER;
 
+  /** When the command reached the loop, while it is counted there as a request in flight. */
+  long startTime = Scheduler.NEVER;
+
   Command(long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
   }
 
   /** Runs on the loop, once the shard count is known. */
   abstract void start(Router router);
+
+  /** Returns whether the result usually comes after one round trip. */
+  boolean expectsPromptResult() {
+    return false;
+  }
 
   /** Tells the handler that the command ended without a result. */
   abstract void fail(RequestFailure failure);

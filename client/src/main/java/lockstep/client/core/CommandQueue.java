@@ -143,6 +143,10 @@ final class CommandQueue {
       getShare(command).addUsage(-byteCount);
       return;
     }
+    if (command.startTime != Scheduler.NEVER) {
+      scheduler.loop.countResult(scheduler.getTime() - command.startTime);
+      command.startTime = Scheduler.NEVER;
+    }
     runningCount -= byteCount > 0 ? 1 : 0;
     if (command.usesPutShare) {
       releasedPutBytes += byteCount;
@@ -186,6 +190,10 @@ final class CommandQueue {
       scheduler.registerDeadline(command.deadline);
       if (command.reservedBytes > 0) {
         detectSerialCaller(now);
+      }
+      if (command.expectsPromptResult()) {
+        command.startTime = now;
+        scheduler.loop.countRequest();
       }
       consumer.accept(command);
     }

@@ -18,6 +18,11 @@ final class Read extends Command {
   }
 
   @Override
+  boolean expectsPromptResult() {
+    return true;
+  }
+
+  @Override
   void start(Router router) {
     router.getShard(name).submitRead(this);
   }

@@ -67,6 +67,11 @@ final class Request extends Command implements Cancellable {
   }
 
   @Override
+  boolean expectsPromptResult() {
+    return !canPark || operation.isPut();
+  }
+
+  @Override
   void start(Router router) {
     this.router = router;
     if (operation instanceof Operation.Transact transact && transact.keys().size() > 1) {
