@@ -9,15 +9,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class RequestPacer {
   /** With as many requests in flight, a sleep collects one result and one request on average. */
-  private static final int CYCLES_PER_ROUND_TRIP = Integer.getInteger("x.cycles", 8);
+  private static final int CYCLES_PER_ROUND_TRIP = 8;
 
   /** A shorter sleep costs about as much as the wake-ups that it saves. */
-  private static final long MIN_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("x.min", 250));
+  private static final long MIN_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
-  private static final long MAX_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("x.max", 1000));
+  private static final long MAX_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
   /** For a cycle with this many requests and results, the wake-up is a small part of the cost. */
-  private static final int FULL_CYCLE_EVENT_COUNT = Integer.getInteger("x.full", 64);
+  private static final int FULL_CYCLE_EVENT_COUNT = 64;
 
   private static final int AVERAGED_SAMPLE_COUNT = 8;
 

@@ -208,9 +208,15 @@ class ArbitraryMessagesTest {
         case 9 -> new Operation.PutReserved(name, generateNumber(), VALUE);
         case 10 -> new Operation.CancelReservation(name, generateNumber());
         case 11, 12 -> new Operation.AddDemand(name, random.nextInt(3), (int) generateNumber());
-        case 13 -> random.nextBoolean() ? new Operation.CancelDemand(name) : new Operation.ReleaseNotices(name);
+        case 13 ->
+            random.nextBoolean()
+                ? new Operation.CancelDemand(name)
+                : new Operation.ReleaseNotices(name);
         case 14 -> random.nextBoolean() ? new Operation.Poll(name) : new Operation.Peek(name);
-        case 15 -> random.nextBoolean() ? new Operation.AwaitValue(name) : new Operation.AwaitNotice(name, (int) generateNumber());
+        case 15 ->
+            random.nextBoolean()
+                ? new Operation.AwaitValue(name)
+                : new Operation.AwaitNotice(name, (int) generateNumber());
         case 16 -> new Operation.Ack(generateDelivery());
         case 17, 18 ->
             random.nextInt(4) == 0

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandlerPool implements Executor {
   /** A handler usually blocks, so further tasks wait for a chain of this many wake-ups. */
-  private static final int TASKS_PER_WAKE_UP = Integer.getInteger("x.h", 4);
+  private static final int TASKS_PER_WAKE_UP = 4;
 
   private static final ThreadFactory DEFAULT_FACTORY = ConsumerOptions.DEFAULTS.threadFactory();
   private static final WorkerPool SHARED_WORKERS = createWorkers(DEFAULT_FACTORY);
@@ -24,7 +24,7 @@ final class HandlerPool implements Executor {
   private final WorkerPool workers;
 
   HandlerPool(ThreadFactory factory) {
-    workers = factory.equals(DEFAULT_FACTORY) && !Boolean.getBoolean("x.own") ? SHARED_WORKERS : createWorkers(factory);
+    workers = factory.equals(DEFAULT_FACTORY) ? SHARED_WORKERS : createWorkers(factory);
   }
 
   private static WorkerPool createWorkers(ThreadFactory factory) {

@@ -18,7 +18,7 @@ public final class CallbackPool {
   private static final int PARALLELISM =
       Math.min(MAX_THREAD_COUNT / 4, Math.max(4, Runtime.getRuntime().availableProcessors() / 4));
   private static final long CHECK_INTERVAL_MILLIS = 5;
-  private static final int TASKS_PER_WAKE_UP = Integer.getInteger("x.cb", 32);
+  private static final int TASKS_PER_WAKE_UP = 32;
 
   /** The number of checks without progress after which a full pool is reported. */
   private static final long STALLED_CHECK_COUNT = 10_000 / CHECK_INTERVAL_MILLIS;

@@ -41,7 +41,8 @@ public final class WorkerPool implements Executor {
    * @param tasksPerWakeUp the queued tasks for each thread that is being woken at a time
    * @param onSaturated is called when a task has to wait because of {@code maxActiveCount}
    */
-  public WorkerPool(ThreadFactory threadFactory, int maxActiveCount, int tasksPerWakeUp, Runnable onSaturated) {
+  public WorkerPool(
+      ThreadFactory threadFactory, int maxActiveCount, int tasksPerWakeUp, Runnable onSaturated) {
     this.onSaturated = onSaturated;
     this.threadFactory = threadFactory;
     this.maxActiveCount = maxActiveCount;

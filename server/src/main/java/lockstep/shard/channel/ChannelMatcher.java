@@ -41,7 +41,8 @@ final class ChannelMatcher {
     while (!channel.parkedAwaits.isEmpty() && channel.countUnannouncedValues() > 0) {
       ParkedRequest request = channel.parkedAwaits.iterator().next();
       if (request.operation instanceof Operation.AwaitNotice await) {
-        int count = (int) Math.min(Math.max(await.takeCount(), 1), channel.countUnannouncedValues());
+        int count =
+            (int) Math.min(Math.max(await.takeCount(), 1), channel.countUnannouncedValues());
         count = Math.min(count, Limits.MAX_PARKED_REQUESTS);
         if (!channel.isPromise()) {
           table.getTaker(request.session.getId()).subscribe(channel).addNotices(count);

@@ -70,7 +70,8 @@ public final class ChannelRequests {
       return DONE;
     } else if (operation instanceof Operation.Peek) {
       return channel.hasValue() ? DONE : describeEmptyChannel(channel, session);
-    } else if (operation instanceof Operation.AwaitNotice || operation instanceof Operation.AwaitValue) {
+    } else if (operation instanceof Operation.AwaitNotice
+        || operation instanceof Operation.AwaitValue) {
       return parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.Offer offer) {
       return offerValue(channel, offer.value(), true);
