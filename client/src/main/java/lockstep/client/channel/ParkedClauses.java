@@ -260,9 +260,11 @@ final class ParkedClauses {
     /** Lets the oldest takes poll, and returns how many of at most {@code pollCount} did. */
     private int serveTakes(Notice received, int pollCount, boolean hasMoreValues) {
       int answeredCount = 0;
-      List<TakeClause> batch;
-      while (answeredCount < pollCount
-          && !(batch = selectTakes(received, pollCount - answeredCount, hasMoreValues)).isEmpty()) {
+      while (answeredCount < pollCount) {
+        List<TakeClause> batch = selectTakes(received, pollCount - answeredCount, hasMoreValues);
+        if (batch.isEmpty()) {
+          break;
+        }
         try {
           int count = TakeClause.resumeAll(batch);
           answeredCount += count;
