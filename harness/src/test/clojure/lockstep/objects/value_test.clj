@@ -34,7 +34,10 @@
             link (ls/atom client "link" state)
             largest-value (byte-array (- (* 4 1024 1024) 16) (byte 7))
             large (ls/atom client "large" nil)]
-        (dotimes [_ 24] (reset! large largest-value))
+        ;; The log holds only the difference between two values, so each write changes every byte.
+        (dotimes [index 24]
+          (java.util.Arrays/fill largest-value (byte index))
+          (reset! large largest-value))
         (is (wait-until #(every? (fn [node-id] (seq (list-snapshot-files cluster node-id))) (range 3))))
         (run! #(testing/kill-server! cluster %) (range 3))
         (run! #(testing/restart-server! cluster %) (range 3))
