@@ -6,7 +6,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.Arrays;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the {@link Preamble} of an accepted channel, then deregisters the channel from the
@@ -25,6 +27,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
   private final boolean usesTls;
   private final Receiver receiver;
   private byte[] received = {};
+  private @Nullable Future<?> timeout;
 
   PreambleHandler(boolean usesTls, Receiver receiver) {
     this.usesTls = usesTls;
@@ -33,14 +36,16 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    Runnable closeIfIncomplete =
-        () -> {
-          if (!context.isRemoved()) {
-            context.close();
-          }
-        };
-    context.executor().schedule(closeIfIncomplete, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    timeout = context.executor().schedule(() -> context.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
     context.read();
+  }
+
+  /** Also called for a closed channel, which the timeout would otherwise keep in memory. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
   }
 
   @Override
