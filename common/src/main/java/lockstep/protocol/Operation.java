@@ -36,34 +36,17 @@ public sealed interface Operation {
 
   /**
    * Runs {@code call} atomically. Every write to an atom or a ref is a transaction: a swap, a
-   * creation, a deletion and a dosync alike. The receiving shard coordinates. Result: {@link
-   * Result.Returned}.
+   * creation, a deletion and a dosync alike. The receiving shard chooses the coordinator. Result:
+   * {@link Result.Returned}.
    *
    * @param keys the atoms and refs that the call is predicted to use; it may use others
    * @param deliveries the deliveries that the call may acknowledge; it can acknowledge no others
    * @param putChannels the channels that the call is predicted to put on; it may put on others
-   * @param canRedirect whether the result may be {@link Result.Redirected}
    */
   @Tag(0)
   record Transact(
-      Call call,
-      List<ObjectName> keys,
-      List<DeliveryId> deliveries,
-      List<ObjectName> putChannels,
-      boolean canRedirect)
-      implements Operation {
-    public Transact(
-        Call call,
-        List<ObjectName> keys,
-        List<DeliveryId> deliveries,
-        List<ObjectName> putChannels) {
-      this(call, keys, deliveries, putChannels, false);
-    }
-
-    public Transact withRedirect(boolean isAllowed) {
-      return new Transact(call, keys, deliveries, putChannels, isAllowed);
-    }
-  }
+      Call call, List<ObjectName> keys, List<DeliveryId> deliveries, List<ObjectName> putChannels)
+      implements Operation {}
 
   /**
    * Subscribes the session to {@link ServerMessage.WatchEvent}s of an atom or a ref. Idempotent.

@@ -88,10 +88,7 @@ public sealed interface Result {
   @Tag(8)
   record Watching(long version, byte[] value) implements Result {}
 
-  /**
-   * The transaction had no effect and never will under this sequence number, because another shard
-   * should coordinate it. The reply has the loads of its keys. The client submits it again.
-   */
+  /** The transaction had no effect. Only a session of format 1 can retain this result. */
   @Tag(9)
   record Redirected() implements Result {}
 }

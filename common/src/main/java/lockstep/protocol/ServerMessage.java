@@ -78,11 +78,9 @@ public sealed interface ServerMessage {
    * The result of a request. Replies need not arrive in sequence order.
    *
    * @param index a committed log index that covers the result
-   * @param busyKeys the busy keys of the transaction, and at times the busiest keys of the shard
    */
   @Tag(7)
-  record Reply(
-      int shard, long sessionId, long sequence, long index, Result result, List<KeyLoad> busyKeys)
+  record Reply(int shard, long sessionId, long sequence, long index, Result result)
       implements ServerMessage {}
 
   /** Answers {@link ClientMessage.Read}; {@code object} is null if the name is absent. */

@@ -11,7 +11,6 @@ public final class Activity {
    * The counts since the node started.
    *
    * @param refusalCount requests, reads and sessions that were refused because of a limit
-   * @param redirectionCount transactions that were sent back for another coordinator
    * @param termCount terms that were started as leader
    */
   public record Totals(
@@ -20,10 +19,9 @@ public final class Activity {
       long deliveryCount,
       long redeliveryCount,
       long refusalCount,
-      long redirectionCount,
       long termCount,
       LatencyHistogram.Counts commitLatencies) {
-    public static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
+    public static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
 
     public Totals add(Totals other) {
       return new Totals(
@@ -32,7 +30,6 @@ public final class Activity {
           deliveryCount + other.deliveryCount,
           redeliveryCount + other.redeliveryCount,
           refusalCount + other.refusalCount,
-          redirectionCount + other.redirectionCount,
           termCount + other.termCount,
           commitLatencies.add(other.commitLatencies));
     }
@@ -44,7 +41,6 @@ public final class Activity {
   private long deliveryCount;
   private long redeliveryCount;
   private long refusalCount;
-  private long redirectionCount;
   private long termCount;
 
   public LatencyHistogram getCommitLatencies() {
@@ -60,8 +56,6 @@ public final class Activity {
       requestCount++;
       if (reply.result() instanceof Result.Taken taken) {
         countDelivery(taken.delivery());
-      } else if (reply.result() instanceof Result.Redirected) {
-        redirectionCount++;
       } else if (reply.result() instanceof Result.Failed failed
           && failed.kind() == FailureKind.LIMIT_EXCEEDED) {
         refusalCount++;
@@ -88,7 +82,6 @@ public final class Activity {
         deliveryCount,
         redeliveryCount,
         refusalCount,
-        redirectionCount,
         termCount,
         commitLatencies.getCounts());
   }

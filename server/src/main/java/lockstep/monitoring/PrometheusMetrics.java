@@ -181,10 +181,6 @@ final class PrometheusMetrics {
         "refusals",
         "Requests, reads and sessions refused because of a limit.",
         totals.refusalCount());
-    addCounter(
-        "redirections",
-        "Transactions sent back to their client for another coordinator.",
-        totals.redirectionCount());
     addCounter("leader_terms", "Times that this node became a shard's leader.", totals.termCount());
     addHistogram(
         "commit_duration_seconds",

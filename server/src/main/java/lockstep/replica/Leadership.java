@@ -267,11 +267,6 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
-  public void broadcastToClients(ServerMessage.BusyKeys message) {
-    context.broadcastToClients(shard, message);
-  }
-
-  @Override
   public void sendToShard(int targetShard, LinkMessage message) {
     outputs.addLinkMessage(new ReplicaMessage.Link(targetShard, shard, message));
   }

@@ -36,9 +36,6 @@ public interface LeaderContext {
   /** Sends {@code message} ahead of the held outputs. It must describe only committed facts. */
   void sendToClientImmediately(ClientEndpoint client, ServerMessage message);
 
-  /** Sends a hint that needs no commit to every client of this node, at once. */
-  void broadcastToClients(ServerMessage.BusyKeys message);
-
   /**
    * Sends {@code message} to the leader of {@code shard}. Without a fault messages arrive once and
    * in order; with one they can be lost, duplicated, reordered, or come from a deposed leader.

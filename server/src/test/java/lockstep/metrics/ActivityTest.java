@@ -10,21 +10,16 @@ import org.junit.jupiter.api.Test;
 
 class ActivityTest {
   @Test
-  void countsRefusalsAndRedirectionsAmongRequests() {
+  void countsRefusalsAmongRequests() {
     Activity activity = new Activity();
     for (Result result :
-        List.of(
-            new Result.Done(),
-            new Result.Redirected(),
-            new Result.Redirected(),
-            new Result.Failed(FailureKind.LIMIT_EXCEEDED, "too large"))) {
-      activity.countOutput(new ServerMessage.Reply(0, 1, 1, 1, result, List.of()));
+        List.of(new Result.Done(), new Result.Failed(FailureKind.LIMIT_EXCEEDED, "too large"))) {
+      activity.countOutput(new ServerMessage.Reply(0, 1, 1, 1, result));
     }
 
     Activity.Totals totals = Activity.Totals.ZERO.add(activity.getTotals());
 
-    assertThat(totals.requestCount()).isEqualTo(4);
-    assertThat(totals.redirectionCount()).isEqualTo(2);
+    assertThat(totals.requestCount()).isEqualTo(2);
     assertThat(totals.refusalCount()).isEqualTo(1);
   }
 }

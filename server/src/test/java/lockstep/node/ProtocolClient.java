@@ -64,7 +64,6 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
           throw new AssertionError("the connection ended: " + closeReason.join());
         }
       } else if (!(message instanceof ServerMessage.ClusterView
-          || message instanceof ServerMessage.BusyKeys
           || message instanceof ServerMessage.GatewayStatus
           || message instanceof ServerMessage.HeartbeatReply
           || message instanceof ServerMessage.RouteChanged)) {

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import lockstep.cluster.Shortage;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.wire.Codec;
@@ -37,7 +36,6 @@ final class ShardFixture {
   final List<TestShard> shards = new ArrayList<>();
   final ArrayDeque<Envelope> messagesInFlight = new ArrayDeque<>();
   final List<Envelope> sentMessages = new ArrayList<>();
-  final List<ServerMessage.BusyKeys> broadcasts = new ArrayList<>();
   private final List<Envelope> heldMessages = new ArrayList<>();
   private final List<TestClient> clients = new ArrayList<>();
   private Predicate<Envelope> holdCondition = envelope -> false;

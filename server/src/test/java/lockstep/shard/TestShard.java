@@ -164,11 +164,6 @@ final class TestShard implements LeaderContext {
   }
 
   @Override
-  public void broadcastToClients(ServerMessage.BusyKeys message) {
-    fixture.broadcasts.add(message);
-  }
-
-  @Override
   public void sendToShard(int shard, LinkMessage message) {
     assertThat(shard).isNotEqualTo(index);
     heldOutputs.add(() -> fixture.sendMessage(index, shard, message));

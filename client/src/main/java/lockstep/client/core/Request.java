@@ -21,7 +21,6 @@ final class Request extends Command implements Cancellable {
 
   private @Nullable CompletableFuture<Result> resolution;
 
-  private @Nullable Router router;
   @Nullable Session session;
 
   /** 0 until the request is first sent. */
@@ -73,32 +72,7 @@ final class Request extends Command implements Cancellable {
 
   @Override
   void start(Router router) {
-    this.router = router;
-    if (operation instanceof Operation.Transact transact && transact.keys().size() > 1) {
-      operation = transact.withRedirect(true);
-    }
     router.selectShard(operation).getSession().submit(this);
-  }
-
-  /** Submits a redirected transaction again, to {@code currentSession} if that is closing. */
-  void followRedirect(Session currentSession, boolean isClosing) {
-    if (isAbandoned || router == null || !(operation instanceof Operation.Transact transact)) {
-      complete(new Result.NotApplied());
-      return;
-    }
-    operation = transact.withRedirect(false);
-    sequence = 0;
-    (isClosing ? currentSession : router.selectShard(operation).getSession()).submit(this);
-  }
-
-  /** Submits this unsent request to its shard, or returns false if that is {@code current}. */
-  boolean tryReroute(ShardClient current) {
-    ShardClient target = router == null ? current : router.selectShard(operation);
-    if (target.index == current.index) {
-      return false;
-    }
-    target.getSession().submit(this);
-    return true;
   }
 
   @Override

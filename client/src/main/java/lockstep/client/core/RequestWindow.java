@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Result;
@@ -157,16 +156,6 @@ final class RequestWindow {
   void removeUnsent(Request request) {
     if (!parkingQueue.remove(request) && !deferredWrites.remove(request)) {
       waiting.remove(request);
-    }
-  }
-
-  /** Tests each waiting request once, oldest first, and removes those that match. */
-  void removeWaitingIf(Predicate<Request> predicate) {
-    for (int count = waiting.size(); count > 0; count--) {
-      Request request = waiting.remove();
-      if (!predicate.test(request)) {
-        waiting.add(request);
-      }
     }
   }
 

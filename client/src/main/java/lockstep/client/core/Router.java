@@ -17,13 +17,12 @@ final class Router implements ConnectionPool.Listener {
   private final CommandQueue commands;
   private final RandomGenerator random;
   private final Runnable progressListener;
-  private final KeyLoads keyLoads = new KeyLoads();
   final ConnectionPool pool;
 
   /** Empty until a server has described the cluster. */
   private final List<ShardClient> shards = new ArrayList<>();
 
-  /** The shard that coordinates transactions with no predicted key, while it is reachable. */
+  /** The shard that gets transactions with no predicted key, while it is reachable. */
   private int defaultShardIndex;
 
   /** {@code progressListener} runs when a connection is ready, a read ends or a session ends. */
@@ -58,7 +57,7 @@ final class Router implements ConnectionPool.Listener {
 
   ShardClient selectShard(Operation operation) {
     if (operation instanceof Operation.Transact transact) {
-      return selectCoordinator(transact);
+      return selectOrigin(transact);
     } else if (operation instanceof Operation.ChannelOperation channelOperation) {
       return getShard(channelOperation.channel());
     } else if (operation instanceof Operation.Watch watch) {
@@ -68,18 +67,13 @@ final class Router implements ConnectionPool.Listener {
   }
 
   /**
-   * A channel's shard coordinates only if no atom or ref is predicted: it is a hot spot already.
+   * A channel's shard gets the request only if no atom or ref is predicted: it is a hot spot
+   * already.
    */
-  private ShardClient selectCoordinator(Operation.Transact transact) {
+  private ShardClient selectOrigin(Operation.Transact transact) {
     List<ObjectName> keys = transact.keys();
-    if (keys.size() == 1) {
+    if (!keys.isEmpty()) {
       return getShard(keys.get(0));
-    } else if (!keys.isEmpty()) {
-      long now = commands.scheduler.getTime();
-      ShardClient common = shards.get(ServerMessage.KeyLoad.COMMON_COORDINATOR);
-      return keyLoads.hasSeveralContendedKeys(keys, now) && common.isReachable()
-          ? common
-          : getShard(keyLoads.findBusiestKey(keys, now));
     } else if (!transact.putChannels().isEmpty()) {
       return getShard(transact.putChannels().get(0));
     } else if (!transact.deliveries().isEmpty()) {
@@ -104,9 +98,6 @@ final class Router implements ConnectionPool.Listener {
     if (message instanceof ServerMessage.Reply reply) {
       ShardClient shard = getCheckedShard(reply.shard());
       shard.recordIndex(reply.index());
-      if (!reply.busyKeys().isEmpty()) {
-        keyLoads.record(reply.busyKeys(), commands.scheduler.getTime());
-      }
       shard.handleSessionMessage(source, reply);
     } else if (message instanceof ServerMessage.ReadReply reply) {
       getCheckedShard(reply.shard()).handleReadReply(reply);
@@ -131,8 +122,6 @@ final class Router implements ConnectionPool.Listener {
     } else if (message instanceof ServerMessage.SessionExpired expired) {
       getCheckedShard(expired.shard()).handleSessionMessage(source, message);
       progressListener.run();
-    } else if (message instanceof ServerMessage.BusyKeys busyKeys) {
-      keyLoads.record(busyKeys.loads(), commands.scheduler.getTime());
     } else if (message instanceof ServerMessage.RouteChanged changed) {
       ShardClient shard = getCheckedShard(changed.route().shard());
       shard.handleRoute(source, changed.route());

@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 
 /**
@@ -190,13 +189,6 @@ final class Session {
     state = State.DETACHED;
   }
 
-  /** Passes on the unsent transactions for which the router now selects another coordinator. */
-  void rerouteUnsentTransactions() {
-    if (!isClosing) {
-      window.removeWaitingIf(request -> request.tryReroute(shard));
-    }
-  }
-
   /** Handles a message that arrived on the connection to the leader. */
   void handleMessage(ServerMessage message) {
     if (message instanceof ServerMessage.Reply reply) {
@@ -242,9 +234,7 @@ final class Session {
     if (window.isReleaseDue()) {
       sendRelease();
     }
-    if (reply.result() instanceof Result.Redirected) {
-      request.followRedirect(this, isClosing);
-    } else if (!window.tryDeferRefused(request, reply.result(), scheduler)) {
+    if (!window.tryDeferRefused(request, reply.result(), scheduler)) {
       request.complete(reply.result());
     }
     sendAdmissible();

@@ -183,9 +183,6 @@ final class ShardClient {
   }
 
   private void retry() {
-    if (index == ServerMessage.KeyLoad.COMMON_COORDINATOR && session != null && !isReachable()) {
-      session.rerouteUnsentTransactions();
-    }
     boolean wasWaiting = connection == null;
     isRetrying = isRefused;
     isRefused = false;

@@ -3,7 +3,6 @@ package lockstep.client.core;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.NODE_IDS;
-import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,7 +145,7 @@ class RoutingTest {
   }
 
   @Test
-  void selectsTheBusiestKeyAsCoordinatorAndNeverTheChannelOfAnAcknowledgement() {
+  void transactionGoesToTheShardOfItsFirstKey() {
     ScriptedCluster sharded = ScriptedCluster.connect(3);
     ScriptedCluster.Server server = sharded.servers.get(0);
     List<ObjectName> names = IntStream.range(0, 3).mapToObj(RoutingTest::findNameOnShard).toList();
@@ -158,130 +157,6 @@ class RoutingTest {
             List.of());
     sharded.client.submit(transact, null, NO_TIMEOUT, handler);
     assertThat(server.acceptAttach().shard()).isZero();
-    server.drain();
-
-    List<ServerMessage.KeyLoad> loads =
-        List.of(
-            new ServerMessage.KeyLoad(names.get(0), 2, false),
-            new ServerMessage.KeyLoad(names.get(1), 9, false));
-    server.send(new ServerMessage.Reply(0, SESSION_ID, 1, 1, DONE, loads));
-    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
-    assertThat(server.acceptAttach().shard()).isEqualTo(1);
-
-    sharded.advanceMillis(60_000);
-    server.drain();
-    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
-    assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(0);
-
-    // A pushed load counts too, and a new leader's low count does not replace it at once.
-    server.send(
-        new ServerMessage.BusyKeys(List.of(new ServerMessage.KeyLoad(names.get(1), 900, false))));
-    server.send(
-        new ServerMessage.BusyKeys(
-            List.of(
-                new ServerMessage.KeyLoad(names.get(0), 50, false),
-                new ServerMessage.KeyLoad(names.get(1), 12, false))));
-    server.drain();
-    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
-    assertThat(server.drainRequests()).extracting(ClientMessage.Request::shard).containsExactly(1);
-  }
-
-  @Test
-  void transactionsOnTwoContendedKeysGoToTheCommonCoordinator() {
-    ScriptedCluster sharded = ScriptedCluster.connect(3);
-    ScriptedCluster.Server server = sharded.servers.get(0);
-    List<ObjectName> names = List.of(findNameOnShard(1), findNameOnShard(2));
-    for (boolean isSecondContended : List.of(false, true)) {
-      server.send(
-          new ServerMessage.BusyKeys(
-              List.of(
-                  new ServerMessage.KeyLoad(names.get(0), 500, true),
-                  new ServerMessage.KeyLoad(names.get(1), 100, isSecondContended))));
-      server.drain();
-      sharded.client.submit(createTransaction(names), null, NO_TIMEOUT, handler);
-      assertThat(server.acceptAttach().shard()).isEqualTo(isSecondContended ? 0 : 1);
-    }
-  }
-
-  @Test
-  void redirectedTransactionGoesOnceToTheShardOfItsBusiestKey() {
-    ScriptedCluster sharded = ScriptedCluster.connect(3);
-    ScriptedCluster.Server server = sharded.servers.get(0);
-    Operation.Transact transact =
-        createTransaction(List.of(findNameOnShard(0), findNameOnShard(2)));
-    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
-    server.acceptAttach();
-    assertThat(server.drain())
-        .usingRecursiveFieldByFieldElementComparator()
-        .containsExactly(new ClientMessage.Request(0, 1, 1, transact.withRedirect(true)));
-
-    server.send(
-        new ServerMessage.BusyKeys(
-            List.of(new ServerMessage.KeyLoad(transact.keys().get(1), 500, true))));
-    server.reply(1, new Result.Redirected());
-
-    assertThat(server.acceptAttach().shard()).isEqualTo(2);
-    assertThat(server.drain())
-        .usingRecursiveFieldByFieldElementComparator()
-        .containsExactly(new ClientMessage.Request(2, 1, 1, transact));
-    assertThat(handler.events).isEmpty();
-  }
-
-  @Test
-  void redirectedTransactionIsNotSubmittedAgainAfterItsCancellation() {
-    Cancellable request =
-        client.submit(
-            createTransaction(List.of(NAME, ObjectName.of("other"))), null, NO_TIMEOUT, handler);
-    leader.acceptAttach();
-    request.cancel();
-    leader.drain();
-
-    leader.reply(1, new Result.Redirected());
-
-    assertThat(leader.drain()).isEmpty();
-    assertThat(handler.events).containsExactly(UNAVAILABLE);
-  }
-
-  @Test
-  void redirectedTransactionFinishesWhileTheClientCloses() {
-    client.submit(
-        createTransaction(List.of(NAME, ObjectName.of("other"))), null, NO_TIMEOUT, handler);
-    leader.acceptAttach();
-    var unused = client.close();
-    leader.drain();
-
-    leader.reply(1, new Result.Redirected());
-    assertThat(leader.drain()).hasExactlyElementsOfTypes(ClientMessage.Request.class);
-    leader.reply(2, DONE);
-
-    assertThat(handler.events).containsExactly(DONE);
-  }
-
-  @Test
-  void unsentTransactionLeavesACommonCoordinatorThatHasNoLeader() {
-    ScriptedCluster sharded = ScriptedCluster.connect(3);
-    ScriptedCluster.Server server = sharded.servers.get(0);
-    List<ObjectName> keys = List.of(findNameOnShard(1), findNameOnShard(2));
-    server.send(
-        new ServerMessage.BusyKeys(
-            List.of(
-                new ServerMessage.KeyLoad(keys.get(0), 400, true),
-                new ServerMessage.KeyLoad(keys.get(1), 500, true))));
-    Operation.Transact transact = createTransaction(keys);
-    sharded.client.submit(transact, null, NO_TIMEOUT, handler);
-    assertThat(((ClientMessage.Attach) server.drain().get(0)).shard()).isZero();
-
-    server.send(new ServerMessage.RouteChanged(new ShardRoute(0, 1, null, NODE_IDS)));
-    sharded.advanceMillis(20);
-
-    assertThat(server.acceptAttach().shard()).isEqualTo(2);
-    assertThat(server.drain())
-        .usingRecursiveFieldByFieldElementComparator()
-        .containsExactly(new ClientMessage.Request(2, 1, 1, transact.withRedirect(true)));
-  }
-
-  private static Operation.Transact createTransaction(List<ObjectName> keys) {
-    return new Operation.Transact(new Call(null, new byte[0]), keys, List.of(), List.of());
   }
 
   @Test

@@ -160,7 +160,7 @@ final class ScriptedCluster implements EventLoop, Network {
     }
 
     void reply(long sequence, Result result) {
-      send(new ServerMessage.Reply(0, SESSION_ID, sequence, 100 + sequence, result, List.of()));
+      send(new ServerMessage.Reply(0, SESSION_ID, sequence, 100 + sequence, result));
     }
 
     void announceLeadership(long term) {

@@ -4,7 +4,6 @@ import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -85,7 +84,7 @@ class WatchesTest {
     startWatch();
     leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
     assertThat(leader.acceptAttach(SESSION_ID + 1, 1).watches()).isEmpty();
-    leader.send(new ServerMessage.Reply(0, SESSION_ID + 1, 1, 1, createWatching(9), List.of()));
+    leader.send(new ServerMessage.Reply(0, SESSION_ID + 1, 1, 1, createWatching(9)));
     assertThat(handler.events).containsExactly("start 1", "1 to 9");
   }
 }

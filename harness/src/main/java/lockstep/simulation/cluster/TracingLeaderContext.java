@@ -44,12 +44,6 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
-  public void broadcastToClients(ServerMessage.BusyKeys message) {
-    scheduler.trace(name, "-> all clients", message);
-    delegate.broadcastToClients(message);
-  }
-
-  @Override
   public void sendToShard(int shard, LinkMessage message) {
     scheduler.trace(name, "-> shard", shard, message);
     delegate.sendToShard(shard, message);

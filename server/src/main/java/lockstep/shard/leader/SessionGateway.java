@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -223,8 +222,7 @@ final class SessionGateway {
             && transaction.request.equals(decidedRequest);
     long index = isDecided ? log.context.getCommitIndex() : log.getStateIndex();
     ServerMessage reply =
-        new ServerMessage.Reply(
-            log.state.shard, session.getId(), sequence, index, result, List.of());
+        new ServerMessage.Reply(log.state.shard, session.getId(), sequence, index, result);
     if (isDecided && target.isAttached) {
       log.context.sendToClientImmediately(requireNonNull(target.client), reply);
     } else {
