@@ -29,6 +29,7 @@ final class FunctionReader extends ValueReader {
 
   private List<Object> capturedValues = List.of();
   private MutableData capturedData = MutableData.NONE;
+  private boolean hasStatefulFunction;
 
   FunctionReader(byte[] bytes, LinkedCode code, boolean isBundleData) {
     super(bytes, code.handleResolver, code);
@@ -50,6 +51,11 @@ final class FunctionReader extends ValueReader {
     }
     requireEnd();
     return new DecodedCall(values, bindings, settableVars, capturedData);
+  }
+
+  /** Returns whether what was read has no state of its own, so that many runs can share it. */
+  boolean isShareable() {
+    return hasOnlyPlainValues() && instances.isEmpty() && !hasStatefulFunction;
   }
 
   private static Var resolveBoundVar(Object key) {
@@ -77,6 +83,8 @@ final class FunctionReader extends ValueReader {
 
   @Override
   protected @Nullable Object readExtension(int tag) {
+    hasStatefulFunction |=
+        tag == CodeTags.DELAY || tag == CodeTags.COMBINATOR || tag == CodeTags.MEMOIZED_FUNCTION;
     return switch (tag) {
       case CodeTags.INSTANCE -> readInstance();
       case CodeTags.DEFINITION -> code.getDefinition(input.readVarInt());

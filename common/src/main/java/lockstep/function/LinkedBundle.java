@@ -1,6 +1,8 @@
 package lockstep.function;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import lockstep.value.HandleResolver;
 import lockstep.value.ValueCodec;
 import lockstep.wire.MalformedDataException;
@@ -13,9 +15,20 @@ import org.jspecify.annotations.Nullable;
 public final class LinkedBundle {
   private static final Bundle EMPTY = new Bundle(List.of(), List.of(), List.of(), List.of());
 
+  private static final int MAX_SAMPLED_BYTES = 256;
+
+  /** All event loops read {@link #sampledCall}, so few calls may write it. */
+  private static final int SAMPLING_INTERVAL = 64;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record SampledCall(byte[] payload, DecodedCall decoded) {}
+
   private final LinkedCode code;
   private final ValueCodec valueCodec;
   private final boolean hasRecordClasses;
+
+  /** A recent call. A validator, or the update of a hot atom, has the same payload every time. */
+  private volatile @Nullable SampledCall sampledCall;
 
   private LinkedBundle(LinkedCode code) {
     code.linkData();
@@ -71,9 +84,23 @@ public final class LinkedBundle {
     return code.collectionBytes;
   }
 
-  /** Decodes the payload of a call, or throws {@link MalformedDataException}. */
+  /**
+   * Decodes the payload of a call, or throws {@link MalformedDataException}. Calls may share a
+   * result, so the caller must not modify its values.
+   */
   public DecodedCall decodeCall(byte[] payload) {
-    return new FunctionReader(payload, code, false).readCall();
+    SampledCall sample = sampledCall;
+    if (sample != null && Arrays.equals(sample.payload(), payload)) {
+      return sample.decoded();
+    }
+    FunctionReader reader = new FunctionReader(payload, code, false);
+    DecodedCall decoded = reader.readCall();
+    if (payload.length <= MAX_SAMPLED_BYTES
+        && reader.isShareable()
+        && ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL) == 0) {
+      sampledCall = new SampledCall(payload, decoded);
+    }
+    return decoded;
   }
 
   /** Returns a payload for this bundle. {@code values} may hold closures that its code created. */

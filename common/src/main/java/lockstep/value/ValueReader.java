@@ -128,6 +128,11 @@ public class ValueReader {
     throw new MalformedDataException("unknown value tag " + tag);
   }
 
+  /** Returns whether all that was read, apart from extensions, is immutable and has no identity. */
+  protected final boolean hasOnlyPlainValues() {
+    return isPlain && largeObjectCount == 0;
+  }
+
   /** Receives each array, date and Java collection once it is complete. */
   protected void onMutableValue(Object value) {}
 
@@ -206,7 +211,7 @@ public class ValueReader {
   }
 
   private @Nullable Object readComposite(int tag) {
-    isPlain &= tag < Tags.UNDESCRIBED_RECORD;
+    isPlain &= tag < Tags.UNDESCRIBED_RECORD || tag >= Tags.FIRST_EXTENSION;
     return switch (tag) {
       case Tags.ARRAY_MAP -> new PersistentArrayMap(readValues(readCount(2)));
       case Tags.HASH_MAP -> readHashMap();

@@ -174,3 +174,17 @@
         class-names (set (map #(.name ^lockstep.function.Bundle$ShippedClass %) (.classes bundle)))]
     (is (class-names "lockstep.function.corpus.Square"))
     (is (not (class-names "lockstep.function.corpus.Point")))))
+
+(defn- shares-decoded-call? [& values]
+  (let [call ^CapturedCall (apply encode-call values)
+        linked (TestServer/linkCall call)
+        decode #(.decodeCall linked (aclone (.payload (.call call))))]
+    (dotimes [_ 5000] (decode))
+    (identical? (decode) (decode))))
+
+(deftest repeated-calls-share-only-stateless-values
+  (is (shares-decoded-call? inc))
+  (is (shares-decoded-call? (fn [value key] (get value key)) {:a [1 "b"]}))
+  (let [amount (System/nanoTime)]
+    (doseq [argument [(long-array 1) (java.util.ArrayList.) (java.util.Date.) #"a" (fn [] amount)]]
+      (is (not (shares-decoded-call? conj argument)) (str (class argument))))))
