@@ -7,6 +7,11 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences between readings on one process have meaning. */
   long nanoTime();
 
+  /** Returns the CPU time of the loop's thread; by default it never waits. Called on the loop. */
+  default long getCpuNanos() {
+    return nanoTime();
+  }
+
   /**
    * Queues {@code task} behind the tasks already queued. Thread-safe. A task that a frame handler
    * queues runs after the other frames that were read in the same poll, which is how batches form.

@@ -1,181 +1,132 @@
 package lockstep.cluster;
 
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.IntUnaryOperator;
+import java.util.Objects;
+import java.util.function.IntBinaryOperator;
 import lockstep.cluster.NodeCondition.Health;
+import lockstep.cluster.NodeLoad.LoopLoad;
+import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.raft.Member;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out the work of leading. A shard weighs its share of the load plus a small constant.
- * journal/failover.md has the measurements.
+ * Finds the hand-overs that even out the nodes and their event loops. A shard weighs its measured
+ * utilization plus a constant, so idle shards are spread by count. A slow or cold node measures
+ * more for the same work, and so gets less. One instance makes one plan.
  */
 public final class LeaderPlanner {
-  /** Inputs per second, over the cluster, below which shards weigh about the same. */
-  public static final double SIGNIFICANT_LOAD = 20_000;
-
-  /** The difference between two nodes, as a fraction of the mean, that is left alone. */
-  private static final double TOLERANCE = 0.25;
-
-  /** The work of a follower, as a fraction of that of its leader. */
-  private static final double FOLLOWER_SHARE = 0.15;
+  /**
+   * A node that is up and not degraded.
+   *
+   * @param load its latest report
+   */
+  public record Candidate(int nodeId, Health health, NodeLoad load) {}
 
   /**
-   * A shard that weighs this fraction of a node's mean is dominant: its successor keeps a reserve.
+   * A hand-over for balance.
+   *
+   * @param imbalance the difference that remains between its source and its target, as a fraction
+   *     of a node's mean weight
    */
-  private static final double DOMINANT_SHARE = 0.5;
+  public record Move(PlacementChange change, double imbalance, double utilization) {}
 
-  /**
-   * The reserve, as a fraction of the dominant shard's weight. It is below 1 so that the successor
-   * leads a few shards, and has compiled the code of a leader.
-   */
-  private static final double RESERVE_SHARE = 0.7;
+  /** The sum of the shards' constants, in event loops. A load well below it moves no leader. */
+  private static final double TOTAL_BASE_WEIGHT = 2;
 
-  /** With fewer nodes, a reserve would leave nearly all other shards to one or two nodes. */
-  private static final int MIN_NODE_COUNT_FOR_RESERVE = 5;
+  /** A difference between two event loops counts this much more than one between two nodes. */
+  private static final double LOOP_FACTOR = 2;
 
-  /** The weights of one healthy node. */
-  private static final class NodeLoad {
-    final double warmth;
+  /** Uptime after which a JVM has compiled its hot code. */
+  private static final long WARM_UPTIME_NANOS = 60_000_000_000L;
 
-    /** By loop index. These include the shards that the node follows. */
-    final Map<Integer, Double> loopWeights = new HashMap<>();
-
-    double leaderWeight;
-
-    /** The capacity that is kept free for dominant shards of which the node is the successor. */
-    double reservedWeight;
-
+  private final class NodeWeights {
+    final Candidate node;
+    final double[] loopUtilizations;
+    double weight;
     int heaviestShard = -1;
 
-    NodeLoad(double warmth) {
-      this.warmth = warmth;
+    NodeWeights(Candidate node) {
+      this.node = node;
+      loopUtilizations =
+          node.load().loops().stream().mapToDouble(LoopLoad::followerUtilization).toArray();
     }
 
-    double getTotalWeight() {
-      return leaderWeight + reservedWeight;
+    void addShard(int shard) {
+      weight += getWeight(shard);
+      loopUtilizations[getLoopIndex(shard)] += getUtilization(shard);
+      if (heaviestShard < 0 || getUtilization(shard) > getUtilization(heaviestShard)) {
+        heaviestShard = shard;
+      }
+    }
+
+    /** Returns the cost, per unit of weight, of having {@code shard} on this node and its loop. */
+    double computeCost(int shard) {
+      double loopShare = LOOP_FACTOR * getUtilization(shard) / getWeight(shard);
+      return weight + loopShare * loopUtilizations[getLoopIndex(shard)];
+    }
+
+    private int getLoopIndex(int shard) {
+      return loopIndexes.applyAsInt(shard, loopUtilizations.length);
     }
   }
 
-  private final List<Double> loads;
-  private final IntUnaryOperator loopIndexes;
-  private final double totalLoad;
-  private final double baseWeight;
+  private final List<Route> routes;
+  private final List<ShardLoad> loads;
+  private final IntBinaryOperator loopIndexes;
+  private final Map<Integer, NodeWeights> nodes = new LinkedHashMap<>();
 
-  /** The heaviest shard that a cold node may get. Many transactions wait for a heavier one. */
-  private final double maxColdWeight;
-
-  private final Map<Integer, NodeLoad> healthyNodes = new HashMap<>();
-  private final Set<Integer> downNodeIds = new HashSet<>();
-
-  private LeaderPlanner(List<Double> loads, IntUnaryOperator loopIndexes) {
+  /**
+   * Creates the planner.
+   *
+   * @param loads by shard, like {@code routes}
+   * @param loopIndexes maps a shard and a node's number of event loops to the shard's loop
+   */
+  public LeaderPlanner(
+      List<Candidate> candidates,
+      List<Route> routes,
+      List<ShardLoad> loads,
+      IntBinaryOperator loopIndexes) {
+    this.routes = routes;
     this.loads = loads;
     this.loopIndexes = loopIndexes;
-    totalLoad = loads.stream().mapToDouble(Double::doubleValue).sum();
-    baseWeight = Math.max(SIGNIFICANT_LOAD, totalLoad / 4) / loads.size();
-    maxColdWeight = baseWeight + 1.25 * loads.stream().sorted().toList().get(loads.size() / 2);
-  }
-
-  /**
-   * Returns the change of a preferred leader that most evens out the nodes and their event loops,
-   * or null if the nodes are balanced. While a node is down, only a significant load moves leaders.
-   *
-   * @param loads inputs per second of each shard
-   * @param loopIndexes maps a shard to the index of its event loop
-   */
-  public static @Nullable PlacementChange planChange(
-      List<NodeCondition> nodes,
-      List<Route> routes,
-      List<Double> loads,
-      IntUnaryOperator loopIndexes) {
-    LeaderPlanner planner = new LeaderPlanner(loads, loopIndexes);
-    for (NodeCondition node : nodes) {
-      if (node.health() == Health.UNSTABLE) {
-        return null;
-      } else if (node.health() == Health.HEALTHY) {
-        planner.healthyNodes.put(node.nodeId(), new NodeLoad(node.warmth()));
-      } else if (node.health() == Health.DOWN) {
-        planner.downNodeIds.add(node.nodeId());
-      }
-    }
-    if (!planner.downNodeIds.isEmpty() && planner.totalLoad < SIGNIFICANT_LOAD) {
-      return null;
-    }
-    routes.forEach(planner::addWeight);
-    if (planner.downNodeIds.isEmpty()
-        && planner.healthyNodes.size() >= MIN_NODE_COUNT_FOR_RESERVE) {
-      routes.forEach(planner::addReserve);
-    }
-    return planner.findBestChange(routes);
-  }
-
-  private void addWeight(Route route) {
-    double weight = getWeight(route.shard());
-    int leaderNodeId = getPreferredNode(route);
-    for (Member voter : route.membership().getVoters()) {
-      NodeLoad node = healthyNodes.get(voter.nodeId());
-      if (node == null) {
-        continue;
-      }
-      boolean isLeader = voter.nodeId() == leaderNodeId;
-      node.loopWeights.merge(
-          loopIndexes.applyAsInt(route.shard()),
-          isLeader ? weight : FOLLOWER_SHARE * weight,
-          Double::sum);
-      if (isLeader) {
-        node.leaderWeight += weight;
-        if (node.heaviestShard < 0 || weight > getWeight(node.heaviestShard)) {
-          node.heaviestShard = route.shard();
-        }
+    candidates.forEach(node -> nodes.put(node.nodeId(), new NodeWeights(node)));
+    for (Route route : routes) {
+      NodeWeights leader = nodes.get(route.leader());
+      if (leader != null) {
+        leader.addShard(route.shard());
       }
     }
   }
 
   /**
-   * The second voter is elected if the leader fails, and must then drain a backlog. Relieving it
-   * only after the failure would be too late, and each hand-over would add to that backlog.
+   * Returns the move that most reduces the variances of the nodes and the loops per unit of moved
+   * weight, or null if there is none. A hand-over pauses its shard, so a node keeps its heaviest.
    */
-  private void addReserve(Route route) {
-    double weight = getWeight(route.shard());
-    List<Member> voters = route.membership().getVoters();
-    NodeLoad successor = voters.size() < 2 ? null : healthyNodes.get(voters.get(1).nodeId());
-    if (successor == null || loads.get(route.shard()) < DOMINANT_SHARE * getMeanWeight()) {
-      return;
-    }
-    double reserve = RESERVE_SHARE * weight;
-    successor.reservedWeight += reserve;
-    successor.loopWeights.merge(
-        loopIndexes.applyAsInt(route.shard()), (1 - FOLLOWER_SHARE) * reserve, Double::sum);
-    if (successor.heaviestShard >= 0 && weight > getWeight(successor.heaviestShard)) {
-      successor.heaviestShard = -1;
-    }
-  }
-
-  /** A hand-over pauses its shard, so a node keeps its heaviest one and gives up the others. */
-  private @Nullable PlacementChange findBestChange(List<Route> routes) {
-    PlacementChange best = null;
-    double bestGain = Double.NEGATIVE_INFINITY;
+  public @Nullable Move findBestMove() {
+    List<NodeWeights> fitNodes = nodes.values().stream().filter(LeaderPlanner::isFit).toList();
+    double meanWeight = fitNodes.stream().mapToDouble(node -> node.weight).average().orElse(0);
+    List<Integer> laggingNodeIds =
+        loads.stream().flatMap(load -> load.laggingNodeIds().stream()).distinct().toList();
+    Move best = null;
     for (Route route : routes) {
       int shard = route.shard();
-      NodeLoad source = healthyNodes.get(getPreferredNode(route));
-      if (route.leader() == null || source == null || source.heaviestShard == shard) {
+      NodeWeights source = nodes.get(route.leader());
+      if (source == null || !isFit(source) || source.heaviestShard == shard) {
         continue;
       }
-      for (Member voter : route.membership().getVoters()) {
-        NodeLoad target = healthyNodes.get(voter.nodeId());
-        if (target == null || !isMoveDue(shard, source, target)) {
-          continue;
-        }
-        double gain = computeGain(shard, source, target);
-        if (gain > bestGain) {
-          bestGain = gain;
-          best =
-              new PlacementChange(
-                  shard, route.membership(), PlacementChange.Kind.PREFER_LEADER, voter.nodeId());
+      double ownCost =
+          getWeight(shard) + LOOP_FACTOR * Math.pow(getUtilization(shard), 2) / getWeight(shard);
+      for (NodeWeights target : findTargets(route)) {
+        double imbalance =
+            (source.computeCost(shard) - ownCost - target.computeCost(shard)) / meanWeight;
+        if (isFit(target)
+            && !laggingNodeIds.contains(target.node.nodeId())
+            && imbalance > (best == null ? 0 : best.imbalance())) {
+          best = new Move(createChange(route, target), imbalance, getUtilization(shard));
         }
       }
     }
@@ -183,65 +134,71 @@ public final class LeaderPlanner {
   }
 
   /**
-   * A move must even out the nodes or relieve a busy event loop. While a node is down the others
-   * have a backlog, which each hand-over adds to, so only the second reason counts.
+   * Returns a hand-over for each shard that {@code nodeId} leads, the heaviest first. That one goes
+   * to a warm JVM if there is one, because a cold one could not keep up with it.
+   *
+   * @param allowsSlowTargets whether a slow node is better than none
    */
-  private boolean isMoveDue(int shard, NodeLoad source, NodeLoad target) {
-    double tolerance = TOLERANCE * getMeanWeight();
-    boolean evensOutNodes =
-        downNodeIds.isEmpty()
-            && source.getTotalWeight() - target.getTotalWeight()
-                > Math.max(tolerance, 1.5 * getWeight(shard));
-    if (totalLoad < SIGNIFICANT_LOAD) {
-      return evensOutNodes;
+  public List<PlacementChange> planEvacuation(int nodeId, boolean allowsSlowTargets) {
+    List<PlacementChange> changes = new ArrayList<>();
+    List<Route> ledRoutes =
+        routes.stream()
+            .filter(route -> route.isLedBy(nodeId))
+            .sorted(Comparator.comparingDouble(route -> -getUtilization(route.shard())))
+            .toList();
+    for (Route route : ledRoutes) {
+      int shard = route.shard();
+      boolean isHeaviest = shard == ledRoutes.get(0).shard();
+      NodeWeights target =
+          findTargets(route).stream()
+              .filter(node -> allowsSlowTargets || !node.node.load().isSlow())
+              .min(
+                  Comparator.comparing(
+                          (NodeWeights node) ->
+                              loads.get(shard).laggingNodeIds().contains(node.node.nodeId()))
+                      .thenComparing(node -> node.node.load().isSlow())
+                      .thenComparing(node -> node.node.health())
+                      .thenComparingLong(node -> isHeaviest ? -getWarmthNanos(node) : 0)
+                      .thenComparingDouble(node -> node.computeCost(shard)))
+              .orElse(null);
+      if (target != null) {
+        target.addShard(shard);
+        changes.add(createChange(route, target));
+      }
     }
-    double gain = computeGain(shard, source, target);
-    boolean relievesLoop = Math.min(gain, computeLoopGain(shard, source, target)) > tolerance;
-    return isWarmEnough(target, getWeight(shard)) && (relievesLoop || (evensOutNodes && gain > 0));
+    return changes;
   }
 
-  private boolean isWarmEnough(NodeLoad node, double addedWeight) {
-    double maxWeight = node.warmth > 0 ? Math.max(maxColdWeight, node.warmth * getMeanWeight()) : 0;
-    return node.warmth >= 1
-        || (addedWeight <= maxColdWeight && node.leaderWeight + addedWeight <= maxWeight);
+  private List<NodeWeights> findTargets(Route route) {
+    return route.membership().getVoters().stream()
+        .map(Member::nodeId)
+        .filter(nodeId -> !route.isLedBy(nodeId))
+        .map(nodes::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  /**
-   * Returns the decrease in the variances of the nodes and the loops per unit of moved weight. That
-   * favors light shards, whose pause delays few requests.
-   */
-  private double computeGain(int shard, NodeLoad source, NodeLoad target) {
-    return source.getTotalWeight()
-        - target.getTotalWeight()
-        - getWeight(shard)
-        + computeLoopGain(shard, source, target);
+  private static boolean isFit(NodeWeights weights) {
+    return weights.node.health() == Health.HEALTHY && !weights.node.load().isSlow();
   }
 
-  /** The result is multiplied by the number of loops, which makes it comparable to node weights. */
-  private double computeLoopGain(int shard, NodeLoad source, NodeLoad target) {
-    int loopIndex = loopIndexes.applyAsInt(shard);
-    double difference =
-        source.loopWeights.getOrDefault(loopIndex, 0.0)
-            - target.loopWeights.getOrDefault(loopIndex, 0.0);
-    double movedShare = 1 - FOLLOWER_SHARE;
-    return source.loopWeights.size() * movedShare * (difference - movedShare * getWeight(shard));
+  private static long getWarmthNanos(NodeWeights weights) {
+    return Math.min(weights.node.load().uptimeNanos(), WARM_UPTIME_NANOS);
   }
 
-  private double getMeanWeight() {
-    return (totalLoad + baseWeight * loads.size()) / healthyNodes.size();
+  private static PlacementChange createChange(Route route, NodeWeights target) {
+    return new PlacementChange(
+        route.shard(),
+        route.membership(),
+        PlacementChange.Kind.TRANSFER_LEADERSHIP,
+        target.node.nodeId());
   }
 
   private double getWeight(int shard) {
-    return baseWeight + loads.get(shard);
+    return TOTAL_BASE_WEIGHT / loads.size() + getUtilization(shard);
   }
 
-  /** Returns the first voter that is not down, to which the shard's leader hands over. */
-  private int getPreferredNode(Route route) {
-    List<Member> voters = route.membership().getVoters();
-    return voters.stream()
-        .filter(voter -> !downNodeIds.contains(voter.nodeId()))
-        .findFirst()
-        .orElse(voters.get(0))
-        .nodeId();
+  private double getUtilization(int shard) {
+    return loads.get(shard).utilization();
   }
 }

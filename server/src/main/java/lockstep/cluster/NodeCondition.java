@@ -1,12 +1,7 @@
 package lockstep.cluster;
 
-/**
- * A node as the planner sees it.
- *
- * @param warmth the fraction of an even share of a significant load that the node may lead. It is
- *     below 1 while the node's JVM may still be compiling the code of a leader.
- */
-public record NodeCondition(int nodeId, String zone, Health health, double warmth) {
+/** A node as the planners see it. */
+public record NodeCondition(int nodeId, String zone, Health health) {
   /** Ordered from best to worst. */
   public enum Health {
     /** Can take replicas. */

@@ -9,6 +9,6 @@ public record PlacementChange(int shard, Membership expected, Kind kind, int nod
     /** Adds a learner, which the leader promotes once it has caught up. */
     ADD_REPLICA,
     REMOVE_REPLICA,
-    PREFER_LEADER
+    TRANSFER_LEADERSHIP
   }
 }

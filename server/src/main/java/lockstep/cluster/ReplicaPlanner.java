@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * removes one. The plan depends only on the current memberships, so any node can continue it.
  */
 public final class ReplicaPlanner {
-  private static final int MIN_CONCURRENT_MOVES = 4;
+  /** The senders' budgets limit the rate, so this only needs to keep them in use. */
+  private static final int CONCURRENT_MOVES_PER_NODE = 2;
 
   /** Adding {@code target} lets {@code source} go. */
   private record Move(int target, int source, int zoneGain, int countDifference) {}
@@ -44,7 +45,7 @@ public final class ReplicaPlanner {
    * Returns at most one change per shard. A node absent from {@code nodes} counts as leaving. Light
    * shards move first, so a busy one, whose log is costly to copy, moves only if it must.
    *
-   * @param loads inputs per second of each shard
+   * @param loads the utilization of each shard
    */
   public static List<PlacementChange> planChanges(
       int replicaCount, List<NodeCondition> nodes, List<Route> routes, List<Double> loads) {
@@ -102,7 +103,7 @@ public final class ReplicaPlanner {
   }
 
   private void startMove(Route route) {
-    if (moveCount >= Math.max(MIN_CONCURRENT_MOVES, nodes.size() / 2)) {
+    if (moveCount >= CONCURRENT_MOVES_PER_NODE * nodes.size()) {
       return;
     }
     Move move = findBestMove(getNodeIds(route));
@@ -142,8 +143,8 @@ public final class ReplicaPlanner {
   }
 
   /**
-   * Returns the node whose replica the shard can best do without. The preferred leader, which is
-   * first, is not removed for balance alone: its successor could be a node that is not warm yet.
+   * Returns the node whose replica the shard can best do without. The leader, which is first, is
+   * not removed for balance alone: its successor could be a node that is not warm yet.
    */
   private int selectSurplusNode(List<Integer> nodeIds) {
     return Collections.max(
@@ -153,7 +154,7 @@ public final class ReplicaPlanner {
             .thenComparing(this::getHealth)
             .thenComparing(nodeId -> replicaCount == 1 || !nodeId.equals(nodeIds.get(0)))
             .thenComparingInt(this::getCount)
-            // A hand-over reorders the members, which must not change the choice.
+            // A hand-over reorders the ids, which must not change the choice.
             .thenComparingInt(nodeId -> nodeId));
   }
 
@@ -185,7 +186,11 @@ public final class ReplicaPlanner {
     changes.add(new PlacementChange(route.shard(), route.membership(), kind, nodeId));
   }
 
+  /** Returns the nodes of the members, the leader's first. */
   private static List<Integer> getNodeIds(Route route) {
-    return route.membership().members().stream().map(Member::nodeId).toList();
+    return route.membership().members().stream()
+        .map(Member::nodeId)
+        .sorted(Comparator.comparing(nodeId -> !route.isLedBy(nodeId)))
+        .toList();
   }
 }

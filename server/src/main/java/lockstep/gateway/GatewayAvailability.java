@@ -38,6 +38,7 @@ final class GatewayAvailability {
         own != null
             && own.state() == NodeState.ACTIVE
             && !directory.isStopping()
+            && !directory.isSlow()
             && 2 * liveNodeIds.size() > nodes.size();
     return new GatewayStatus(isAvailable, liveNodeIds, acceptsDirectTraffic);
   }

@@ -1,19 +1,20 @@
 package lockstep.node;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.cluster.LeaderPlanner;
+import lockstep.cluster.MoveBudget;
 import lockstep.cluster.NodeCondition;
 import lockstep.cluster.NodeCondition.Health;
+import lockstep.cluster.NodeLoad;
+import lockstep.cluster.NodeLoad.ShardLoad;
+import lockstep.cluster.Placement;
 import lockstep.cluster.PlacementChange;
 import lockstep.cluster.ReplicaPlanner;
 import lockstep.cluster.Route;
 import lockstep.peer.ControlMessage;
-import lockstep.peer.ControlMessage.ShardLoad;
 import lockstep.peer.FailureDetector;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
@@ -21,16 +22,14 @@ import lockstep.replica.NodeServices;
 import lockstep.transport.EventLoop;
 
 /**
- * Moves replicas and leaders. The live node with the lowest id plans, and every node reports the
- * load of the shards that it leads to that planner. Two planners at once are harmless: each change
- * goes through a shard's log, and a leader heeds only the planner that it would choose itself. Runs
- * on the control loop, one round per failure timeout.
+ * The placement controller. The live node with the lowest id moves replicas and leaders for
+ * balance, in one round per failure timeout. Two such planners at once are harmless: each change
+ * goes through a shard's log, and a leader heeds only the planner that it would choose itself. A
+ * node that is slow, stalled or stopping plans the hand-over of its own shards, from the same
+ * measurements, so that this waits for no other node. Runs on the control loop.
  */
 final class Balancer {
-  private static final int ROUNDS_PER_LOAD_REPORT = 4;
-
   private static final int PAUSE_ROUND_COUNT = 3;
-  private static final double LOAD_SMOOTHING = 0.3;
 
   private final EventLoop loop;
   private final Executor backgroundExecutor;
@@ -39,10 +38,9 @@ final class Balancer {
   private final PeerDirectory directory;
   private final FailureDetector links;
   private final long replacementDelayNanos;
-  private final LeaderMovePacer pacer;
-  private final double[] loads;
+  private final LoadMonitor monitor;
+  private final MoveBudget budget = new MoveBudget();
 
-  private long roundCount;
   private long lastRoundNanos;
 
   /** When this node started, or resumed after a pause that its peers took for a failure. */
@@ -68,32 +66,58 @@ final class Balancer {
     replacementDelayNanos = options.replacementDelay().toNanos();
     startNanos = loop.nanoTime();
     lastRoundNanos = startNanos;
-    pacer = new LeaderMovePacer(services.timeouts());
-    loads = new double[directory.getDescriptor().shardCount()];
+    monitor =
+        new LoadMonitor(
+            loops, services, load -> links.broadcast(new ControlMessage.Load(load)), startNanos);
   }
 
-  void runRound() {
+  void handleTick(long syncDelayNanos, boolean isRoundDue) {
+    monitor.handleTick(loop.nanoTime(), syncDelayNanos, isRoundDue);
+    int ownNodeId = directory.getOwnNodeId();
+    if ((directory.isDegraded() || directory.isSlow())
+        && services.routes().getRoutes().stream().anyMatch(route -> route.isLedBy(ownNodeId))) {
+      createLeaderPlanner(assessNodes())
+          .planEvacuation(ownNodeId, directory.isDegraded())
+          .forEach(this::applyChange);
+    }
+    if (isRoundDue) {
+      runRound();
+    }
+  }
+
+  void handleLoad(int nodeId, NodeLoad load) {
+    monitor.handleLoad(nodeId, load);
+  }
+
+  void handleChange(int plannerNodeId, PlacementChange change) {
+    if (plannerNodeId == getPlannerNodeId()) {
+      applyChange(change);
+    }
+  }
+
+  private void applyChange(PlacementChange change) {
+    loops
+        .getOwner(change.shard())
+        .execute(() -> loops.getHost(change.shard()).handlePlacementChange(change));
+  }
+
+  private void runRound() {
     long nowNanos = loop.nanoTime();
     if (nowNanos - lastRoundNanos > PAUSE_ROUND_COUNT * services.timeouts().failureNanos()) {
       startNanos = nowNanos;
     }
     lastRoundNanos = nowNanos;
-    boolean isLoadRound = ++roundCount % ROUNDS_PER_LOAD_REPORT == 0;
-    if (isLoadRound) {
-      reportLoads();
-    }
     if (isPlanning || getPlannerNodeId() != directory.getOwnNodeId()) {
       return;
     }
     isPlanning = true;
-    List<NodeCondition> nodes =
-        directory.getDescriptor().getCurrentNodes().stream().map(this::assessNode).toList();
+    List<NodeCondition> nodes = assessNodes();
     List<Route> routes = services.routes().getRoutes();
-    List<Double> currentLoads = Arrays.stream(loads).boxed().toList();
-    boolean canMoveLeader = pacer.canMoveLeader(roundCount, Arrays.stream(loads).sum());
+    List<ShardLoad> loads = monitor.getShardLoads();
+    LeaderPlanner leaderPlanner = createLeaderPlanner(nodes);
     backgroundExecutor.execute(
         () -> {
-          List<PlacementChange> changes = planChanges(nodes, routes, currentLoads, canMoveLeader);
+          List<PlacementChange> changes = planChanges(nodes, routes, loads, leaderPlanner);
           loop.execute(
               () -> {
                 isPlanning = false;
@@ -102,45 +126,49 @@ final class Balancer {
         });
   }
 
-  void handleLoads(List<ShardLoad> reported) {
-    for (ShardLoad load : reported) {
-      // A node that has just become the planner has no history.
-      double weight = loads[load.shard()] == 0 ? 1 : LOAD_SMOOTHING;
-      loads[load.shard()] += weight * (load.inputsPerSecond() - loads[load.shard()]);
-      load.laggingNodeIds().forEach(nodeId -> pacer.recordLag(nodeId, loop.nanoTime()));
-    }
-  }
-
-  void handleChange(int plannerNodeId, PlacementChange change) {
-    if (plannerNodeId == getPlannerNodeId()) {
-      loops
-          .getOwner(change.shard())
-          .execute(() -> loops.getHost(change.shard()).handlePlacementChange(change));
-    }
-  }
-
   private List<PlacementChange> planChanges(
       List<NodeCondition> nodes,
       List<Route> routes,
-      List<Double> currentLoads,
-      boolean canMoveLeader) {
+      List<ShardLoad> loads,
+      LeaderPlanner leaderPlanner) {
+    List<Double> utilizations = loads.stream().map(ShardLoad::utilization).toList();
     List<Object> input = List.of(nodes, routes);
     if (!input.equals(settledInput)) {
       List<PlacementChange> changes =
           ReplicaPlanner.planChanges(
-              directory.getDescriptor().replicaCount(), nodes, routes, currentLoads);
+              directory.getDescriptor().replicaCount(), nodes, routes, utilizations);
       if (!changes.isEmpty()) {
         return changes;
       }
       settledInput = input;
     }
-    if (!canMoveLeader) {
-      return List.of();
-    }
-    PlacementChange change =
-        LeaderPlanner.planChange(
-            nodes, routes, currentLoads, shard -> loops.getOwner(shard).getIndex());
-    return change == null ? List.of() : List.of(change);
+    boolean isStable = nodes.stream().noneMatch(node -> node.health() == Health.UNSTABLE);
+    LeaderPlanner.Move move = isStable ? leaderPlanner.findBestMove() : null;
+    return budget.tryMove(move) && move != null ? List.of(move.change()) : List.of();
+  }
+
+  private LeaderPlanner createLeaderPlanner(List<NodeCondition> nodes) {
+    return new LeaderPlanner(
+        nodes.stream()
+            .filter(node -> canLead(node.nodeId()))
+            .map(
+                node ->
+                    new LeaderPlanner.Candidate(
+                        node.nodeId(), node.health(), monitor.getLoad(node.nodeId())))
+            .toList(),
+        services.routes().getRoutes(),
+        monitor.getShardLoads(),
+        (shard, loopCount) -> Placement.getLoopIndex(directory.getDescriptor(), shard, loopCount));
+  }
+
+  /** A node that has just stalled cannot, or slow disks would hand a shard over in a cycle. */
+  private boolean canLead(int nodeId) {
+    Peer peer = directory.findPeer(nodeId);
+    long nowNanos = loop.nanoTime();
+    return peer == null
+        || (peer.isHealthyFor(0, nowNanos)
+            && (directory.isStopping()
+                || !peer.wasDegradedWithin(services.timeouts().getSettlingNanos(), nowNanos)));
   }
 
   private void sendChange(PlacementChange change) {
@@ -152,24 +180,15 @@ final class Balancer {
     }
   }
 
-  private void reportLoads() {
-    List<ShardLoad> reported =
-        loops.getHosts().stream()
-            .map(host -> host.getUsage().load())
-            .filter(Objects::nonNull)
-            .toList();
-    if (getPlannerNodeId() == directory.getOwnNodeId()) {
-      handleLoads(reported);
-    } else {
-      links.send(getPlannerNodeId(), new ControlMessage.ShardLoads(reported));
-    }
-  }
-
   private int getPlannerNodeId() {
     return directory.getPeers().stream()
         .filter(Peer::isAlive)
         .mapToInt(Peer::getNodeId)
         .reduce(directory.getOwnNodeId(), Math::min);
+  }
+
+  private List<NodeCondition> assessNodes() {
+    return directory.getDescriptor().getCurrentNodes().stream().map(this::assessNode).toList();
   }
 
   private NodeCondition assessNode(NodeDescriptor node) {
@@ -190,8 +209,6 @@ final class Balancer {
               ? Health.HEALTHY
               : Health.UNSTABLE;
     }
-    long healthyNanos = peer == null ? nowNanos - startNanos : peer.getHealthyNanos(nowNanos);
-    double warmth = pacer.computeWarmth(node.nodeId(), healthyNanos, nowNanos);
-    return new NodeCondition(node.nodeId(), node.zone(), health, warmth);
+    return new NodeCondition(node.nodeId(), node.zone(), health);
   }
 }

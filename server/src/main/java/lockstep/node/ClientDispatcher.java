@@ -49,6 +49,7 @@ record ClientDispatcher(ShardLoop loop, ShardLoops loops) implements ForwardedCl
   @Override
   public boolean dispatch(ClientEndpoint client, ClientMessage.ShardMessage message) {
     ShardHost host = loops.getHost(message.shard());
+    loop.getMeter().startWork(message.shard());
     host.handleClientMessage(client, message);
     Leadership leadership = host.getLeadership();
     return leadership == null || leadership.getWaitingInputCount() == 0;

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
+import lockstep.cluster.TransferBudget;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.ControlMessage.Observation;
 import lockstep.peer.FailureDetector;
@@ -42,6 +43,8 @@ final class ControlPlane implements PeerEvents {
   private final ResourceGuard resources;
   private final WalCompactor compactor;
   private final Balancer balancer;
+  private final SyncDelayMeter syncDelay;
+  private final TransferBudget transferBudget;
 
   /** For each shard, the last tick at which it had a leader on a live node. */
   private final AtomicLongArray lastReachableTicks;
@@ -70,6 +73,8 @@ final class ControlPlane implements PeerEvents {
     failureDetector = new FailureDetector(loop, environment.network(), directory, this);
     resources = new ResourceGuard(options, environment.freeDiskBytes(), node, services);
     compactor = new WalCompactor(services.wal(), node, options);
+    transferBudget = new TransferBudget(loop.nanoTime());
+    syncDelay = new SyncDelayMeter(services.wal(), loop::nanoTime);
     balancer = new Balancer(options, environment, node, services, failureDetector);
     lastReachableTicks = new AtomicLongArray(directory.getDescriptor().shardCount());
     hasQuarantine = storage.hasQuarantine();
@@ -91,12 +96,22 @@ final class ControlPlane implements PeerEvents {
       services.wal().handleTick();
       deleteQuarantineIfHealed();
     }
-    if (tick % FailureDetector.TICKS_PER_TIMEOUT == 0) {
-      balancer.runRound();
+    boolean isRoundDue = tick % FailureDetector.TICKS_PER_TIMEOUT == 0;
+    balancer.handleTick(syncDelay.sampleDelay(), isRoundDue);
+    if (isRoundDue) {
+      transferBudget.adjustRate(computeCommitLatencyNanos());
     }
     tickCount = tick;
     loop.schedule(
         services.timeouts().failureNanos() / FailureDetector.TICKS_PER_TIMEOUT, this::handleTick);
+  }
+
+  TransferBudget getTransferBudget() {
+    return transferBudget;
+  }
+
+  SyncDelayMeter getSyncDelay() {
+    return syncDelay;
   }
 
   ResourceGuard getResources() {
@@ -169,8 +184,8 @@ final class ControlPlane implements PeerEvents {
       handleRoutes(routes.routes());
     } else if (message instanceof ControlMessage.DescriptorChanged changed) {
       mergeNodes(changed.descriptor().nodes());
-    } else if (message instanceof ControlMessage.ShardLoads loads) {
-      balancer.handleLoads(loads.loads());
+    } else if (message instanceof ControlMessage.Load report) {
+      balancer.handleLoad(sourceNodeId, report.load());
     } else if (message instanceof ControlMessage.ChangePlacement placement) {
       balancer.handleChange(sourceNodeId, placement.change());
     }
@@ -215,6 +230,13 @@ final class ControlPlane implements PeerEvents {
       node.executeOnAll(shardLoop -> shardLoop.handleRoute(route));
       node.getNetworkLoop().handleRoute(route.shard());
     }
+  }
+
+  private long computeCommitLatencyNanos() {
+    return node.getLoops().stream()
+            .mapToLong(shardLoop -> shardLoop.getMeter().getReading().commitLatencyNanos())
+            .sum()
+        / node.getLoops().size();
   }
 
   private void refreshReachability(long tick) {

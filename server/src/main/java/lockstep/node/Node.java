@@ -188,6 +188,7 @@ public final class Node {
       ClusterNode current = getCluster();
       if (current != null) {
         current.getLoops().forEach(ShardLoop::notifySynced);
+        current.getControl().getSyncDelay().handleSynced(syncedPosition);
       }
     }
 

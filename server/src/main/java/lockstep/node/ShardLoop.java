@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
+import lockstep.cluster.TransferBudget;
 import lockstep.exchange.LoopPort;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
@@ -34,7 +35,6 @@ import lockstep.wire.WireReader;
  */
 final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
-  private static final int MAX_CONCURRENT_FETCHES = 2;
 
   private final int index;
   private final EventLoop eventLoop;
@@ -45,6 +45,8 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   private final LoopPort port;
   private final ForwardedClients clients;
   private final LogWriter logWriter;
+  private final LoopMeter meter;
+  private final long tickNanos;
   private final ClientBroadcaster broadcaster = new ClientBroadcaster();
   private final Activity activity = new Activity();
   private final CommitLatencyEstimator commitLatency =
@@ -53,7 +55,6 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   private final List<Leadership> unflushedLeaders = new ArrayList<>();
 
   private long nowNanos;
-  private long nextRebalanceNanos;
   private long unsyncedBytes;
   private boolean isGrowthPaused;
 
@@ -64,10 +65,13 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     this.node = node;
     this.services = services;
     random = new Random(environment.random().nextLong());
-    logWriter = new LogWriter(services.wal(), services.directory().getDescriptor().shardCount());
+    int shardCount = services.directory().getDescriptor().shardCount();
+    logWriter = new LogWriter(services.wal(), shardCount);
+    tickNanos = services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT;
+    meter = new LoopMeter(eventLoop, shardCount, tickNanos);
     port = node.getNetworkLoop().getExchange().addPort(eventLoop, this);
     clients = new ForwardedClients(new ClientDispatcher(this, node));
-    nextRebalanceNanos = readClock();
+    readClock();
   }
 
   int getIndex() {
@@ -78,6 +82,10 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     return port.getOutbox();
   }
 
+  LoopMeter getMeter() {
+    return meter;
+  }
+
   List<ShardHost> getHosts() {
     return hosts;
   }
@@ -86,6 +94,7 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   @Override
   public long readClock() {
     nowNanos = eventLoop.nanoTime();
+    meter.recordClock(nowNanos);
     return nowNanos;
   }
 
@@ -102,7 +111,9 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     if (message.shard() != address) {
       throw new MalformedDataException("expected shard " + address + ", found " + message.shard());
     }
-    node.getHost(address).handleMessage(sourceNodeId, message);
+    ShardHost host = node.getHost(address);
+    meter.startWork(address);
+    host.handleMessage(sourceNodeId, message);
   }
 
   @Override
@@ -118,12 +129,14 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     if (node.getLifecycle().isStopped()) {
       return false;
     }
+    meter.startWork(LoopMeter.SHARED);
     logWriter.reportSyncedRecords();
     // A flush can resume waiting inputs, which add to the list.
     for (int position = 0; position < unflushedLeaders.size(); position++) {
       unflushedLeaders.get(position).flush();
     }
     unflushedLeaders.clear();
+    readClock();
     return logWriter.takeSyncRequest();
   }
 
@@ -131,9 +144,10 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     isGrowthPaused = false;
     unsyncedBytes = services.wal().getEndPosition() - services.wal().getSyncedPosition();
     commitLatency.handleTick();
+    meter.handleTick(hosts, commitLatency.getLatencyNanos());
     clients.handleTick();
     hosts.forEach(ShardHost::handleTick);
-    schedule(services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT, this::handleTick);
+    schedule(tickNanos, this::handleTick);
   }
 
   void handleLivenessChange(Peer peer) {
@@ -292,17 +306,19 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public boolean tryStartRebalance() {
-    boolean isAllowed = nowNanos - nextRebalanceNanos >= 0;
-    if (isAllowed) {
-      nextRebalanceNanos = nowNanos + 2 * services.timeouts().failureNanos();
-    }
-    return isAllowed;
+  public long getBusyNanos(int shard) {
+    return meter.getBusyNanos(shard);
   }
 
   @Override
-  public boolean canFetchSnapshot() {
-    return hosts.stream().filter(ShardHost::isFetchingSnapshot).count() < MAX_CONCURRENT_FETCHES;
+  public TransferBudget getTransferBudget() {
+    return node.getControl().getTransferBudget();
+  }
+
+  @Override
+  public void paceTransfer(int nodeId, long bytes, Runnable onAllowed) {
+    boolean isCongested = getOutbox().isCongested(nodeId);
+    schedule(1 + getTransferBudget().reserveBytes(bytes, isCongested, nowNanos), onAllowed);
   }
 
   @Override
@@ -317,7 +333,9 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   private void runTask(Runnable task) {
     if (!node.getLifecycle().isStopped()) {
       readClock();
+      meter.startWork(LoopMeter.SHARED);
       task.run();
+      readClock();
     }
   }
 }

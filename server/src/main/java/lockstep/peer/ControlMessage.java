@@ -2,6 +2,7 @@ package lockstep.peer;
 
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.NodeLoad;
 import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
@@ -55,21 +56,13 @@ public sealed interface ControlMessage {
   @Tag(3)
   record DescriptorChanged(ClusterDescriptor descriptor) implements ControlMessage {}
 
-  /** The load of the shards that the sender leads, for the planner. */
+  /** What the sender has measured of itself. */
   @Tag(4)
-  record ShardLoads(List<ShardLoad> loads) implements ControlMessage {}
+  record Load(NodeLoad load) implements ControlMessage {}
 
   /** The planner asks the leader of a shard for {@code change}. */
   @Tag(5)
   record ChangePlacement(PlacementChange change) implements ControlMessage {}
-
-  /**
-   * A leader's report on its shard.
-   *
-   * @param inputsPerSecond the messages from clients and other shards that it handles
-   * @param laggingNodeIds the nodes whose voters could not take over at once
-   */
-  record ShardLoad(int shard, double inputsPerSecond, List<Integer> laggingNodeIds) {}
 
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}

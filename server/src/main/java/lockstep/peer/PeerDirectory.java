@@ -22,6 +22,7 @@ public final class PeerDirectory {
   private volatile Map<Integer, Peer> peers = Map.of();
   private volatile boolean isDegraded;
   private volatile boolean isStopping;
+  private volatile boolean isSlow;
   private volatile @Nullable Shortage shortage;
 
   public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
@@ -88,6 +89,15 @@ public final class PeerDirectory {
    */
   public boolean isDegraded() {
     return isDegraded || isStopping;
+  }
+
+  /** Returns whether this node is so much slower than most that it should serve no client. */
+  public boolean isSlow() {
+    return isSlow;
+  }
+
+  public void setSlow(boolean slow) {
+    isSlow = slow;
   }
 
   public boolean isStopping() {

@@ -21,6 +21,11 @@ public final class Leader implements Role {
   private Replicator[] otherVoters = new Replicator[0];
   private long[] quorumValues = new long[0];
   private long readRound;
+  private long commitIndexAtTick;
+
+  /** The last tick that found no entry uncommitted, or more committed than the previous one. */
+  private long lastProgressNanos;
+
   private long confirmedReadRound;
   private @Nullable Replicator transferTarget;
   private long transferStartNanos;
@@ -31,6 +36,7 @@ public final class Leader implements Role {
     this.state = state;
     this.log = state.log;
     termStartIndex = log.getLastIndex() + 1;
+    lastProgressNanos = state.host.nanoTime();
     configureReplicators(state.getMembership());
     propose(NO_PAYLOAD);
   }
@@ -122,6 +128,21 @@ public final class Leader implements Role {
     return index;
   }
 
+  long getReadRound() {
+    return readRound;
+  }
+
+  /** Returns the number of voters that answer and are not catching up, this one included. */
+  int countCurrentVoters() {
+    return 1 + (int) Arrays.stream(otherVoters).filter(Replicator::isCurrent).count();
+  }
+
+  /** Returns whether commits wait for a voter that is catching up, if there is one. */
+  boolean isCommitBlocked() {
+    return countCurrentVoters() < state.getMembership().getQuorumSize()
+        || state.host.nanoTime() - lastProgressNanos > state.timeouts.failureNanos();
+  }
+
   void handleReply(ReplicaAddress source, RaftMessage reply) {
     Replicator replicator = findReplicator(source.replicaId());
     if (replicator == null) {
@@ -136,6 +157,11 @@ public final class Leader implements Role {
   }
 
   void handleTick() {
+    long commitIndex = state.getCommitIndex();
+    if (commitIndex > commitIndexAtTick || commitIndex == log.getLastIndex()) {
+      lastProgressNanos = state.host.nanoTime();
+    }
+    commitIndexAtTick = commitIndex;
     replicators.forEach(Replicator::handleTick);
     if (transferTarget != null
         && state.host.nanoTime() - transferStartNanos > getTransferTimeoutNanos(transferTarget)) {
@@ -219,9 +245,7 @@ public final class Leader implements Role {
       if (member.replicaId() != state.replicaId) {
         Replicator existing = findReplicator(member.replicaId());
         configured.add(
-            existing != null
-                ? existing
-                : new Replicator(state, member.getAddress(), () -> readRound));
+            existing != null ? existing : new Replicator(state, member.getAddress(), this));
       }
     }
     replicators.stream()

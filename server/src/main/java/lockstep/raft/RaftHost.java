@@ -33,6 +33,8 @@ public interface RaftHost {
   /** Reads saved entries. {@code consumer} gets a prefix of them, which may be empty. */
   void loadEntries(long[] positions, Consumer<List<LogEntry>> consumer);
 
+  TransferHost getTransferHost();
+
   /** Asks for {@link RaftReplica#installSnapshot} with the snapshot of {@code nodeId}. */
   void fetchSnapshot(int nodeId);
 

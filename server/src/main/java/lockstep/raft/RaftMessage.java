@@ -54,7 +54,9 @@ public sealed interface RaftMessage {
   @Tag(5)
   record TimeoutNow(long term) implements LeaderMessage {}
 
-  /** The heartbeat for a follower that needs entries up to {@code baseIndex}, which are deleted. */
+  /**
+   * The heartbeat for a follower that must get the entries up to {@code baseIndex} as a snapshot.
+   */
   @Tag(6)
   record SnapshotRequired(long term, long baseIndex, long readRound) implements LeaderMessage {}
 

@@ -24,11 +24,6 @@ public record RaftTimeouts(long failureNanos) {
     return 20 * failureNanos;
   }
 
-  /** Time for which a node must have been healthy before it leads its full share of the load. */
-  public long getWarmUpNanos() {
-    return 120 * failureNanos;
-  }
-
   /** Time for which a leader accepts no commands while the target of a hand-over catches up. */
   public long getTransferNanos() {
     return failureNanos;

@@ -3,11 +3,11 @@ package lockstep.raft;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import lockstep.raft.RaftMessage.Append;
 import lockstep.raft.RaftMessage.AppendAccepted;
 import lockstep.raft.RaftMessage.AppendRejected;
 import lockstep.raft.RaftMessage.SnapshotRequired;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's view of one other replica. It probes with heartbeats until the logs match, then
@@ -16,23 +16,22 @@ import lockstep.raft.RaftMessage.SnapshotRequired;
 final class Replicator {
   private static final int MAX_MESSAGE_BYTES = 256 * 1024;
   private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
-  private static final int MAX_LOADED_ENTRIES = 2048;
 
   private final RaftState state;
   private final RaftLog log;
   private final ReplicaAddress target;
-  private final LongSupplier leaderReadRound;
+  private final Leader leader;
 
   /** The last index and the size of each message that is not yet acknowledged. */
   private final LongArrayFIFOQueue inFlightIndexes = new LongArrayFIFOQueue();
 
   private final LongArrayFIFOQueue inFlightSizes = new LongArrayFIFOQueue();
-  private final CatchUpLimiter catchUp = new CatchUpLimiter();
   private long inFlightBytes;
 
+  /** Null unless the replica needs more than the cache holds, or did and is not yet current. */
+  private @Nullable CatchUp catchUp;
+
   private boolean isProbing;
-  private boolean isLoading;
-  private boolean isStopped;
   private boolean isReadyToLead;
   private long nextIndex;
   private long syncedIndex;
@@ -41,11 +40,11 @@ final class Replicator {
   private long lastReplyNanos;
 
   /** Assumes that the replica has the whole log; a rejection corrects that. */
-  Replicator(RaftState state, ReplicaAddress target, LongSupplier leaderReadRound) {
+  Replicator(RaftState state, ReplicaAddress target, Leader leader) {
     this.state = state;
     this.log = state.log;
     this.target = target;
-    this.leaderReadRound = leaderReadRound;
+    this.leader = leader;
     nextIndex = log.getLastIndex() + 1;
     lastSendNanos = state.host.nanoTime();
     lastReplyNanos = lastSendNanos;
@@ -78,35 +77,40 @@ final class Replicator {
 
   /** Returns whether the replica answers and has been sent every entry. */
   boolean isCaughtUp() {
-    return !isProbing
-        && syncedIndex > 0
-        && nextIndex > state.getCommitIndex()
-        && state.host.isNodeAlive(target.nodeId())
-        && isActive();
+    return !isProbing && syncedIndex > 0 && nextIndex > state.getCommitIndex() && isReachable();
+  }
+
+  /** Returns whether the replica answers, and is not known to lag. */
+  boolean isCurrent() {
+    return catchUp == null && isReachable();
   }
 
   void stop() {
-    isStopped = true;
+    finishCatchUp();
   }
 
   /** Returns the first index that the replica will need, after a snapshot if it must fetch one. */
   long getFirstNeededIndex() {
-    return Math.max(syncedIndex, log.getBaseIndex()) + 1;
+    return Math.max(syncedIndex, getSnapshotIndex()) + 1;
   }
 
   /** Reports an entry of {@code bytes} that the leader has appended. */
   void handleAppended(int bytes) {
-    catchUp.countAppended(bytes);
+    if (catchUp != null) {
+      catchUp.countAppended(bytes);
+    }
     sendEntries();
   }
 
   void handleTick() {
-    catchUp.handleTick(state.getCommitIndex(), isLaggingVoter() && !isProbing && isActive());
+    if (!isReachable() || nextIndex > state.getCommitIndex()) {
+      finishCatchUp();
+    } else if (catchUp != null && !catchUp.isStarted()) {
+      requestStart(catchUp);
+    }
     sendEntries();
     // A replica that has fetched a snapshot says so only in reply, while the log moves on.
-    boolean needsSnapshot =
-        nextIndex <= log.getBaseIndex() && state.host.isNodeAlive(target.nodeId());
-    if (needsSnapshot
+    if (isFetchingSnapshot()
         || state.host.nanoTime() - lastSendNanos >= state.timeouts.getHeartbeatNanos()) {
       sendHeartbeat();
     }
@@ -116,7 +120,7 @@ final class Replicator {
     recordReply(reply.readRound());
     isReadyToLead = reply.isReadyToLead();
     syncedIndex = Math.max(syncedIndex, reply.syncedIndex());
-    if (isProbing && reply.matchIndex() >= Math.max(nextIndex - 1, log.getBaseIndex())) {
+    if (isProbing && reply.matchIndex() >= Math.max(nextIndex - 1, getSnapshotIndex())) {
       isProbing = false;
     }
     nextIndex = Math.max(nextIndex, reply.matchIndex() + 1);
@@ -136,33 +140,77 @@ final class Replicator {
   }
 
   void sendHeartbeat() {
-    if (nextIndex <= log.getBaseIndex()) {
+    if (needsSnapshot()) {
       isProbing = true;
-      send(new SnapshotRequired(state.getTerm(), log.getBaseIndex(), leaderReadRound.getAsLong()));
+      startCatchUp();
+    }
+    if (isFetchingSnapshot()) {
+      send(new SnapshotRequired(state.getTerm(), getSnapshotIndex(), leader.getReadRound()));
     } else {
       sendAppend(List.of());
     }
   }
 
-  /** Sends the entries that the replica lacks, as far as the window allows. */
+  /** Sends the entries that the replica lacks, as far as the window and the budget allow. */
   private void sendEntries() {
     while (!isProbing && nextIndex <= log.getLastIndex() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
-      if (nextIndex <= log.getBaseIndex()) {
-        startProbing(nextIndex);
-      } else if (!catchUp.hasCredit() && isLaggingVoter()) {
-        return;
+      if (nextIndex > state.getCommitIndex()) {
+        finishCatchUp();
       } else if (nextIndex < log.getFirstCachedIndex()) {
-        loadEntries();
-        return;
-      } else {
-        sendAppend(collectCachedEntries());
+        startCatchUp();
       }
+      if (needsSnapshot()) {
+        startProbing(nextIndex);
+        return;
+      }
+      List<LogEntry> entries =
+          catchUp != null ? catchUp.takeEntries(nextIndex, isUrgent()) : collectCachedEntries();
+      if (entries.isEmpty()) {
+        return;
+      }
+      sendAppend(entries);
     }
   }
 
-  /** Learners are exempt: they need far more entries, which would take too long at this rate. */
-  private boolean isLaggingVoter() {
-    return nextIndex <= state.getCommitIndex() && state.getMembership().isVoter(target.replicaId());
+  private void startCatchUp() {
+    if (catchUp == null && isReachable()) {
+      catchUp = new CatchUp(state, target.nodeId(), this::sendEntries);
+      requestStart(catchUp);
+    }
+  }
+
+  private void requestStart(CatchUp waiting) {
+    waiting.requestStart(
+        new TransferHost.Request(
+            target.nodeId(), nextIndex, leader.countCurrentVoters(), isUrgent()));
+  }
+
+  private void finishCatchUp() {
+    if (catchUp != null) {
+      catchUp.finish();
+      catchUp = null;
+    }
+  }
+
+  private boolean isReachable() {
+    return state.host.isNodeAlive(target.nodeId()) && isActive();
+  }
+
+  private boolean isUrgent() {
+    return state.getMembership().isVoter(target.replicaId()) && leader.isCommitBlocked();
+  }
+
+  /** Returns the index up to which entries are deleted, or cost more than a snapshot. */
+  private long getSnapshotIndex() {
+    return Math.max(log.getBaseIndex(), catchUp == null ? 0 : catchUp.getSnapshotIndex());
+  }
+
+  private boolean needsSnapshot() {
+    return nextIndex <= getSnapshotIndex();
+  }
+
+  private boolean isFetchingSnapshot() {
+    return needsSnapshot() && catchUp != null && catchUp.isStarted();
   }
 
   private void startProbing(long index) {
@@ -176,7 +224,9 @@ final class Replicator {
   }
 
   private List<LogEntry> collectCachedEntries() {
-    if (nextIndex == log.getLastIndex()) {
+    if (nextIndex < log.getFirstCachedIndex()) {
+      return List.of();
+    } else if (nextIndex == log.getLastIndex()) {
       return List.of(log.getCachedEntry(nextIndex));
     }
     List<LogEntry> entries = new ArrayList<>();
@@ -191,30 +241,9 @@ final class Replicator {
     return entries;
   }
 
-  private void loadEntries() {
-    if (isLoading) {
-      return;
-    }
-    isLoading = true;
-    long startIndex = nextIndex;
-    long endIndex = Math.min(log.getFirstCachedIndex(), startIndex + MAX_LOADED_ENTRIES);
-    state.host.loadEntries(
-        log.getPositions(startIndex, endIndex),
-        entries -> {
-          isLoading = false;
-          // Deleted entries yield an empty list; the log's base passes them by the next heartbeat.
-          if (isStopped || entries.isEmpty()) {
-            return;
-          }
-          if (!isProbing && nextIndex == startIndex && startIndex > log.getBaseIndex()) {
-            sendAppend(entries);
-          }
-          sendEntries();
-        });
-  }
-
   private void sendAppend(List<LogEntry> entries) {
-    long previousIndex = nextIndex - 1;
+    // While a replica waits for a snapshot, it rejects a heartbeat at the base, and so answers.
+    long previousIndex = Math.max(nextIndex - 1, log.getBaseIndex());
     send(
         new Append(
             state.getTerm(),
@@ -222,14 +251,11 @@ final class Replicator {
             log.getTerm(previousIndex),
             entries,
             state.getCommitIndex(),
-            leaderReadRound.getAsLong()));
+            leader.getReadRound()));
     if (!entries.isEmpty()) {
       long bytes = 0;
       for (int offset = 0; offset < entries.size(); offset++) {
         bytes += entries.get(offset).getSizeBytes();
-      }
-      if (isLaggingVoter()) {
-        catchUp.countSent(bytes);
       }
       nextIndex += entries.size();
       inFlightIndexes.enqueue(nextIndex - 1);

@@ -45,10 +45,6 @@ final class Checkpointer {
     return isWriting || fetch != null;
   }
 
-  boolean isFetching() {
-    return fetch != null;
-  }
-
   boolean isBusy() {
     return isPublishing() || capture != null;
   }
@@ -60,7 +56,7 @@ final class Checkpointer {
   }
 
   void startFetching(int sourceNodeId) {
-    if (!isPublishing() && context.canFetchSnapshot()) {
+    if (!isPublishing()) {
       capture = null;
       fetch = new SnapshotFetch(shard, sourceNodeId, raft.getCommitIndex(), context, this::finish);
     }

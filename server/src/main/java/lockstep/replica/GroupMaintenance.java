@@ -1,25 +1,24 @@
 package lockstep.replica;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
-import lockstep.cluster.LeaderPlanner;
+import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.cluster.PlacementChange;
-import lockstep.peer.ControlMessage.ShardLoad;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.Leader;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftReplica;
+import lockstep.raft.RaftTimeouts;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A leader's care for its group: it repairs the membership and hands over when it should. */
+/**
+ * A leader's care for its group: it repairs the membership, measures the shard's load, and carries
+ * out the changes of placement.
+ */
 final class GroupMaintenance {
-
-  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupMaintenance.class);
 
   private final int shard;
@@ -28,13 +27,15 @@ final class GroupMaintenance {
   private final Leader leader;
   private final ReplicaContext context;
   private final PeerDirectory directory;
-  private long lastTransferNanos;
+  private final RaftTimeouts timeouts;
+  private long nextTransferNanos;
+  private long transferBackoffNanos;
 
-  /** Whether the planner or an operator has asked this leader to hand over. */
-  private boolean isTransferRequested;
+  /** The node that an operator has chosen. A failed hand-over to it is repeated a few times. */
+  private @Nullable Integer requestedNodeId;
 
   private long sampleNanos;
-  private long sampleInputCount;
+  private long sampleBusyNanos;
 
   /** Null until the first sample of this term is complete. */
   private @Nullable ShardLoad load;
@@ -46,16 +47,14 @@ final class GroupMaintenance {
     this.leader = leadership.getLeader();
     this.context = context;
     this.directory = context.getServices().directory();
-    lastTransferNanos = context.nanoTime() - getSettlingNanos();
+    timeouts = context.getServices().timeouts();
+    nextTransferNanos = context.nanoTime();
     sampleNanos = context.nanoTime();
+    sampleBusyNanos = context.getBusyNanos(shard);
   }
 
   @Nullable ShardLoad getLoad() {
     return load;
-  }
-
-  void countInput() {
-    sampleInputCount++;
   }
 
   void handleTick() {
@@ -66,25 +65,27 @@ final class GroupMaintenance {
     Membership repaired = findRepair(raft.getMembership());
     if (repaired != null) {
       leadership.changeMembership(repaired);
-    } else if (canStartTransfer()) {
-      transferIfDue();
+    } else if (requestedNodeId != null && transferBackoffNanos < timeouts.getSettlingNanos()) {
+      tryTransfer(requestedNodeId, "it was made the preferred leader");
     }
   }
 
   private void sampleLoad() {
     long elapsedNanos = context.nanoTime() - sampleNanos;
-    if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+    if (elapsedNanos < timeouts.failureNanos()) {
       return;
     }
     List<Integer> laggingNodeIds =
-        raft.getMembership().getVoters().stream()
-            .filter(voter -> voter.replicaId() != raft.getReplicaId())
-            .filter(voter -> !leader.isReadyToLead(voter))
+        raft.getMembership().members().stream()
+            .filter(member -> member.replicaId() != raft.getReplicaId())
+            .filter(member -> !leader.isReadyToLead(member))
             .map(Member::nodeId)
             .toList();
-    load = new ShardLoad(shard, sampleInputCount * 1e9 / elapsedNanos, laggingNodeIds);
+    long busyNanos = context.getBusyNanos(shard);
+    double utilization = (double) (busyNanos - sampleBusyNanos) / elapsedNanos;
+    load = new ShardLoad(shard, utilization, laggingNodeIds);
     sampleNanos = context.nanoTime();
-    sampleInputCount = 0;
+    sampleBusyNanos = busyNanos;
   }
 
   /** Carries out {@code change} if it still applies. The planner asks again otherwise. */
@@ -95,7 +96,7 @@ final class GroupMaintenance {
     switch (change.kind()) {
       case ADD_REPLICA -> addReplica(change.nodeId());
       case REMOVE_REPLICA -> removeReplica(change.nodeId());
-      case PREFER_LEADER -> preferLeader(change.nodeId());
+      case TRANSFER_LEADERSHIP -> tryTransfer(change.nodeId(), describeTransferCause());
     }
   }
 
@@ -118,7 +119,7 @@ final class GroupMaintenance {
       remaining.getVoters().stream()
           .filter(leader::isReadyToLead)
           .findFirst()
-          .ifPresent(successor -> preferLeader(successor.nodeId()));
+          .ifPresent(successor -> tryTransfer(successor.nodeId(), "this replica is moving"));
     } else if (remaining.getVoters().stream().filter(leader::isCaughtUp).count()
         >= remaining.getQuorumSize()) {
       LOGGER.info("shard {}: removing the replica on node {}", shard, nodeId);
@@ -137,7 +138,7 @@ final class GroupMaintenance {
       return "shard " + shard + " is not ready to move to node " + nodeId + "; try again";
     }
     leadership.changeMembership(raft.getMembership().withPreferredLeader(target));
-    isTransferRequested = !isSelf;
+    requestedNodeId = isSelf ? null : nodeId;
     if (!isSelf) {
       startTransfer(target, "it was made the preferred leader");
     }
@@ -168,95 +169,36 @@ final class GroupMaintenance {
     return null;
   }
 
-  private void transferIfDue() {
-    long nowNanos = context.nanoTime();
+  private String describeTransferCause() {
     if (directory.isDegraded()) {
-      Member successor = findEmergencySuccessor(nowNanos);
-      if (successor != null) {
-        startTransfer(successor, "this node is degraded");
-      }
-      return;
+      return "this node is degraded";
     }
-    if (load == null) {
-      return;
-    }
-    // A shard is busy if all shards at its load would make a significant one.
-    boolean isBusy =
-        load.inputsPerSecond() * directory.getDescriptor().shardCount()
-            >= LeaderPlanner.SIGNIFICANT_LOAD;
-    if (isBusy && !isTransferRequested) {
-      // The preferred node may have just started. The planner gives it load gradually instead, and
-      // must not count this shard as that node's meanwhile.
-      if (hasLivePredecessor() && context.tryStartRebalance()) {
-        LOGGER.info("shard {}: becoming the preferred leader, because the shard is busy", shard);
-        preferLeader(directory.getOwnNodeId());
-      }
-      return;
-    }
-    Member preferred = findSuccessor(peer -> peer.isHealthyFor(getSettlingNanos(), nowNanos));
-    if (preferred != null && context.tryStartRebalance()) {
-      startTransfer(preferred, "it is the preferred leader");
-    }
-  }
-
-  private boolean hasLivePredecessor() {
-    return raft.getMembership()
-        .findPrecedingVoters(raft.getReplicaId())
-        .anyMatch(voter -> directory.isAlive(voter.nodeId()));
+    return directory.isSlow() ? "this node is slow" : "that evens out the load";
   }
 
   /**
-   * A node that has just started has compiled nothing yet, so it is the last choice. A node that
-   * has just stalled is excluded, or slow nodes would hand the shard over in a cycle.
+   * A transfer stops the shard, so one that fails is repeated ever later, unless the node is
+   * stopping.
    */
-  private @Nullable Member findEmergencySuccessor(long nowNanos) {
-    long warmUpNanos = context.getServices().timeouts().getWarmUpNanos();
-    for (long minNanos : new long[] {warmUpNanos, warmUpNanos / 2, getSettlingNanos()}) {
-      Member successor = findSuccessor(peer -> peer.isHealthyFor(minNanos, nowNanos));
-      if (successor != null) {
-        return successor;
-      }
+  private void tryTransfer(int nodeId, String reason) {
+    Member target = raft.getMembership().findMemberOnNode(nodeId);
+    if (target == null
+        || !target.isVoter()
+        || !leader.isReadyToLead(target)
+        || context.nanoTime() - nextTransferNanos
+            < (directory.isStopping() ? 0 : transferBackoffNanos)) {
+      return;
     }
-    return findSuccessor(
-        peer ->
-            peer.isHealthyFor(0, nowNanos)
-                && (directory.isStopping()
-                    || !peer.wasDegradedWithin(getSettlingNanos(), nowNanos)));
-  }
-
-  /** Returns the first fit voter that precedes this replica, or any if this node is degraded. */
-  private @Nullable Member findSuccessor(Predicate<Peer> isFit) {
-    for (Member member : raft.getMembership().members()) {
-      if (member.replicaId() == raft.getReplicaId() && !directory.isDegraded()) {
-        return null;
-      }
-      Peer peer = directory.findPeer(member.nodeId());
-      if (peer != null && member.isVoter() && isFit.test(peer) && leader.isReadyToLead(member)) {
-        return member;
-      }
-    }
-    return null;
+    long attemptNanos = 2 * timeouts.getTransferNanos();
+    nextTransferNanos = context.nanoTime() + attemptNanos;
+    transferBackoffNanos =
+        Math.min(timeouts.getSettlingNanos(), 2 * transferBackoffNanos + attemptNanos);
+    startTransfer(target, reason);
   }
 
   private void startTransfer(Member target, String reason) {
     LOGGER.info("shard {}: handing over to node {}, because {}", shard, target.nodeId(), reason);
     leadership.closeEntry();
     leader.startTransfer(target);
-    lastTransferNanos = context.nanoTime();
-  }
-
-  /**
-   * A transfer stops the shard, so one that fails is repeated soon only if the node is stopping.
-   */
-  private boolean canStartTransfer() {
-    long delayNanos =
-        directory.isStopping()
-            ? 2 * context.getServices().timeouts().getTransferNanos()
-            : getSettlingNanos();
-    return context.nanoTime() - lastTransferNanos >= delayNanos;
-  }
-
-  private long getSettlingNanos() {
-    return context.getServices().timeouts().getSettlingNanos();
   }
 }

@@ -43,6 +43,7 @@ final class Replica {
   private final RaftLog log;
   private final ReplicaState state;
   private final Checkpointer checkpointer;
+  private final TransferPlanner transferPlanner;
   private final RecoveryGate gate;
 
   private @Nullable Leadership leadership;
@@ -76,6 +77,7 @@ final class Replica {
     gate = new RecoveryGate(shard, raft, context);
     state = new ReplicaState(shard, log, context, this::applyCommittedEntries);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
+    transferPlanner = new TransferPlanner(host, log, checkpointer::getSnapshotIndex, context);
     state.reload(snapshotIndex);
   }
 
@@ -91,11 +93,8 @@ final class Replica {
     return maintenance;
   }
 
-  /** Counts a message that the leader handles. */
-  void countInput() {
-    if (maintenance != null) {
-      maintenance.countInput();
-    }
+  TransferPlanner getTransferPlanner() {
+    return transferPlanner;
   }
 
   RecoveryGate getGate() {
@@ -229,6 +228,7 @@ final class Replica {
 
   void countLogBytes(int bytes) {
     host.countLogBytes(bytes);
+    transferPlanner.countEntry(bytes);
     unappliedBytes += leadership == null ? bytes : 0;
   }
 

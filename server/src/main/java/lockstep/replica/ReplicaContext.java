@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
+import lockstep.cluster.TransferBudget;
 import lockstep.metrics.Activity;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
@@ -98,11 +99,16 @@ public interface ReplicaContext {
 
   Activity getActivity();
 
-  /** Returns whether a leader may move for balance now; a true result uses the allowance up. */
-  boolean tryStartRebalance();
+  /** Returns the time that the loop has spent on {@code shard}, up to the last tick. */
+  long getBusyNanos(int shard);
 
-  /** Returns whether another snapshot may be fetched now. */
-  boolean canFetchSnapshot();
+  TransferBudget getTransferBudget();
+
+  /**
+   * Charges {@code bytes} that were sent to {@code nodeId} to the node's transfer budget, and runs
+   * {@code onAllowed} when more may follow.
+   */
+  void paceTransfer(int nodeId, long bytes, Runnable onAllowed);
 
   /** Restarts the node without its data, which is missing something that the node once had. */
   void reportSuspectDisk(String reason);

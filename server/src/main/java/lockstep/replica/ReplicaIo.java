@@ -10,6 +10,7 @@ import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftHost;
 import lockstep.raft.RaftMessage;
 import lockstep.raft.ReplicaAddress;
+import lockstep.raft.TransferHost;
 
 /** Connects a replica's Raft core to the node's log, connections and clock. */
 final class ReplicaIo implements RaftHost {
@@ -74,6 +75,11 @@ final class ReplicaIo implements RaftHost {
   @Override
   public void loadEntries(long[] positions, Consumer<List<LogEntry>> consumer) {
     context.runInBackground(() -> readEntries(positions), consumer);
+  }
+
+  @Override
+  public TransferHost getTransferHost() {
+    return replica.getTransferPlanner();
   }
 
   @Override

@@ -22,7 +22,7 @@ public sealed interface ReplicaMessage {
   @Tag(1)
   record Link(int shard, int sourceShard, LinkMessage message) implements ReplicaMessage {}
 
-  /** Asks for the part of the published snapshot at {@code offset}; 0 starts a transfer. */
+  /** Asks for the published snapshot from {@code offset} on; 0 starts a transfer. */
   @Tag(2)
   record SnapshotRequest(int shard, long transferId, long offset) implements ReplicaMessage {}
 

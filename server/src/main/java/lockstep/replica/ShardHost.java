@@ -110,8 +110,7 @@ public final class ShardHost {
 
   public void handleClientMessage(ClientEndpoint client, ShardMessage message) {
     Leadership leadership = getLeadership();
-    if (replica != null && leadership != null) {
-      replica.countInput();
+    if (leadership != null) {
       leadership.handleClientMessage(client, message);
     } else {
       context.sendToClient(shard, client, new ServerMessage.NotLeader(shard));
@@ -133,7 +132,6 @@ public final class ShardHost {
     } else if (message instanceof ReplicaMessage.Link link) {
       Leadership leadership = replica.getLeadership();
       if (leadership != null) {
-        replica.countInput();
         leadership.handleLinkMessage(link.sourceShard(), link.message());
       }
     } else if (message instanceof ReplicaMessage.SnapshotRequest request) {
@@ -200,10 +198,6 @@ public final class ShardHost {
       finishCheckpoint();
     }
     publishUsage();
-  }
-
-  public boolean isFetchingSnapshot() {
-    return replica != null && replica.getCheckpointer().isFetching();
   }
 
   /** Makes {@code nodeId} the shard's leader; returns why that is impossible, or null. */

@@ -1,6 +1,6 @@
 package lockstep.replica;
 
-import lockstep.peer.ControlMessage.ShardLoad;
+import lockstep.cluster.NodeLoad.ShardLoad;
 import org.jspecify.annotations.Nullable;
 
 /**

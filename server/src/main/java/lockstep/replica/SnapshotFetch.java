@@ -3,6 +3,8 @@ package lockstep.replica;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import lockstep.raft.LogPrefix;
 import lockstep.replica.ReplicaMessage.SnapshotChunk;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies another node's published snapshot and publishes it here. A snapshot holds only committed
- * state, so the copy needs no term. One chunk is in flight at a time, which limits the rate.
+ * state, so the copy needs no term. Each request reports what has been written, which lets the
+ * sender stream more.
  */
 final class SnapshotFetch {
   private final int shard;
@@ -24,9 +27,12 @@ final class SnapshotFetch {
 
   private SnapshotStore.@Nullable Writer writer;
   private @Nullable LogPrefix prefix;
+  private List<byte[]> unwrittenChunks = new ArrayList<>();
   private long offset;
-  private long requestNanos;
-  private boolean isAwaitingChunk;
+  private long lastProgressNanos;
+  private boolean isWriting;
+  private boolean hasLastChunk;
+  private boolean isFinishing;
 
   /**
    * Starts the copy.
@@ -46,40 +52,62 @@ final class SnapshotFetch {
     this.context = context;
     this.onFinished = onFinished;
     transferId = context.nextRandom(Long.MAX_VALUE);
-    requestChunk();
+    requestChunks(0);
   }
 
   void handleChunk(SnapshotChunk chunk) {
-    if (!isAwaitingChunk || chunk.transferId() != transferId || chunk.offset() != offset) {
+    if (isFinishing || chunk.transferId() != transferId || chunk.offset() != offset) {
       return;
     }
-    isAwaitingChunk = false;
     if (prefix == null) {
       prefix = parsePrefix(chunk.data());
     }
     if (prefix.index() <= commitIndex) {
       abort();
-    } else if (chunk.data().length == 0) {
-      context.runInBackground(() -> getWriter().publish(), () -> onFinished.accept(prefix));
-    } else {
-      offset += chunk.data().length;
-      context.runInBackground(
-          () -> getWriter().getOutput().write(chunk.data()), this::requestChunk);
+      return;
     }
+    offset += chunk.data().length;
+    hasLastChunk = chunk.data().length == 0;
+    unwrittenChunks.add(chunk.data());
+    writeChunks();
   }
 
   void handleTick() {
     long timeoutNanos = context.getServices().timeouts().getElectionNanos();
-    if (isAwaitingChunk && context.nanoTime() - requestNanos > timeoutNanos) {
-      isAwaitingChunk = false;
+    if (!isWriting && !isFinishing && context.nanoTime() - lastProgressNanos > timeoutNanos) {
       abort();
     }
   }
 
-  private void requestChunk() {
-    isAwaitingChunk = true;
-    requestNanos = context.nanoTime();
-    context.sendToNode(sourceNodeId, new SnapshotRequest(shard, transferId, offset));
+  private void writeChunks() {
+    if (isWriting || unwrittenChunks.isEmpty()) {
+      return;
+    }
+    List<byte[]> chunks = unwrittenChunks;
+    long endOffset = offset;
+    unwrittenChunks = new ArrayList<>();
+    isWriting = true;
+    isFinishing = hasLastChunk;
+    context.runInBackground(
+        () -> {
+          for (byte[] chunk : chunks) {
+            getWriter().getOutput().write(chunk);
+          }
+        },
+        () -> {
+          isWriting = false;
+          if (isFinishing) {
+            context.runInBackground(() -> getWriter().publish(), () -> onFinished.accept(prefix));
+          } else {
+            requestChunks(endOffset);
+            writeChunks();
+          }
+        });
+  }
+
+  private void requestChunks(long writtenOffset) {
+    lastProgressNanos = context.nanoTime();
+    context.sendToNode(sourceNodeId, new SnapshotRequest(shard, transferId, writtenOffset));
   }
 
   private SnapshotStore.Writer getWriter() throws IOException {
@@ -90,6 +118,7 @@ final class SnapshotFetch {
   }
 
   private void abort() {
+    isFinishing = true;
     context.runInBackground(
         () -> {
           if (writer != null) {

@@ -3,16 +3,25 @@ package lockstep.replica;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import lockstep.cluster.TransferBudget;
 import lockstep.replica.ReplicaMessage.SnapshotChunk;
 import lockstep.replica.ReplicaMessage.SnapshotRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a shard's published snapshot in chunks, with at most one transfer per node. */
+/**
+ * Streams a shard's published snapshot at the pace of the node's budget, with at most one transfer
+ * per node.
+ */
 final class SnapshotSender {
-  private static final int CHUNK_BYTES = 256 * 1024;
+  /** Bytes that may be sent beyond those that the receiver has written. */
+  private static final int WINDOW_BYTES = 1 << 20;
+
+  private static final int CHUNKS_PER_READ = 8;
 
   private final int shard;
   private final ReplicaContext context;
@@ -25,20 +34,15 @@ final class SnapshotSender {
 
   void handleRequest(int nodeId, SnapshotRequest request) {
     Transfer transfer = transfers.get(nodeId);
-    if (transfer != null && transfer.isReading) {
-      return;
-    }
-    if (request.offset() == 0) {
+    if (request.offset() == 0 && (transfer == null || transfer.id != request.transferId())) {
       if (transfer != null) {
         transfer.close();
       }
       transfer = new Transfer(nodeId, request.transferId());
       transfers.put(nodeId, transfer);
     }
-    if (transfer != null
-        && transfer.id == request.transferId()
-        && transfer.offset == request.offset()) {
-      transfer.sendChunk();
+    if (transfer != null && transfer.id == request.transferId()) {
+      transfer.extendWindow(request.offset());
     }
   }
 
@@ -50,53 +54,93 @@ final class SnapshotSender {
   private final class Transfer {
     private final int nodeId;
     private final long id;
+    private final ArrayDeque<byte[]> unsentChunks = new ArrayDeque<>();
     private @Nullable InputStream input;
     private long offset;
-    private long lastUseNanos;
+    private long windowEndOffset;
+    private long lastRequestNanos;
     private boolean isReading;
+    private boolean isPacing;
+    private boolean isClosed;
 
     Transfer(int nodeId, long id) {
       this.nodeId = nodeId;
       this.id = id;
     }
 
-    void sendChunk() {
-      isReading = true;
-      context.runInBackground(
-          this::readChunk,
-          data -> {
-            isReading = false;
-            lastUseNanos = context.nanoTime();
-            if (data.isPresent()) {
-              context.sendToNode(nodeId, new SnapshotChunk(shard, id, offset, data.get()));
-              offset += data.get().length;
-            }
+    void extendWindow(long writtenOffset) {
+      lastRequestNanos = context.nanoTime();
+      windowEndOffset = writtenOffset + WINDOW_BYTES;
+      sendChunk();
+    }
+
+    private void sendChunk() {
+      if (isClosed || isReading || isPacing || offset >= windowEndOffset) {
+        return;
+      }
+      byte[] chunk = unsentChunks.poll();
+      if (chunk == null) {
+        isReading = true;
+        context.runInBackground(this::readChunks, this::handleChunks);
+        return;
+      }
+      context.sendToNode(nodeId, new SnapshotChunk(shard, id, offset, chunk));
+      offset += chunk.length;
+      if (chunk.length == 0) {
+        close();
+        return;
+      }
+      isPacing = true;
+      context.paceTransfer(
+          nodeId,
+          chunk.length,
+          () -> {
+            isPacing = false;
+            sendChunk();
           });
     }
 
-    private Optional<byte[]> readChunk() throws IOException {
+    /** Returns no chunk if the snapshot has been deleted. An empty chunk is the last. */
+    private List<byte[]> readChunks() throws IOException {
+      List<byte[]> chunks = new ArrayList<>();
       try {
         if (input == null) {
           input = context.getServices().snapshots().open(shard);
         }
-        return Optional.of(input.readNBytes(CHUNK_BYTES));
+        do {
+          chunks.add(input.readNBytes(TransferBudget.CHUNK_BYTES));
+        } while (chunks.size() < CHUNKS_PER_READ && chunks.get(chunks.size() - 1).length > 0);
+        return chunks;
       } catch (NoSuchFileException e) {
-        return Optional.empty();
+        return List.of();
+      }
+    }
+
+    private void handleChunks(List<byte[]> chunks) {
+      isReading = false;
+      if (isClosed || chunks.isEmpty()) {
+        close();
+      } else {
+        unsentChunks.addAll(chunks);
+        sendChunk();
       }
     }
 
     boolean closeIfIdle() {
       long timeoutNanos = context.getServices().timeouts().getElectionNanos();
-      boolean isIdle = !isReading && context.nanoTime() - lastUseNanos > 2 * timeoutNanos;
+      boolean isIdle = !isReading && context.nanoTime() - lastRequestNanos > 2 * timeoutNanos;
       if (isIdle) {
         close();
       }
       return isIdle;
     }
 
+    /** A read in progress closes the file when it has finished. */
     void close() {
-      InputStream opened = input;
+      isClosed = true;
+      InputStream opened = isReading ? null : input;
       if (opened != null) {
+        input = null;
         context.runInBackground(opened::close);
       }
     }

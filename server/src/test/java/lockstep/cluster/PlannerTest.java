@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import lockstep.cluster.ClusterDescriptor.Founder;
 import lockstep.cluster.NodeCondition.Health;
+import lockstep.cluster.NodeLoad.LoopLoad;
+import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -24,7 +29,12 @@ class PlannerTest {
   private final List<Route> routes = new ArrayList<>();
   private final List<NodeCondition> nodes = new ArrayList<>();
   private final List<Double> loads = new ArrayList<>(Collections.nCopies(SHARD_COUNT, 0.0));
+  private final Set<Integer> slowNodeIds = new HashSet<>();
+  private final Set<Integer> laggingNodeIds = new HashSet<>();
+  private final Map<Integer, Long> uptimesByNode = new HashMap<>();
+  private final MoveBudget budget = new MoveBudget();
   private int addedReplicaCount;
+  private int transferCount;
 
   private void createCluster(int nodeCount, int zoneCount) {
     IntStream.range(0, nodeCount).forEach(node -> addNode("zone-" + node % zoneCount));
@@ -32,33 +42,48 @@ class PlannerTest {
         nodes.stream().map(node -> new Founder(node.nodeId(), 1, node.zone())).toList();
     ClusterDescriptor descriptor = new ClusterDescriptor(1, SHARD_COUNT, 3, founders, List.of());
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      routes.add(new Route(shard, 1, 0, 0, Placement.getInitialMembership(descriptor, shard)));
+      Membership membership = Placement.getInitialMembership(descriptor, shard);
+      routes.add(new Route(shard, 1, 0, membership.members().get(0).nodeId(), membership));
     }
   }
 
   private void addNode(String zone) {
-    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY, 1));
+    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY));
   }
 
   private void setHealth(int nodeId, Health health) {
-    nodes.set(nodeId, new NodeCondition(nodeId, nodes.get(nodeId).zone(), health, 1));
+    nodes.set(nodeId, new NodeCondition(nodeId, nodes.get(nodeId).zone(), health));
   }
 
   private void setMembership(int shard, Membership membership) {
-    routes.set(shard, new Route(shard, 1, 0, 0, membership));
+    routes.set(shard, new Route(shard, 1, 0, getLeader(shard), membership));
+  }
+
+  private int getLeader(int shard) {
+    return Objects.requireNonNull(routes.get(shard).leader());
+  }
+
+  private void setLeader(int shard, int nodeId) {
+    routes.set(shard, new Route(shard, 1, 0, nodeId, routes.get(shard).membership()));
   }
 
   private void applyChange(PlacementChange change) {
+    int shard = change.shard();
     Membership membership = change.expected();
-    Member member = membership.findMemberOnNode(change.nodeId());
-    addedReplicaCount += change.kind() == PlacementChange.Kind.ADD_REPLICA ? 1 : 0;
-    setMembership(
-        change.shard(),
-        switch (change.kind()) {
-          case ADD_REPLICA -> membership.withLearner(change.nodeId(), 1);
-          case REMOVE_REPLICA -> membership.withoutMember(member);
-          case PREFER_LEADER -> membership.withPreferredLeader(member);
-        });
+    if (change.kind() == PlacementChange.Kind.ADD_REPLICA) {
+      addedReplicaCount++;
+      setMembership(shard, membership.withLearner(change.nodeId(), 1));
+    } else if (change.kind() == PlacementChange.Kind.TRANSFER_LEADERSHIP) {
+      transferCount++;
+      setLeader(shard, change.nodeId());
+    } else {
+      Membership remaining = membership.withoutMember(membership.findMemberOnNode(change.nodeId()));
+      if (getLeader(shard) == change.nodeId()) {
+        setLeader(shard, remaining.members().get(0).nodeId());
+      } else {
+        setMembership(shard, remaining);
+      }
+    }
   }
 
   /** Promotes one learner per round, so that moves overlap. */
@@ -74,8 +99,37 @@ class PlannerTest {
     return false;
   }
 
-  private @Nullable PlacementChange planLeaderChange() {
-    return LeaderPlanner.planChange(nodes, routes, loads, shard -> shard % LOOP_COUNT);
+  private LeaderPlanner createLeaderPlanner() {
+    List<LoopLoad> loops = Collections.nCopies(LOOP_COUNT, new LoopLoad(0));
+    return new LeaderPlanner(
+        nodes.stream()
+            .filter(node -> node.health() != Health.DOWN)
+            .map(
+                node ->
+                    new LeaderPlanner.Candidate(
+                        node.nodeId(),
+                        node.health(),
+                        new NodeLoad(
+                            uptimesByNode.getOrDefault(node.nodeId(), Long.MAX_VALUE),
+                            0,
+                            slowNodeIds.contains(node.nodeId()),
+                            loops,
+                            List.of())))
+            .toList(),
+        routes,
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(shard -> new ShardLoad(shard, loads.get(shard), List.copyOf(laggingNodeIds)))
+            .toList(),
+        (shard, loopCount) -> shard / nodes.size() % loopCount);
+  }
+
+  private void runLeaderRounds(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      LeaderPlanner.Move move = createLeaderPlanner().findBestMove();
+      if (budget.tryMove(move)) {
+        applyChange(move.change());
+      }
+    }
   }
 
   private void runUntilSettled() {
@@ -84,11 +138,11 @@ class PlannerTest {
       changes.forEach(this::applyChange);
       assertThat(routes).allMatch(route -> route.membership().getVoters().size() >= 3);
       if (!promoteLearner() && changes.isEmpty()) {
-        PlacementChange change = planLeaderChange();
-        if (change == null) {
-          return;
-        }
-        applyChange(change);
+        runLeaderRounds(300);
+        int settledCount = transferCount;
+        runLeaderRounds(100);
+        assertThat(transferCount).isEqualTo(settledCount);
+        return;
       }
     }
     throw new AssertionError("the plan does not converge");
@@ -101,15 +155,15 @@ class PlannerTest {
   }
 
   private Map<Integer, Long> countLeaders() {
-    return routes.stream()
-        .collect(groupingBy(route -> route.membership().members().get(0).nodeId(), counting()));
+    return routes.stream().collect(groupingBy(route -> getLeader(route.shard()), counting()));
   }
 
   @Test
   void leavesANewClusterAlone() {
     createCluster(3, 3);
     assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
-    assertThat(planLeaderChange()).isNull();
+    runLeaderRounds(100);
+    assertThat(transferCount).isZero();
   }
 
   @Test
@@ -131,8 +185,8 @@ class PlannerTest {
   @Test
   void growsWithoutMovingABusyShard() {
     createCluster(5, 1);
-    Collections.fill(loads, 2000.0);
-    loads.set(0, 50_000.0);
+    Collections.fill(loads, 0.02);
+    loads.set(0, 0.5);
     List<Member> members = routes.get(0).membership().members();
     addNode("zone-0");
     addNode("zone-0");
@@ -142,11 +196,10 @@ class PlannerTest {
   }
 
   @Test
-  void growsWithoutGivingAColdNodeALeader() {
+  void growsWithoutGivingALaggingNodeALeader() {
     createCluster(3, 1);
-    Collections.fill(loads, 2000.0);
-    IntStream.range(3, 7)
-        .forEach(node -> nodes.add(new NodeCondition(node, "zone-0", Health.HEALTHY, 0)));
+    IntStream.range(3, 7).forEach(node -> addNode("zone-0"));
+    laggingNodeIds.addAll(List.of(3, 4, 5, 6));
     runUntilSettled();
     assertThat(countReplicas().values()).hasSize(7).allMatch(count -> count == 27 || count == 28);
     assertThat(countLeaders()).containsOnlyKeys(0, 1, 2);
@@ -167,7 +220,6 @@ class PlannerTest {
     addNode("zone-4");
     setHealth(1, Health.UNSTABLE);
     assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
-    assertThat(planLeaderChange()).isNull();
   }
 
   @Test
@@ -178,147 +230,76 @@ class PlannerTest {
   }
 
   @Test
-  void relievesOnlyTheLoopOfABusyShardWhileItsFirstLeaderIsDown() {
+  void relievesTheLoopOfABusyShardFirstAndLeavesTheShardWithItsLeader() {
     createCluster(5, 5);
-    setHealth(0, Health.DOWN);
-    assertThat(planLeaderChange()).isNull();
+    Collections.fill(loads, 0.03);
+    loads.set(10, 0.8);
+    int shard = createLeaderPlanner().findBestMove().change().shard();
+    assertThat(shard / 5 % LOOP_COUNT).isEqualTo(10 / 5);
 
-    Collections.fill(loads, 2000.0);
-    loads.set(0, 100_000.0);
     runUntilSettled();
-    List<Integer> leaders =
-        routes.stream()
-            .map(route -> route.membership().getVoters())
-            .map(voters -> voters.get(voters.get(0).nodeId() == 0 ? 1 : 0).nodeId())
-            .toList();
-    List<Integer> neighbors =
-        IntStream.range(1, SHARD_COUNT)
-            .filter(shard -> leaders.get(shard).equals(leaders.get(0)))
-            .boxed()
-            .toList();
-    assertThat(neighbors).hasSizeGreaterThan(8).noneMatch(shard -> shard % LOOP_COUNT == 0);
-    assertThat(addedReplicaCount).isZero();
+    assertThat(getLeader(10)).isZero();
+    assertThat(countLeaders().get(0)).isLessThan(6);
   }
 
   @Test
-  void relievesTheLeaderOfABusyShard() {
-    createCluster(3, 3);
-    Collections.fill(loads, 2000.0);
-    loads.set(0, 100_000.0);
-    runUntilSettled();
-    int busyNode = routes.get(0).membership().members().get(0).nodeId();
-    assertThat(countLeaders().get(busyNode)).isLessThan(8);
-  }
-
-  @Test
-  void keepsCapacityFreeOnTheSuccessorOfADominantShard() {
+  void ignoresNoiseAndBriefPeaks() {
     createCluster(5, 5);
-    Collections.fill(loads, 2000.0);
-    loads.set(5, 45_000.0);
-    runUntilSettled();
-    List<Member> voters = routes.get(5).membership().getVoters();
-    assertThat(voters.get(0).nodeId()).isZero();
-    assertThat(countLeaders().get(voters.get(1).nodeId())).isBetween(1L, 9L);
-    assertThat(countLeaders().get(voters.get(2).nodeId())).isGreaterThan(14);
-  }
-
-  @Test
-  void keepsNoCapacityFreeInASmallCluster() {
-    createCluster(3, 3);
-    Collections.fill(loads, 2000.0);
-    loads.set(0, 45_000.0);
-    runUntilSettled();
-    assertThat(countLeaders().get(1)).isGreaterThan(20);
-    assertThat(countLeaders().get(2)).isGreaterThan(20);
-  }
-
-  @Test
-  void relievesABusyLoopOfANodeWithAnAverageLoad() {
-    createCluster(4, 4);
-    Collections.fill(loads, 2000.0);
-    // Shards go round the nodes and the loops alike, so each node leads on one loop only.
-    runUntilSettled();
-    assertThat(
-            routes.stream()
-                .collect(
-                    groupingBy(
-                        route ->
-                            List.of(
-                                route.membership().members().get(0).nodeId(),
-                                route.shard() % LOOP_COUNT),
-                        counting()))
-                .values())
-        .allMatch(count -> count <= 7);
-  }
-
-  @Test
-  void relievesTheLoopOfABusyShardFirst() {
-    createCluster(5, 5);
-    Collections.fill(loads, 2000.0);
-    loads.set(10, 100_000.0);
-    for (int count = 0; count < 2; count++) {
-      PlacementChange change = Objects.requireNonNull(planLeaderChange());
-      assertThat(change.shard() % LOOP_COUNT).isEqualTo(10 % LOOP_COUNT);
-      applyChange(change);
+    Random random = new Random(1);
+    for (int round = 0; round < 1000; round++) {
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        loads.set(shard, random.nextDouble(0.02, 0.04));
+      }
+      loads.set(7, round % 40 < 8 ? 1.0 : 0.03);
+      runLeaderRounds(1);
     }
+    assertThat(transferCount).isZero();
   }
 
   @Test
-  void leavesTheBusiestShardWithItsLeader() {
+  void loadsAnEmptyNodeAtTheRateOfTheBudget() {
     createCluster(5, 5);
-    moveLeadersOff(1);
-    Collections.fill(loads, 4000.0);
-    loads.set(0, 30_000.0);
-    runUntilSettled();
-    assertThat(routes.get(0).membership().members().get(0).nodeId()).isZero();
-    assertThat(countLeaders().get(1)).isGreaterThan(8);
-  }
-
-  @Test
-  void givesAColdNodeOnlyItsFractionOfTheLoad() {
-    createCluster(5, 5);
-    moveLeadersOff(1);
-    Collections.fill(loads, 4000.0);
-    nodes.set(1, new NodeCondition(1, nodes.get(1).zone(), Health.HEALTHY, 0.25));
-    runUntilSettled();
+    evacuateNode(1);
+    Collections.fill(loads, 0.045);
+    runLeaderRounds(24);
     assertThat(countLeaders().get(1)).isEqualTo(3);
 
-    setHealth(1, Health.HEALTHY);
     runUntilSettled();
-    assertThat(countLeaders().get(1)).isGreaterThan(8);
+    assertThat(countLeaders().get(1)).isGreaterThan(9);
   }
 
   @Test
-  void movesLightShardsFirst() {
+  void spreadsTheShardsOfASlowNodeAndReturnsNone() {
     createCluster(5, 5);
-    moveLeadersOff(1);
-    for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      loads.set(shard, shard / LOOP_COUNT % 2 == 0 ? 8000.0 : 2000.0);
-    }
-    assertThat(loads.get(Objects.requireNonNull(planLeaderChange()).shard())).isEqualTo(2000);
+    Collections.fill(loads, 0.03);
+    slowNodeIds.add(1);
+    evacuateNode(1);
+    assertThat(countLeaders()).containsOnlyKeys(0, 2, 3, 4);
+    assertThat(countLeaders().values()).allMatch(count -> count >= 15 && count <= 17);
+    runUntilSettled();
+    assertThat(countLeaders()).doesNotContainKey(1);
   }
 
   @Test
-  void givesAColdNodeNoHeavyShard() {
-    createCluster(5, 5);
-    moveLeadersOff(1);
-    for (Route route : routes) {
-      loads.set(route.shard(), route.shard() < SHARD_COUNT / 3 ? 8000.0 : 2000.0);
-    }
-    nodes.set(1, new NodeCondition(1, nodes.get(1).zone(), Health.HEALTHY, 0.99));
-    runUntilSettled();
-    assertThat(routes)
-        .filteredOn(route -> route.membership().members().get(0).nodeId() == 1)
-        .isNotEmpty()
-        .allMatch(route -> loads.get(route.shard()) == 2000);
+  void evacuatesTheBusiestShardToTheJvmThatHasRunLongest() {
+    createCluster(3, 3);
+    evacuateNode(1);
+    loads.set(0, 0.6);
+    uptimesByNode.put(1, 10_000_000_000L);
+    evacuateNode(0);
+    assertThat(getLeader(0)).isEqualTo(2);
+    assertThat(countLeaders().get(1)).isGreaterThan(20);
   }
 
-  private void moveLeadersOff(int nodeId) {
-    for (Route route : List.copyOf(routes)) {
-      List<Member> members = route.membership().members();
-      if (members.get(0).nodeId() == nodeId) {
-        setMembership(route.shard(), route.membership().withPreferredLeader(members.get(1)));
-      }
-    }
+  @Test
+  void evacuatesToASlowNodeOnlyIfAllowed() {
+    createCluster(3, 3);
+    slowNodeIds.addAll(List.of(1, 2));
+    assertThat(createLeaderPlanner().planEvacuation(0, false)).isEmpty();
+    assertThat(createLeaderPlanner().planEvacuation(0, true)).hasSize(22);
+  }
+
+  private void evacuateNode(int nodeId) {
+    createLeaderPlanner().planEvacuation(nodeId, false).forEach(this::applyChange);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -27,6 +28,16 @@ final class RaftGroup {
   final List<Envelope> droppedMessages = new ArrayList<>();
   Predicate<Envelope> isDropped = envelope -> false;
 
+  /** Decides each transfer; null makes it wait. */
+  Function<TransferHost.Request, TransferHost.Plan> transferPlanner =
+      request -> TransferHost.Plan.ENTRIES_ONLY;
+
+  /** While true, a transfer may continue only once per tick. */
+  boolean isTransferPaced;
+
+  int loadedEntryCount;
+
+  private final List<Runnable> pacedTransfers = new ArrayList<>();
   private final List<Host> hosts = new ArrayList<>();
   private final ArrayDeque<Runnable> events = new ArrayDeque<>();
   private final Random random = new Random(1);
@@ -119,13 +130,15 @@ final class RaftGroup {
 
   void advanceOneTick() {
     nowNanos += FAILURE_NANOS / 5;
+    events.addAll(pacedTransfers);
+    pacedTransfers.clear();
     for (Host host : hosts) {
       host.replica.handleTick();
       settle();
     }
   }
 
-  private final class Host implements RaftHost {
+  private final class Host implements RaftHost, TransferHost {
     final int node;
     final RaftReplica replica;
     final Map<Long, LogEntry> savedEntries = new HashMap<>();
@@ -199,8 +212,27 @@ final class RaftGroup {
 
     @Override
     public void loadEntries(long[] positions, Consumer<List<LogEntry>> consumer) {
+      loadedEntryCount += positions.length;
       events.add(
           () -> consumer.accept(Arrays.stream(positions).mapToObj(savedEntries::get).toList()));
+    }
+
+    @Override
+    public TransferHost getTransferHost() {
+      return this;
+    }
+
+    @Override
+    public Plan planTransfer(Request request) {
+      return transferPlanner.apply(request);
+    }
+
+    @Override
+    public void finishTransfer(int nodeId) {}
+
+    @Override
+    public void paceTransfer(int nodeId, long bytes, Runnable onAllowed) {
+      (isTransferPaced ? pacedTransfers : events).add(onAllowed);
     }
 
     @Override

@@ -118,6 +118,8 @@ class RaftReplicaTest {
     RaftGroup group = startGroup(3);
     group.isolate(2);
     proposeForTicks(group, 200);
+    group.get(0).getLog().evict(group.get(0).getCommitIndex());
+    group.isTransferPaced = true;
     group.heal();
     return group;
   }
@@ -138,8 +140,38 @@ class RaftReplicaTest {
     RaftGroup group = startGroupWithLaggingVoter();
     proposeForTicks(group, 40);
     assertThat(getLag(group, 2)).isBetween(100L, 180L);
-    proposeForTicks(group, 160);
+    proposeForTicks(group, 170);
     assertThat(getLag(group, 2)).isZero();
+  }
+
+  @Test
+  void sendsNothingOldUntilTheTransferIsAdmitted() {
+    RaftGroup group = startGroupWithLaggingVoter();
+    group.transferPlanner = request -> null;
+    proposeForTicks(group, 50);
+    assertThat(getLag(group, 2)).isEqualTo(250);
+    assertThat(group.getLeaders()).containsExactly(0);
+
+    group.transferPlanner = request -> TransferHost.Plan.ENTRIES_ONLY;
+    group.isTransferPaced = false;
+    group.advanceOneTick();
+    assertThat(getLag(group, 2)).isZero();
+  }
+
+  @Test
+  void readsNoEntryThatTheFetchedSnapshotCovers() {
+    RaftGroup group = startGroupWithLaggingVoter();
+    RaftLog log = group.get(0).getLog();
+    LogPrefix snapshot = log.getPrefix(log.getLastIndex() - 3);
+    log.rebase(log.getPrefix(10));
+    group.transferPlanner = request -> new TransferHost.Plan(snapshot.index());
+    group.advance(2);
+    assertThat(group.getSnapshotSources(2)).contains(0);
+
+    group.get(2).installSnapshot(snapshot);
+    group.advance(2);
+    assertThat(getLag(group, 2)).isZero();
+    assertThat(group.loadedEntryCount).isEqualTo(3);
   }
 
   @Test
@@ -147,8 +179,17 @@ class RaftReplicaTest {
     RaftGroup group = startGroupWithLaggingVoter();
     proposeForTicks(group, 10);
     assertThat(getLag(group, 2)).isGreaterThan(100);
-    group.isolate(1);
+    group.fail(1);
     proposeForTicks(group, 2);
+    assertThat(group.get(0).getCommitIndex()).isEqualTo(group.get(0).getLog().getLastIndex());
+  }
+
+  @Test
+  void catchesAVoterUpAtFullSpeedIfTheOtherStopsSyncing() {
+    RaftGroup group = startGroupWithLaggingVoter();
+    proposeForTicks(group, 10);
+    group.stalledDisks.add(1);
+    proposeForTicks(group, 8);
     assertThat(group.get(0).getCommitIndex()).isEqualTo(group.get(0).getLog().getLastIndex());
   }
 

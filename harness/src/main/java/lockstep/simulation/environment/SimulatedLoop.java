@@ -6,7 +6,8 @@ import lockstep.transport.EventLoop;
 
 /**
  * A thread that works in turns, like a Netty loop: the pending socket events, then a random number
- * of tasks. Other threads and processes run between two turns.
+ * of tasks. Other threads and processes run between two turns. The CPU time that a turn is charged
+ * advances the loop's clock and delays its next turn.
  */
 public final class SimulatedLoop implements EventLoop {
   private static final int MAX_TASKS_PER_TURN = 16;
@@ -18,6 +19,10 @@ public final class SimulatedLoop implements EventLoop {
   private final Runnable turnTask = this::runTurn;
   private boolean isTurnPending;
   private boolean isPollingPaused;
+  private long cpuNanos;
+
+  /** The virtual time at which the work that has been charged ends. */
+  private long busyUntilTime;
 
   SimulatedLoop(SimulatedProcess process, LongSupplier wakeUpDelay) {
     this.process = process;
@@ -26,7 +31,22 @@ public final class SimulatedLoop implements EventLoop {
 
   @Override
   public long nanoTime() {
-    return process.readClock();
+    return process.readClock() + getRemainingWorkNanos();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return cpuNanos;
+  }
+
+  /** Charges {@code nanos} of CPU time, which take {@code durationNanos}, to the current turn. */
+  void addWork(long nanos, long durationNanos) {
+    cpuNanos += nanos;
+    busyUntilTime = process.scheduler.getTime() + getRemainingWorkNanos() + durationNanos;
+  }
+
+  private long getRemainingWorkNanos() {
+    return Math.max(0, busyUntilTime - process.scheduler.getTime());
   }
 
   @Override
@@ -39,13 +59,13 @@ public final class SimulatedLoop implements EventLoop {
   public void schedule(long delayNanos, Runnable task) {
     long deadline = nanoTime() + delayNanos;
     process.schedule(
-        process.convertToVirtualTime(delayNanos),
+        getRemainingWorkNanos() + process.convertToVirtualTime(delayNanos),
         () -> {
           long remainingNanos = deadline - nanoTime();
           if (remainingNanos > 0) {
             schedule(remainingNanos, task);
-          } else if (isTurnPending) {
-            tasks.add(task);
+          } else if (isTurnPending || getRemainingWorkNanos() > 0) {
+            execute(task);
           } else {
             tasks.add(task);
             isTurnPending = true;
@@ -74,7 +94,7 @@ public final class SimulatedLoop implements EventLoop {
   private void requestTurn() {
     if (!isTurnPending) {
       isTurnPending = true;
-      process.schedule(wakeUpDelay.getAsLong(), turnTask);
+      process.schedule(getRemainingWorkNanos() + wakeUpDelay.getAsLong(), turnTask);
     }
   }
 
@@ -93,7 +113,7 @@ public final class SimulatedLoop implements EventLoop {
 
   private void runQueued(ArrayDeque<Runnable> queue, int maxCount) {
     for (int count = 0; count < maxCount && !queue.isEmpty() && process.isAlive(); count++) {
-      queue.remove().run();
+      process.runOnLoop(this, queue.remove());
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a program on a host: its threads and its monotonic clock. */
 public final class SimulatedProcess {
@@ -18,6 +19,8 @@ public final class SimulatedProcess {
   private final List<Runnable> killListeners = new ArrayList<>();
   private boolean isAlive = true;
   private int pauseCount;
+  private @Nullable SimulatedLoop runningLoop;
+  private double cpuShare = 1;
 
   private long clockAtLastChange;
   private long timeOfLastChange;
@@ -73,6 +76,33 @@ public final class SimulatedProcess {
         scheduler.fail(new SimulationFailure("a task of " + name + " threw " + e, e));
       }
     }
+  }
+
+  void runOnLoop(SimulatedLoop loop, Runnable task) {
+    SimulatedLoop previous = runningLoop;
+    runningLoop = loop;
+    try {
+      task.run();
+    } finally {
+      runningLoop = previous;
+    }
+  }
+
+  /** Returns whether the caller runs on one of this process's event loops. */
+  public boolean isRunningTask() {
+    return runningLoop != null;
+  }
+
+  /** Charges CPU time to the event loop that is running. Computation otherwise takes no time. */
+  public void useCpu(long nanos) {
+    if (runningLoop != null) {
+      runningLoop.addWork(nanos, (long) (nanos / cpuShare));
+    }
+  }
+
+  /** Gives each thread that has work only {@code share} of a CPU, as when other programs run. */
+  public void setCpuShare(double share) {
+    cpuShare = share;
   }
 
   public boolean isAlive() {

@@ -1,0 +1,123 @@
+package lockstep.simulation.placement;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+import static lockstep.simulation.environment.Scheduler.SECOND;
+import static lockstep.simulation.placement.LoadedCluster.BUSY_SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import lockstep.cluster.ClusterDescriptor.NodeState;
+import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulatedProcess;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** No call may take a second, whatever happens to one server. */
+class SteadinessTest {
+  private final LoadedCluster load = new LoadedCluster(/* seed= */ 1);
+  private final Scheduler scheduler = load.scheduler;
+  private final SimulatedServer busyServer = load.getLeader(BUSY_SHARD);
+
+  @AfterEach
+  void checkLatency() {
+    assertThat(load.takeMaxLatency()).isLessThan(SECOND);
+  }
+
+  @Test
+  void movesNoLeaderInACalmClusterOrAfterABriefPause() {
+    long termCount = load.countTerms();
+    scheduler.runFor(10 * SECOND);
+    busyServer.getProcess().pause();
+    scheduler.runFor(150 * MILLISECOND);
+    busyServer.getProcess().resume();
+    scheduler.runFor(20 * SECOND);
+    assertThat(load.countTerms()).isEqualTo(termCount);
+  }
+
+  @Test
+  void evacuatesAServerThatSharesItsCpuAndReturnsLeadersLater() {
+    busyServer.getProcess().setCpuShare(0.2);
+    scheduler.runFor(2 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isZero();
+
+    busyServer.getProcess().setCpuShare(1);
+    scheduler.runFor(20 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isGreaterThan(1);
+  }
+
+  @Test
+  void evacuatesAServerUnderACpuQuota() {
+    throttle(busyServer.getProcess());
+    scheduler.runFor(2 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isZero();
+    scheduler.runFor(15 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isZero();
+  }
+
+  @Test
+  void evacuatesAServerWithASlowDisk() {
+    busyServer.getDisk().setExtraDelay(100 * MILLISECOND);
+    scheduler.runFor(2 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isZero();
+  }
+
+  @Test
+  void movesNoLeaderIfAllDisksAreSlow() {
+    long termCount = load.countTerms();
+    for (int step = 1; step <= 10; step++) {
+      for (SimulatedServer server : load.cluster.getServers()) {
+        server.getDisk().setExtraDelay(step * 6L * MILLISECOND);
+      }
+      scheduler.runFor(SECOND);
+    }
+    assertThat(load.countTerms()).isEqualTo(termCount);
+  }
+
+  @Test
+  void rebuildsAnEmptyServer() {
+    busyServer.startOutage(false);
+    busyServer.getDisk().erase();
+    busyServer.recordDamage();
+    scheduler.runFor(SECOND);
+    busyServer.endOutage();
+    long startTime = scheduler.getTime();
+    load.awaitRedundancy();
+    assertThat(scheduler.getTime() - startTime).isLessThan(5 * SECOND);
+    scheduler.runFor(15 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isGreaterThan(1);
+    assertThat(load.getLeader(BUSY_SHARD)).isNotEqualTo(busyServer);
+  }
+
+  @Test
+  void restartsEachServerInTurn() {
+    for (SimulatedServer server : load.cluster.getServers()) {
+      server.startShutdown();
+      scheduler.runFor(SECOND);
+      assertThat(load.countLeaders(server)).isZero();
+      server.startOutage(false);
+      scheduler.runFor(3 * SECOND);
+      server.endOutage();
+      load.awaitRedundancy();
+    }
+    scheduler.runFor(10 * SECOND);
+  }
+
+  @Test
+  void shrinksAndGrows() {
+    int nodeId = busyServer.getOptions().nodeId();
+    load.cluster.setNodeState(busyServer, NodeState.DRAINING);
+    load.cluster.waitForStatus(
+        "the server has no replica", status -> status.nodes().get(nodeId).replicas().isEmpty());
+    load.cluster.setNodeState(busyServer, NodeState.ACTIVE);
+    load.cluster.waitForStatus(
+        "the server has its share",
+        status -> status.isHealthy() && status.nodes().get(nodeId).replicas().size() == 12);
+  }
+
+  /** Lets {@code process} run for 20 ms of every 100 ms. */
+  private void throttle(SimulatedProcess process) {
+    process.pause();
+    scheduler.schedule(80 * MILLISECOND, process::resume);
+    scheduler.schedule(100 * MILLISECOND, () -> throttle(process));
+  }
+}

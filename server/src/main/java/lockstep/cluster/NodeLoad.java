@@ -1,0 +1,28 @@
+package lockstep.cluster;
+
+import java.util.List;
+
+/**
+ * What a node has measured of itself. Every node sends it to all others once per failure timeout.
+ *
+ * @param peakDelayNanos how long its work has recently waited, at worst, for a CPU or for the disk
+ * @param isSlow whether its delay is, or has recently been, far above that of the other nodes
+ * @param shards those that the node leads
+ */
+public record NodeLoad(
+    long uptimeNanos,
+    long peakDelayNanos,
+    boolean isSlow,
+    List<LoopLoad> loops,
+    List<ShardLoad> shards) {
+  /** An event loop, with the fraction of its time for shards that the node does not lead. */
+  public record LoopLoad(double followerUtilization) {}
+
+  /**
+   * A leader's report on its shard.
+   *
+   * @param utilization the fraction of its event loop's time that the shard takes
+   * @param laggingNodeIds the nodes whose replicas could not take over at once
+   */
+  public record ShardLoad(int shard, double utilization, List<Integer> laggingNodeIds) {}
+}
