@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks the handshake of an accepted connection, then passes its frames to a {@link Session}. */
 final class InboundConnection implements ConnectionHandler {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration HANDSHAKE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private static final int MAX_HANDSHAKE_BYTES = 1024;
 
@@ -31,6 +32,7 @@ final class InboundConnection implements ConnectionHandler {
   private Session session = this::handleHandshake;
   private boolean hasHandshake;
   private boolean isAccepted;
+  private boolean isClosed;
 
   InboundConnection(Node node, int lane, EventLoop loop) {
     this.node = node;
@@ -41,13 +43,19 @@ final class InboundConnection implements ConnectionHandler {
   @Override
   public void handleOpen(Connection opened) {
     connection = opened;
-    loop.schedule(
-        HANDSHAKE_TIMEOUT.toNanos(),
-        () -> {
-          if (!isAccepted) {
-            opened.close();
-          }
-        });
+    checkHandshake(loop.nanoTime() + HANDSHAKE_TIMEOUT.toNanos());
+  }
+
+  /** Polls, because one timer for the whole timeout would keep a closed connection in memory. */
+  private void checkHandshake(long deadlineNanos) {
+    if (isAccepted || isClosed) {
+      return;
+    }
+    if (loop.nanoTime() - deadlineNanos >= 0) {
+      getConnection().close();
+    } else {
+      loop.schedule(HANDSHAKE_CHECK_INTERVAL.toNanos(), () -> checkHandshake(deadlineNanos));
+    }
   }
 
   @Override
@@ -68,6 +76,7 @@ final class InboundConnection implements ConnectionHandler {
 
   @Override
   public void handleClose(String reason) {
+    isClosed = true;
 
     session.handleClose();
     session = frame -> {};
