@@ -4,6 +4,7 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -195,7 +196,10 @@ class NodeRecoveryTest {
 
     CompletableFuture<Long> read = client.readCount(0);
     nodes.scheduler.runFor(10 * SECOND);
-    assertThat(read).isCompletedExceptionally();
+    assertThat(read)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("may have been rolled back");
     assertThat(servers).anyMatch(server -> server.isLeading(0));
   }
 
