@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Appends primitives to a growing byte array. {@link RecordCodec} finds methods by name. Not
- * thread-safe.
+ * Appends primitives to a growing byte array. {@link RecordCodecGenerator} finds methods by name.
+ * Not thread-safe.
  */
 public final class WireWriter {
   static final VarHandle LONG_VIEW =
