@@ -28,7 +28,8 @@ final class Outcomes {
       Evaluation.Completed completed, Call call, TransactionView view) {
     long totalBytes = 0;
     int largestBytes = 0;
-    for (Evaluation.Write write : completed.writes()) {
+    for (int index = 0; index < completed.writes().size(); index++) {
+      Evaluation.Write write = completed.writes().get(index);
       StoredObject object = write.object();
       if (object == null) {
         continue;
@@ -44,7 +45,8 @@ final class Outcomes {
                 + " comes from another call; pass the function itself");
       }
     }
-    for (Evaluation.Put put : completed.puts()) {
+    for (int index = 0; index < completed.puts().size(); index++) {
+      Evaluation.Put put = completed.puts().get(index);
       totalBytes += put.value().length;
       largestBytes = Math.max(largestBytes, put.value().length);
     }
@@ -71,7 +73,8 @@ final class Outcomes {
     List<ObjectWrite> writes = new ArrayList<>(completed.writes().size());
     byte[] result = completed.result();
     BundleId validatorBundle = null;
-    for (Evaluation.Write write : completed.writes()) {
+    for (int index = 0; index < completed.writes().size(); index++) {
+      Evaluation.Write write = completed.writes().get(index);
       StoredObject object = write.object();
       ObjectWrite encoded = encodeWrite(write, view.getObject(write.name()));
       // Followers have no base for the patch of another shard's object.
@@ -158,7 +161,8 @@ final class Outcomes {
       return List.of();
     }
     List<Effects.Put> puts = new ArrayList<>(completed.puts().size());
-    for (Evaluation.Put put : completed.puts()) {
+    for (int index = 0; index < completed.puts().size(); index++) {
+      Evaluation.Put put = completed.puts().get(index);
       puts.add(new Effects.Put(put.channel(), put.value()));
     }
     return puts;

@@ -93,13 +93,16 @@ final class WaitingMessages {
     if (!(request.operation() instanceof Operation.Transact transact)) {
       return bytes + Limits.MAX_NAME_BYTES;
     }
-    for (ObjectName key : transact.keys()) {
+    for (int index = 0; index < transact.keys().size(); index++) {
+      ObjectName key = transact.keys().get(index);
       bytes += NAME_OVERHEAD_BYTES + key.getBytes().length;
     }
-    for (ObjectName channel : transact.putChannels()) {
+    for (int index = 0; index < transact.putChannels().size(); index++) {
+      ObjectName channel = transact.putChannels().get(index);
       bytes += NAME_OVERHEAD_BYTES + channel.getBytes().length;
     }
-    for (DeliveryId delivery : transact.deliveries()) {
+    for (int index = 0; index < transact.deliveries().size(); index++) {
+      DeliveryId delivery = transact.deliveries().get(index);
       bytes += NAME_OVERHEAD_BYTES + delivery.channel().getBytes().length;
     }
     return bytes;
