@@ -56,6 +56,13 @@ class BundleTest {
   }
 
   @Test
+  void followerLoadsAnInstalledBundleBeforeAnyCall() {
+    installBundle(CONTENT);
+    fixture.settle();
+    assertThat(fixture.evaluator.isBundleLoaded(ID)).isTrue();
+  }
+
+  @Test
   void requestsWaitInOrderWhileBundleLoads() {
     fixture.evaluator.isLoadingPaused = true;
     installBundle(CONTENT);

@@ -22,7 +22,11 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
   public void applyEntry(long index, byte[] entry) {
     WireReader reader = new WireReader(entry);
     while (reader.hasRemaining()) {
-      Command.CODEC.read(reader).applyTo(state);
+      Command command = Command.CODEC.read(reader);
+      command.applyTo(state);
+      if (command instanceof Command.InstallBundle install) {
+        preloadBundle(install.id());
+      }
     }
   }
 
@@ -48,13 +52,16 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
 
   @Override
   public void preloadBundles() {
-    for (BundleId id : state.bundles.getIds()) {
-      byte[] content = state.bundles.getContent(id);
-      // Large bundles that are no longer used would displace those that are.
-      if (!evaluator.isBundleLoaded(id)
-          && (content.length < Evaluator.LARGE_BUNDLE_BYTES || state.bundles.isReferenced(id))) {
-        evaluator.loadBundle(id, content, () -> {});
-      }
+    state.bundles.getIds().forEach(this::preloadBundle);
+  }
+
+  /** Loads a bundle before this replica leads, so that its first calls need not wait. */
+  private void preloadBundle(BundleId id) {
+    byte[] content = state.bundles.getContent(id);
+    // Large bundles that are no longer used would displace those that are.
+    if (!evaluator.isBundleLoaded(id)
+        && (content.length < Evaluator.LARGE_BUNDLE_BYTES || state.bundles.isReferenced(id))) {
+      evaluator.loadBundle(id, content, () -> {});
     }
   }
 
