@@ -58,6 +58,21 @@ class LeaderMemoryTest {
   }
 
   @Test
+  void coordinatorDeclinesForwardedCallsBeyondItsPool() {
+    TestClient origin = fixture.connect(1);
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    for (int count = 0; count < 20; count++) {
+      sendLargeCall(origin, List.of(key));
+    }
+    fixture.settle();
+    assertThat(fixture.findMessages(LinkMessage.Propose.class).size() * 500_000L)
+        .isLessThan(POOL_BYTES + 500_000);
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(fixture.readValue(key)).isEqualTo("a".repeat(20));
+  }
+
+  @Test
   void resultsOfExitedClientsAreBoundedAndReclaimed() {
     for (int clientIndex = 0; clientIndex < 12; clientIndex++) {
       TestClient client = fixture.connect(0);

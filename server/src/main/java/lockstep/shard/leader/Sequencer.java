@@ -21,6 +21,7 @@ final class Sequencer {
   /** Attempts with one participant at which further transactions for it are parked. */
   private static final int MAX_ATTEMPTS_PER_LINK = 16_384;
 
+  private static final long ATTEMPT_OVERHEAD_BYTES = 1024;
   private static final long REPEAT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final LeaderLog log;
@@ -72,6 +73,7 @@ final class Sequencer {
     attempts.addEntry(attempt);
     if (attempt.job.request().origin() != state.shard) {
       getPart(attempt, attempt.job.request().origin());
+      log.memory.requests.addBytes(estimateForwardedBytes(attempt));
     }
   }
 
@@ -90,6 +92,9 @@ final class Sequencer {
   void removeAttempt(Attempt attempt) {
     attempt.hasEnded = true;
     attempts.removeEntry(attempt.getId());
+    if (attempt.job.request().origin() != state.shard) {
+ log.memory.requests.addBytes(-estimateForwardedBytes(attempt));
+}
     scheduler.detachTicket(attempt);
     if (attempt.batch != null) {
       attempt.batch.close();
@@ -102,6 +107,11 @@ final class Sequencer {
         remoteObjects.releaseEntry(part.objects.get(index));
       }
     }
+  }
+
+  /** The session counts a request of this shard. */
+  private static long estimateForwardedBytes(Attempt attempt) {
+    return ATTEMPT_OVERHEAD_BYTES + attempt.job.call().payload().length;
   }
 
   private Attempt.Part getPart(Attempt attempt, int shard) {
