@@ -129,21 +129,4 @@ public sealed interface ServerMessage {
    */
   @Tag(21)
   record AttachRefused(int shard, String reason) implements ServerMessage {}
-
-  /** Pushed to every client when the load of a key has risen sharply. It is only a routing hint. */
-  @Tag(13)
-  record BusyKeys(List<KeyLoad> loads) implements ServerMessage {}
-
-  /**
-   * How busy a key is. The shard of the key with the highest load should coordinate.
-   *
-   * @param isContended whether it is too busy to be locked for one coordinator after another
-   */
-  record KeyLoad(ObjectName name, int load, boolean isContended) {
-    /**
-     * The shard for transactions with several contended keys, so that they share their locks. It is
-     * fixed because clients that disagree on it make two coordinators take turns on every hot key.
-     */
-    public static final int COMMON_COORDINATOR = 0;
-  }
 }

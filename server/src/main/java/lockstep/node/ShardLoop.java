@@ -47,7 +47,6 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   private final LogWriter logWriter;
   private final LoopMeter meter;
   private final long tickNanos;
-  private final ClientBroadcaster broadcaster = new ClientBroadcaster();
   private final Activity activity = new Activity();
   private final CommitLatencyEstimator commitLatency =
       new CommitLatencyEstimator(activity.getCommitLatencies());
@@ -179,13 +178,6 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   void notifySynced() {
     if (logWriter.hasUnsyncedRecords()) {
       port.requestWakeUp();
-    }
-  }
-
-  @Override
-  public void broadcastToClients(int shard, ServerMessage.BusyKeys message) {
-    if (broadcaster.tryPush(nowNanos)) {
-      clients.forEachClient(client -> client.send(shard, message));
     }
   }
 

@@ -77,9 +77,6 @@ public interface ReplicaContext {
 
   void sendToClient(int shard, ClientEndpoint client, ServerMessage message);
 
-  /** Pushes {@code message} to the clients of the loop, unless that exceeds a rate limit. */
-  void broadcastToClients(int shard, ServerMessage.BusyKeys message);
-
   /** Announces {@code route} to all nodes and clients. */
   void publishRoute(Route route);
 

@@ -79,7 +79,9 @@ final class CoordinatorLeader {
     Footprint footprint =
         job.isRetry() ? job.footprint() : runner.addPredictions(job.call(), job.footprint());
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(state.shardCount);
-    if (log.memory.hasRoomForRequest(job.call().payload().length) && canBegin(parts) && sequencer.canInvolve(job.request().origin())) {
+    if (log.memory.hasRoomForRequest(job.call().payload().length)
+        && canBegin(parts)
+        && sequencer.canInvolve(job.request().origin())) {
       beginAttempt(job, footprint, parts, selector.findMatch(footprint));
     } else {
       declineJob(job, new LinkMessage.AbortCause(null, Footprint.EMPTY, null, false));

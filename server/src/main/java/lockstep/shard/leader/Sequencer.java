@@ -93,8 +93,8 @@ final class Sequencer {
     attempt.hasEnded = true;
     attempts.removeEntry(attempt.getId());
     if (attempt.job.request().origin() != state.shard) {
- log.memory.requests.addBytes(-estimateForwardedBytes(attempt));
-}
+      log.memory.requests.addBytes(-estimateForwardedBytes(attempt));
+    }
     scheduler.detachTicket(attempt);
     if (attempt.batch != null) {
       attempt.batch.close();
