@@ -11,6 +11,7 @@ import lockstep.cluster.NodeLoad;
 import lockstep.cluster.NodeLoad.LoopLoad;
 import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.cluster.SlownessDetector;
+import lockstep.peer.FailureDetector;
 import lockstep.peer.PeerDirectory;
 import lockstep.replica.NodeServices;
 import org.slf4j.Logger;
@@ -34,6 +35,12 @@ final class LoadMonitor {
   private final Map<Integer, NodeLoad> loadsByNode = new HashMap<>();
   private final List<ShardLoad> shardLoads = new ArrayList<>();
 
+  /** This loop has almost no work, so its lateness shows pauses of the whole process exactly. */
+  private final MovingMedian tickDelays = new MovingMedian(5);
+
+  private final long tickNanos;
+  private long lastTickNanos;
+
   LoadMonitor(
       ShardLoops loops, NodeServices services, Consumer<NodeLoad> broadcast, long nowNanos) {
     this.loops = loops;
@@ -41,6 +48,8 @@ final class LoadMonitor {
     directory = services.directory();
     detector = new SlownessDetector(services.timeouts(), nowNanos);
     startNanos = nowNanos;
+    lastTickNanos = nowNanos;
+    tickNanos = services.timeouts().failureNanos() / FailureDetector.TICKS_PER_TIMEOUT;
     IntStream.range(0, directory.getDescriptor().shardCount())
         .forEach(shard -> shardLoads.add(new ShardLoad(shard, 0, List.of())));
   }
@@ -60,10 +69,12 @@ final class LoadMonitor {
     loadsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
     List<LoopMeter.Reading> readings =
         loops.getLoops().stream().map(loop -> loop.getMeter().getReading()).toList();
+    tickDelays.add(nowNanos - lastTickNanos - tickNanos);
+    lastTickNanos = nowNanos;
     long delayNanos =
         readings.stream()
             .mapToLong(LoopMeter.Reading::delayNanos)
-            .reduce(syncDelayNanos, Math::max);
+            .reduce(Math.max(syncDelayNanos, tickDelays.getMedian()), Math::max);
     List<NodeLoad> peers =
         loadsByNode.entrySet().stream()
             .filter(entry -> entry.getKey() != ownNodeId)
