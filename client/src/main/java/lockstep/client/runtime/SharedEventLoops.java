@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lockstep.transport.NettyEventLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The I/O threads of all clients in this JVM. Clients that share one also share its wake-ups. A
@@ -14,17 +15,31 @@ public final class SharedEventLoops {
       Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
   private static final Map<NettyEventLoop, Integer> CLIENT_COUNTS = new LinkedHashMap<>();
 
+  private static final ThreadLocal<@Nullable NettyEventLoop> CURRENT = new ThreadLocal<>();
+
   private SharedEventLoops() {}
+
+  private static NettyEventLoop createLoop() {
+    NettyEventLoop loop =
+        new NettyEventLoop(
+            "lockstep-client",
+            NettyEventLoop.DEFAULT_STACK_BYTES,
+            /* isDaemon= */ true,
+            UncaughtErrors::reportError);
+    loop.execute(() -> CURRENT.set(loop));
+    return loop;
+  }
+
+  /** Returns the loop that runs on the calling thread, or null. */
+  static @Nullable NettyEventLoop findCurrentLoop() {
+    return CURRENT.get();
+  }
 
   /** Returns the loop with the fewest clients, for one more. */
   public static synchronized NettyEventLoop acquire() {
     NettyEventLoop loop =
         CLIENT_COUNTS.size() < MAX_LOOP_COUNT
-            ? new NettyEventLoop(
-                "lockstep-client",
-                NettyEventLoop.DEFAULT_STACK_BYTES,
-                /* isDaemon= */ true,
-                UncaughtErrors::reportError)
+            ? createLoop()
             : Collections.min(CLIENT_COUNTS.entrySet(), Map.Entry.comparingByValue()).getKey();
     CLIENT_COUNTS.merge(loop, 1, Integer::sum);
     return loop;

@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import lockstep.transport.NettyEventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,18 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerPool implements Executor {
   static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** So many tasks are worth a wake-up before the event loop has finished its cycle. */
+  private static final int MAX_DEFERRED_TASK_COUNT = 64;
+
   private final ThreadFactory threadFactory;
   private final int tasksPerWakeUp;
   private final Runnable onSaturated;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
+  private final Runnable deferredWakeUp = this::runDeferredWakeUp;
+
+  /** A loop that will run {@link #deferredWakeUp}. */
+  private volatile @Nullable NettyEventLoop deferringLoop;
 
   // Modified under this object's monitor.
   private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
@@ -52,7 +60,19 @@ public final class WorkerPool implements Executor {
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    queuedCount.incrementAndGet();
+    int count = queuedCount.incrementAndGet();
+    NettyEventLoop loop = SharedEventLoops.findCurrentLoop();
+    if (loop == null || count >= MAX_DEFERRED_TASK_COUNT) {
+      wakeNeededWorkers();
+    } else if (!loop.equals(deferringLoop)) {
+      // A thread that started now would overtake the loop, and need a wake-up for each task.
+      deferringLoop = loop;
+      loop.executeAtEndOfCycle(deferredWakeUp);
+    }
+  }
+
+  private void runDeferredWakeUp() {
+    deferringLoop = null;
     wakeNeededWorkers();
   }
 

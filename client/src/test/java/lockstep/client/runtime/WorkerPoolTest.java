@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import lockstep.transport.NettyEventLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -31,6 +33,29 @@ class WorkerPoolTest {
     assertThat(loops).hasSize(1);
     new Thread(loops.get(0)).start();
     assertThat(threadCount.join()).isEqualTo(2);
+  }
+
+  @Test
+  void eventLoopWakesNoThreadBeforeItsCycleEnds() {
+    AtomicInteger threadCount = new AtomicInteger();
+    WorkerPool pool =
+        new WorkerPool(
+            task -> new Thread(task, "worker-" + threadCount.incrementAndGet()), 8, 4, () -> {});
+    NettyEventLoop loop = SharedEventLoops.acquire();
+    try {
+      CompletableFuture<Boolean> completion = new CompletableFuture<>();
+      CompletableFuture<Integer> countInCycle =
+          CompletableFuture.supplyAsync(
+              () -> {
+                pool.execute(() -> completion.complete(true));
+                return threadCount.get();
+              },
+              loop);
+      assertThat(countInCycle.join()).isZero();
+      assertThat(completion.join()).isTrue();
+    } finally {
+      SharedEventLoops.release(loop);
+    }
   }
 
   @Test
