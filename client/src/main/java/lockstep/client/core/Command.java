@@ -29,7 +29,7 @@ abstract class Command {
   /** Runs on the loop, once the shard count is known. */
   abstract void start(Router router);
 
-  /** Returns whether the result usually comes after one round trip. */
+  /** Returns whether this is a read or a call, whose result usually takes one round trip. */
   boolean expectsPromptResult() {
     return false;
   }

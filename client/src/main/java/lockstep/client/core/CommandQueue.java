@@ -31,6 +31,7 @@ final class CommandQueue {
   /** The bounded commands that have started and not completed. */
   private int runningCount;
 
+  private int waitingTakeCount;
   private long lastStartTime;
   private long serialCount;
 
@@ -148,6 +149,7 @@ final class CommandQueue {
       command.startTime = Scheduler.NEVER;
     }
     runningCount -= byteCount > 0 ? 1 : 0;
+    waitingTakeCount -= byteCount > 0 && command instanceof Take ? 1 : 0;
     if (command.usesPutShare) {
       releasedPutBytes += byteCount;
     } else {
@@ -191,11 +193,21 @@ final class CommandQueue {
       if (command.reservedBytes > 0) {
         detectSerialCaller(now);
       }
-      if (command.expectsPromptResult()) {
-        command.startTime = now;
-        scheduler.loop.countRequest();
-      }
+      countForPacing(command, now);
       consumer.accept(command);
+    }
+  }
+
+  /**
+   * Lets the loop batch requests only while takes wait. The supply of values then limits the
+   * client's throughput, and not its round trip.
+   */
+  private void countForPacing(Command command, long now) {
+    if (command instanceof Take) {
+      waitingTakeCount++;
+    } else if (waitingTakeCount > 0 && command.expectsPromptResult()) {
+      command.startTime = now;
+      scheduler.loop.countRequest();
     }
   }
 

@@ -67,7 +67,7 @@ final class Request extends Command implements Cancellable {
 
   @Override
   boolean expectsPromptResult() {
-    return !canPark || operation.isPut();
+    return operation instanceof Operation.Transact;
   }
 
   @Override

@@ -54,6 +54,9 @@ final class ScriptedCluster implements EventLoop, Network {
   boolean acceptsDirectTraffic = true;
   long roundTripMillis;
 
+  /** The requests in flight for which the loop may sleep between cycles. */
+  int pacedRequestCount;
+
   /** Node 0 leads every shard in term 1, and is the only seed. */
   ScriptedCluster(int shardCount) {
     this.shardCount = shardCount;
@@ -66,6 +69,16 @@ final class ScriptedCluster implements EventLoop, Network {
     cluster.advanceMillis(0);
     connected.join();
     return cluster;
+  }
+
+  @Override
+  public void countRequest() {
+    pacedRequestCount++;
+  }
+
+  @Override
+  public void countResult(long roundTripNanos) {
+    pacedRequestCount--;
   }
 
   private static Address getAddress(int nodeId) {

@@ -40,6 +40,23 @@ class TakersTest {
   }
 
   @Test
+  void readsArePacedOnlyWhileATakeWaits() {
+    ObjectName atom = ObjectName.of("atom");
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    client.read(atom, NO_TIMEOUT, handler);
+    cluster.advanceMillis(0);
+    assertThat(cluster.pacedRequestCount).isEqualTo(1);
+    leader.send(createDelivered(1));
+    client.read(atom, NO_TIMEOUT, handler);
+    cluster.advanceMillis(0);
+    assertThat(cluster.pacedRequestCount).isEqualTo(1);
+    var unused = client.close();
+    cluster.advanceMillis(3000);
+    assertThat(cluster.pacedRequestCount).isZero();
+  }
+
+  @Test
   void mergesTakesIntoOneDemandAheadOfALaterOffer() {
     client.take(CHANNEL, handler);
     client.take(CHANNEL, handler);
