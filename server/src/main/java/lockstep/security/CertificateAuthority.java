@@ -30,6 +30,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -76,7 +77,7 @@ public final class CertificateAuthority {
     KeyPair keys = generateKeyPair();
     X500Principal name = new X500Principal("CN=Lockstep authority " + UUID.randomUUID());
     X509v3CertificateBuilder builder =
-        createBuilder(name, name, keys.getPublic(), AUTHORITY_VALIDITY)
+        createBuilder(name, keys.getPublic(), name, keys.getPublic(), AUTHORITY_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new CredentialFile(
@@ -111,7 +112,12 @@ public final class CertificateAuthority {
       KeyPair keys = generateKeyPair();
       X500Principal issuer = authority.certificate().getSubjectX500Principal();
       X509v3CertificateBuilder builder =
-          createBuilder(issuer, subject, keys.getPublic(), validity)
+          createBuilder(
+                  issuer,
+                  authority.certificate().getPublicKey(),
+                  subject,
+                  keys.getPublic(),
+                  validity)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
@@ -130,15 +136,27 @@ public final class CertificateAuthority {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Principal issuer, X500Principal subject, PublicKey key, Duration validity) {
+      X500Principal issuer,
+      PublicKey issuerKey,
+      X500Principal subject,
+      PublicKey key,
+      Duration validity)
+      throws GeneralSecurityException, IOException {
+    JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
-        issuer,
-        new BigInteger(127, new SecureRandom()).add(BigInteger.ONE),
-        Date.from(now.minus(CLOCK_TOLERANCE)),
-        Date.from(now.plus(validity)),
-        subject,
-        key);
+            issuer,
+            new BigInteger(127, new SecureRandom()).add(BigInteger.ONE),
+            Date.from(now.minus(CLOCK_TOLERANCE)),
+            Date.from(now.plus(validity)),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(key))
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            identifiers.createAuthorityKeyIdentifier(issuerKey));
   }
 
   private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey key)

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateEncodingException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,10 @@ import lockstep.transport.NettyEventLoop;
 import lockstep.transport.NettyNetwork;
 import lockstep.transport.Network;
 import lockstep.transport.TlsCredentials;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +101,23 @@ class MutualTlsTest {
     assertThat(acceptedPrincipals).containsExactly("CN=app,OU=client");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(nodeFile)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void certificatesIdentifyTheirKeysAndTheirAuthority() throws Exception {
+    X509CertificateHolder root = readCertificate(directory.resolve("first/authority.pem"));
+    X509CertificateHolder node = readCertificate(nodeFile);
+    byte[] rootId = SubjectKeyIdentifier.fromExtensions(root.getExtensions()).getKeyIdentifier();
+    assertThat(AuthorityKeyIdentifier.fromExtensions(node.getExtensions()).getKeyIdentifierOctets())
+        .isEqualTo(rootId);
+    assertThat(SubjectKeyIdentifier.fromExtensions(node.getExtensions()).getKeyIdentifier())
+        .hasSameSizeAs(rootId)
+        .isNotEqualTo(rootId);
+  }
+
+  private static X509CertificateHolder readCertificate(Path file)
+      throws IOException, CertificateEncodingException {
+    return new JcaX509CertificateHolder(CredentialFile.read(file).certificate());
   }
 
   @Test
