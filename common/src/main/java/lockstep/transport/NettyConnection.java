@@ -209,7 +209,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closeReason.compareAndSet(null, "closed by the peer");
+    closeReason.compareAndSet(null, ConnectionHandler.CLOSED_IN_ORDER);
     reportClose();
   }
 

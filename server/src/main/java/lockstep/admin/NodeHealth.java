@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isDegraded whether it hands its shards over, because its disk has stalled or it is
  *     stopping
+ * @param isWitnessed whether its peers know that its disk is current, and so can vouch for it
  * @param liveNodeIds this node and the peers that answer it
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it
  * @param shortages those of this node and of its live peers
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeHealth(
     boolean isDegraded,
+    boolean isWitnessed,
     List<Integer> liveNodeIds,
     List<Integer> oneWayNodeIds,
     List<Shortage> shortages,

@@ -22,6 +22,7 @@ import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.MessageSender;
 import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
 
 /** The parts of a node that exist once it belongs to a cluster. */
 final class ClusterNode implements ShardLoops {
@@ -30,7 +31,7 @@ final class ClusterNode implements ShardLoops {
   private final NodeServices services;
   private final NetworkLoop networkLoop;
   private final ControlPlane control;
-  private final Witness witness = new Witness();
+  private final Witness witness;
   private final List<ShardLoop> loops = new ArrayList<>();
   private final List<ShardHost> hosts = new ArrayList<>();
   private final ShardLoop[] owners;
@@ -43,6 +44,7 @@ final class ClusterNode implements ShardLoops {
       ClusterDescriptor descriptor) {
     this.controlLoop = environment.controlLoop();
     this.lifecycle = lifecycle;
+    witness = new Witness(controlLoop::nanoTime, options.failureTimeout().toNanos());
     Boot boot =
         new Boot(
             options.nodeId(),
@@ -110,6 +112,10 @@ final class ClusterNode implements ShardLoops {
     return networkLoop;
   }
 
+  Witness getWitness() {
+    return witness;
+  }
+
   ControlPlane getControl() {
     return control;
   }
@@ -136,17 +142,17 @@ final class ClusterNode implements ShardLoops {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
     ControlSession session =
-        new ControlSession(
-            sender,
-            hello.boot(),
-            witness,
-            services.directory(),
-            control,
-            controlLoop::nanoTime,
-            services.timeouts().failureNanos());
-    // The end of a relayed connection may be that of the relay, and says nothing about the peer.
-    return Session.of(
-        session::handleFrame,
-        hello.path() == PeerHello.Path.DIRECT ? session::handleClose : () -> {});
+        new ControlSession(sender, hello.boot(), witness, services.directory(), control);
+    return new Session() {
+      @Override
+      public void handleFrame(WireReader frame) {
+        session.handleFrame(frame);
+      }
+
+      @Override
+      public void handleClose(String reason) {
+        session.handleClose(reason);
+      }
+    };
   }
 }

@@ -14,6 +14,7 @@ import lockstep.peer.FailureDetector;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerEvents;
+import lockstep.peer.ProgressReporter;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
 import lockstep.storage.NodeStorage;
@@ -40,6 +41,7 @@ final class ControlPlane implements PeerEvents {
   private final NodeServices services;
   private final PeerDirectory directory;
   private final FailureDetector failureDetector;
+  private final ProgressReporter progressReporter;
   private final ResourceGuard resources;
   private final WalCompactor compactor;
   private final Balancer balancer;
@@ -71,6 +73,14 @@ final class ControlPlane implements PeerEvents {
     this.services = services;
     directory = services.directory();
     failureDetector = new FailureDetector(loop, environment.network(), directory, this);
+    progressReporter =
+        new ProgressReporter(
+            loop,
+            environment.network(),
+            directory,
+            node.getWitness(),
+            services.timeouts(),
+            this::getProgress);
     resources = new ResourceGuard(options, environment.freeDiskBytes(), node, services);
     compactor = new WalCompactor(services.wal(), node, options);
     transferBudget = new TransferBudget(loop.nanoTime());
@@ -88,6 +98,7 @@ final class ControlPlane implements PeerEvents {
     failureDetector.handleTick();
     detectStalledDisk();
     if (tick % TICKS_PER_UPKEEP == 0) {
+      progressReporter.handleTick();
       refreshReachability(tick);
       resources.handleTick();
       compactor.handleTick(resources.getDiskSpace());
@@ -114,6 +125,10 @@ final class ControlPlane implements PeerEvents {
     return syncDelay;
   }
 
+  ProgressReporter getProgressReporter() {
+    return progressReporter;
+  }
+
   ResourceGuard getResources() {
     return resources;
   }
@@ -131,13 +146,13 @@ final class ControlPlane implements PeerEvents {
   }
 
   @Override
-  public ControlMessage.Ping createPing() {
+  public ControlMessage.Progress getProgress() {
     if (verifiedPosition == Long.MAX_VALUE
         && node.getHosts().stream().allMatch(ShardHost::isVerified)) {
       verifiedPosition = services.wal().getEndPosition();
     }
     long syncedPosition = getSyncedPosition();
-    return new ControlMessage.Ping(
+    return new ControlMessage.Progress(
         syncedPosition,
         syncedPosition >= verifiedPosition,
         directory.getPeers().stream().filter(Peer::isAlive).map(Peer::getNodeId).toList());

@@ -78,7 +78,7 @@ final class InboundConnection implements ConnectionHandler {
   public void handleClose(String reason) {
     isClosed = true;
 
-    session.handleClose();
+    session.handleClose(reason);
     session = frame -> {};
   }
 

@@ -189,6 +189,7 @@ public final class Node {
       if (current != null) {
         current.getLoops().forEach(ShardLoop::notifySynced);
         current.getControl().getSyncDelay().handleSynced(syncedPosition);
+        current.getControl().getProgressReporter().handleSynced();
       }
     }
 

@@ -12,6 +12,11 @@ interface Session {
 
   default void handleClose() {}
 
+  /** The same, for a session that depends on how the connection ended. */
+  default void handleClose(String reason) {
+    handleClose();
+  }
+
   static Session of(Consumer<WireReader> onFrame, Runnable onClose) {
     return new Session() {
       @Override

@@ -84,6 +84,7 @@ final class StatusCollector {
     ResourceGuard resources = cluster.getControl().getResources();
     return new NodeHealth(
         directory.isDegraded(),
+        cluster.getControl().getProgressReporter().hasReportedVerification(),
         directory.getDescriptor().getCurrentNodes().stream()
             .map(ClusterDescriptor.NodeDescriptor::nodeId)
             .filter(directory::isAlive)

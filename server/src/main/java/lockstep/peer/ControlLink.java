@@ -98,7 +98,7 @@ final class ControlLink implements PeerConnection.Listener {
     if (relay == null) {
       peer.setIpAddress(ready.getPeerIpAddress());
     }
-    send(events.createPing());
+    send(peer.createPing(events.getProgress()));
     send(new ControlMessage.DescriptorChanged(directory.getDescriptor()));
     send(new ControlMessage.Routes(events.getRoutes()));
   }

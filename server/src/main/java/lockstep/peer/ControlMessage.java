@@ -21,17 +21,31 @@ public sealed interface ControlMessage {
   /**
    * The heartbeat of a pair of nodes; answered with a {@link Pong} on the same connection.
    *
+   * @param lastPongNanos the {@link Pong#nanos} of the receiver's last answer, which bounds the age
+   *     of this message; null unless the sender counts the receiver as alive
+   */
+  @Tag(0)
+  record Ping(Progress progress, @Nullable Long lastPongNanos) implements ControlMessage {}
+
+  /**
+   * What the sender's witnesses must know. It is not answered.
+   *
    * @param isVerified whether the log below {@code syncedPosition} is known to lack nothing that an
    *     earlier boot promised
    * @param livePeerIds the peers that answer the sender
    */
-  @Tag(0)
-  record Ping(long syncedPosition, boolean isVerified, List<Integer> livePeerIds)
+  @Tag(20)
+  record Progress(long syncedPosition, boolean isVerified, List<Integer> livePeerIds)
       implements ControlMessage {}
+
+  /** The sender closes its connection for {@link Progress}, but keeps running. */
+  @Tag(21)
+  record ReportsEnded() implements ControlMessage {}
 
   /**
    * Shows that messages flow in both directions.
    *
+   * @param nanos the clock of the answering node
    * @param isCallerAlive whether the answering node reaches the caller at its address
    * @param isDegraded whether the answering node should lead no shard
    * @param observations what the answering node has seen of the caller's earlier boots
@@ -41,6 +55,7 @@ public sealed interface ControlMessage {
   @Tag(1)
   record Pong(
       long incarnation,
+      long nanos,
       boolean isCallerAlive,
       boolean isDegraded,
       @Nullable Shortage shortage,
@@ -70,8 +85,8 @@ public sealed interface ControlMessage {
   /**
    * A witness's statement that its observations cover everything that a node has promised.
    *
-   * @param unobservedNodeIds the exceptions: the witness lost contact with the node, which may have
-   *     continued with these peers
+   * @param unobservedNodeIds the exceptions: the node's last reports may have been lost, and it may
+   *     have continued with these peers
    */
   record Attestation(List<Integer> unobservedNodeIds) {}
 }

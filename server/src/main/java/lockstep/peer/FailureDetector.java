@@ -91,7 +91,7 @@ public final class FailureDetector {
       if (tickCount % TICKS_PER_PING != 0) {
         return;
       }
-      send(events.createPing());
+      send(peer.createPing(events.getProgress()));
       if (direct == null || direct.isClosed()) {
         direct = openLink(null);
       }

@@ -24,6 +24,7 @@ public final class Peer {
   private volatile long connectionEpoch;
   private volatile @Nullable Long lastDegradedNanos;
   private @Nullable Long downSinceNanos;
+  private long lastPongNanos;
 
   Peer(int nodeId, Address address) {
     this.nodeId = nodeId;
@@ -136,11 +137,17 @@ public final class Peer {
     connectionEpoch = epoch;
   }
 
+  /** Control loop only. */
+  ControlMessage.Ping createPing(ControlMessage.Progress progress) {
+    return new ControlMessage.Ping(progress, isAlive ? lastPongNanos : null);
+  }
+
   void markAlive(ControlMessage.Pong pong, long nowNanos) {
     if (!isAlive || isDegraded) {
       healthySinceNanos = nowNanos;
     }
     incarnation = pong.incarnation();
+    lastPongNanos = pong.nanos();
     isDegraded = pong.isDegraded();
     if (pong.isDegraded()) {
       lastDegradedNanos = nowNanos;

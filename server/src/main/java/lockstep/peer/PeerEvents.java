@@ -6,7 +6,7 @@ import lockstep.peer.ControlMessage.Observation;
 
 /** What the control connections need from their node, and report to it, on the control loop. */
 public interface PeerEvents {
-  ControlMessage.Ping createPing();
+  ControlMessage.Progress getProgress();
 
   List<Route> getRoutes();
 

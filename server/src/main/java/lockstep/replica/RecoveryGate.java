@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryGate {
   /** Terms that an absent voter may have used. Reusing one would hide a conflict with its log. */
-  private static final long SKIPPED_TERM_COUNT = 1 << 16;
+  static final long SKIPPED_TERM_COUNT = 1 << 16;
 
   /** Raft's order of logs (Raft paper, section 5.4.1). */
   private static final Comparator<LogPrefix> BY_RECENCY =
@@ -92,12 +92,13 @@ final class RecoveryGate {
   /** Returns what this replica reports to the gates of others. */
   ReplicaSummary createSummary() {
     RaftLog log = raft.getLog();
-    // A log whose last membership drops this voter cannot be elected. If that entry is committed,
-    // the remaining voters have it.
+    // Only a voter can be elected, so no log might ever reach the end of another's. Whatever was
+    // committed without this replica's vote, a voter has too.
+    Member own = raft.getMembership().findMember(raft.getReplicaId());
     long index =
-        raft.getMembership().findMember(raft.getReplicaId()) == null
+        own == null
             ? Math.max(raft.getCommitIndex(), log.getLastMembershipIndex() - 1)
-            : log.getLastIndex();
+            : own.isVoter() ? log.getLastIndex() : raft.getCommitIndex();
     return new ReplicaSummary(
         raft.getTerm(),
         log.getPrefix(Math.max(index, log.getBaseIndex())),

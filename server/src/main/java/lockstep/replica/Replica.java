@@ -45,6 +45,7 @@ final class Replica {
   private final Checkpointer checkpointer;
   private final TransferPlanner transferPlanner;
   private final RecoveryGate gate;
+  private final RemovalCheck removalCheck;
 
   private @Nullable Leadership leadership;
   private @Nullable GroupMaintenance maintenance;
@@ -75,6 +76,7 @@ final class Replica {
             new ReplicaIo(host, saved.replicaId(), this, context),
             context.getServices().timeouts());
     gate = new RecoveryGate(shard, raft, context);
+    removalCheck = new RemovalCheck(shard, raft, context);
     state = new ReplicaState(shard, log, context, this::applyCommittedEntries);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
     transferPlanner = new TransferPlanner(host, log, checkpointer::getSnapshotIndex, context);
@@ -101,8 +103,30 @@ final class Replica {
     return gate;
   }
 
-  boolean isDiverged() {
-    return isDiverged;
+  RemovalCheck getRemovalCheck() {
+    return removalCheck;
+  }
+
+  /** Returns whether the shard, which has removed this replica, has all that it has committed. */
+  boolean checkRemoval(Route route) {
+    if (!isDiverged && removalCheck.hasMissedSkippedTerms(route)) {
+      LOGGER.warn(
+          "shard {}: this replica was replaced after `force`; it keeps its data unless the leader has index {}",
+          shard,
+          raft.getCommitIndex());
+      markDiverged();
+    }
+    if (isDiverged) {
+      removalCheck.queryLeaderIfDue(route);
+    }
+    return !isDiverged || removalCheck.isConfirmed();
+  }
+
+  private void markDiverged() {
+    isDiverged = true;
+    closeEntry();
+    raft.stepDown();
+    stopLeadership();
   }
 
   Checkpointer getCheckpointer() {
@@ -161,10 +185,7 @@ final class Replica {
           shard,
           source.nodeId(),
           raft.getCommitIndex());
-      isDiverged = true;
-      closeEntry();
-      raft.stepDown();
-      stopLeadership();
+      markDiverged();
       return;
     }
     if (message.term() > raft.getTerm()) {

@@ -45,6 +45,14 @@ public sealed interface ReplicaMessage {
   record LogReport(int shard, long incarnation, long minReplicaId, @Nullable ReplicaSummary summary)
       implements ReplicaMessage {}
 
+  /** Asks the leader whether it has committed an entry. Only a confirmation is sent. */
+  @Tag(22)
+  record EntryQuery(int shard, long index, long term) implements ReplicaMessage {}
+
+  /** Answers an {@link EntryQuery}. */
+  @Tag(23)
+  record EntryConfirmed(int shard, long index) implements ReplicaMessage {}
+
   /** A replica's term and the end of its log. {@code isVerified}: it has forgotten nothing. */
   record ReplicaSummary(long term, LogPrefix log, boolean isVerified, boolean isLeader) {}
 }

@@ -140,6 +140,10 @@ public final class ShardHost {
       replica.getCheckpointer().handleChunk(chunk);
     } else if (message instanceof ReplicaMessage.LogReport report) {
       replica.getGate().handleReport(sourceNodeId, report);
+    } else if (message instanceof ReplicaMessage.EntryQuery query) {
+      replica.getRemovalCheck().handleQuery(sourceNodeId, query);
+    } else if (message instanceof ReplicaMessage.EntryConfirmed confirmation) {
+      replica.getRemovalCheck().handleConfirmation(confirmation);
     }
   }
 
@@ -370,7 +374,8 @@ public final class ShardHost {
     if (replica != null) {
       if (committed.hasRemoved(replica.getReplicaId())
           && !replica.getCheckpointer().isPublishing()
-          && (!replica.isDiverged() || getEpoch() > Epochs.getEpoch(replica.getReplicaId()))) {
+          && (getEpoch() > Epochs.getEpoch(replica.getReplicaId())
+              || replica.checkRemoval(getRoute()))) {
         LOGGER.info(
             "shard {}: deleting replica {}, which was removed", shard, replica.getReplicaId());
         replica.stop();

@@ -48,7 +48,7 @@ public final class SimulatedNetwork {
     process.addKillListener(
         () -> {
           host.listener = null;
-          host.getSockets().forEach(socket -> socket.reset(host.isPoweredOn));
+          host.getSockets().forEach(socket -> socket.handleProcessEnd(host.isPoweredOn));
         });
     return new Network() {
       @Override
@@ -140,7 +140,7 @@ public final class SimulatedNetwork {
       } else if (!source.canReach(target) || !target.canReach(source)) {
         scheduler.schedule(SYN_RETRANSMISSION_DELAY, this::sendSyn);
       } else if (listener == null) {
-        loop.addSocketEvent(() -> handler.handleClose("connection refused"));
+        loop.addSocketEvent(() -> handler.handleClose(ConnectionHandler.REFUSED));
       } else {
         Network.Acceptor acceptor = listener.acceptor();
         SimulatedLoop acceptingLoop = (SimulatedLoop) acceptor.selectLoop(lane);

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * retransmitted; they are lost only with the connection.
  */
 public final class Socket implements Connection {
-  /** Stands for a FIN or an RST in {@link #outgoing} and {@link #incoming}. */
+  /** These stand for a FIN and an RST in {@link #outgoing} and {@link #incoming}. */
   private static final byte[] END_OF_STREAM = new byte[0];
+
+  private static final byte[] RESET = new byte[0];
 
   /** Frames are handed over in larger arrays, so that a reader that ignores the length fails. */
   private static final int PADDING_BYTES = 3;
@@ -34,6 +36,7 @@ public final class Socket implements Connection {
   /** The number of packets in {@link #outgoing} that found the path blocked. */
   private int stalledCount;
 
+  private long sentFrameCount;
   private long unreadBytes;
   private boolean isReadingPaused;
   private boolean isClosed;
@@ -70,6 +73,7 @@ public final class Socket implements Connection {
       byte[] packet = new byte[length + PADDING_BYTES];
       System.arraycopy(frame, 0, packet, 0, length);
       network.scheduler.addToFingerprint(Checksums.computeChecksum(packet, length));
+      sentFrameCount++;
       unreadBytes += packet.length;
       sendPacket(packet);
     }
@@ -115,8 +119,8 @@ public final class Socket implements Connection {
     if (!isClosed) {
       incoming.add(packet);
       loop.addSocketEvent(readTask);
-    } else if (packet != END_OF_STREAM) {
-      sendPacket(END_OF_STREAM);
+    } else if (packet.length > 0) {
+      sendPacket(RESET);
     }
   }
 
@@ -125,8 +129,8 @@ public final class Socket implements Connection {
       return;
     }
     byte[] packet = incoming.remove();
-    if (packet == END_OF_STREAM) {
-      closeLocally("closed by the peer");
+    if (packet.length == 0) {
+      closeLocally(packet == RESET ? "connection reset" : ConnectionHandler.CLOSED_IN_ORDER);
     } else {
       getPeer().unreadBytes -= packet.length;
       Objects.requireNonNull(handler).handleFrame(packet, packet.length - PADDING_BYTES);
@@ -175,8 +179,17 @@ public final class Socket implements Connection {
       }
       closeLocally("connection reset");
       if (isPeerNotified) {
-        sendPacket(END_OF_STREAM);
+        sendPacket(RESET);
       }
+    }
+  }
+
+  /** A socket that receives anything but the answer to its handshake may have unread data. */
+  void handleProcessEnd(boolean isPoweredOn) {
+    if (isPoweredOn && getPeer().sentFrameCount <= 1 && getPeer().unreadBytes == 0) {
+      close();
+    } else {
+      reset(isPoweredOn);
     }
   }
 
