@@ -28,7 +28,7 @@ final class StatusCommand extends AdminCommand {
   @Option(
       names = "--wait-healthy-s",
       paramLabel = "SECONDS",
-      description = "Wait until the cluster is healthy, and fail if that takes longer.")
+      description = "Wait until the cluster is healthy and balanced, or fail after this time.")
   @Nullable Long waitSeconds;
 
   @Override
@@ -37,7 +37,9 @@ final class StatusCommand extends AdminCommand {
         waitSeconds == null
             ? admin.getStatus()
             : admin.awaitStatus(
-                "a healthy cluster", Duration.ofSeconds(waitSeconds), ClusterStatus::isHealthy);
+                "a healthy cluster that accepts writes and has no replicas to move",
+                Duration.ofSeconds(waitSeconds),
+                current -> current.isHealthy() && current.acceptsWrites() && current.isBalanced());
     StatusReport report = StatusReport.create(status);
     if (isJson) {
       output.println(formatJson(report));

@@ -50,7 +50,7 @@ record StatusReport(
 
   static StatusReport create(ClusterStatus status) {
     return new StatusReport(
-        status.isHealthy(),
+        status.isHealthy() && status.acceptsWrites(),
         HexFormat.of().toHexDigits(status.descriptor().clusterId()),
         status.descriptor().getCurrentNodes().stream()
             .map(node -> createNode(node, status))

@@ -117,6 +117,34 @@ class InspectCommandTest {
   }
 
   @Test
+  void waitsForTheReplicasOfAnAddedNode() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(3).setShardCount(4))) {
+      int nodeId = cluster.addServer();
+      assertThat(runCommand(cluster, "status", "--wait-healthy-s", 120).output())
+          .containsPattern("node-" + nodeId + " +up +[23] ");
+    }
+  }
+
+  @Test
+  void isUnhealthyWhileANodeRefusesWrites() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(
+            options ->
+                options
+                    .setNodeCount(1)
+                    .setProperty("disk-quota", "64MiB")
+                    .setProperty("disk-reserve", "64MiB"))) {
+      cluster
+          .getAdmin()
+          .awaitStatus(
+              "a shortage", Duration.ofSeconds(60), status -> status.findShortage(0) != null);
+      assertThat(runCommand(cluster, "status").output()).startsWith("UNHEALTHY");
+      runCommand(cluster, "status", "--wait-healthy-s", 1).assertFailure(1, "accepts writes");
+    }
+  }
+
+  @Test
   void listsStuckKeysUntilTheirCoordinatorReturns() throws IOException {
     try (TestCluster cluster =
         TestCluster.start(options -> options.setNodeCount(2).setReplicaCount(1))) {

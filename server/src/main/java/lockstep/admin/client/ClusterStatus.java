@@ -1,6 +1,7 @@
 package lockstep.admin.client;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,14 @@ import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.NodeCondition;
+import lockstep.cluster.ReplicaPlanner;
+import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardRoute;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +108,48 @@ public record ClusterStatus(
         && (ownView.role() == ReplicaRole.LEADER || ownView.role() == ReplicaRole.FOLLOWER);
   }
 
-  /** Returns whether every replica of every shard is a caught-up voter. */
+  /** Returns whether every replica is a caught-up voter for whose disk the peers can vouch. */
   public boolean isHealthy() {
-    return shards.stream().allMatch(Shard::isHealthy);
+    return shards.stream().allMatch(Shard::isHealthy)
+        && nodeStatuses.values().stream()
+            .map(NodeStatus::health)
+            .filter(Objects::nonNull)
+            .allMatch(NodeHealth::isWitnessed);
+  }
+
+  /** Returns whether no node is so short of disk or heap that its shards refuse writes. */
+  public boolean acceptsWrites() {
+    return nodeStatuses.keySet().stream().allMatch(nodeId -> findShortage(nodeId) == null);
+  }
+
+  /** Returns whether no replica is moving or about to move. Requires {@link #isHealthy}. */
+  public boolean isBalanced() {
+    List<NodeCondition> nodes =
+        descriptor.getCurrentNodes().stream().map(this::getCondition).toList();
+    List<Route> routes = shards.stream().map(this::createRoute).toList();
+    return shards.stream().allMatch(shard -> shard.replicas().size() == descriptor.replicaCount())
+        && ReplicaPlanner.planChanges(
+                descriptor.replicaCount(), nodes, routes, Collections.nCopies(shards.size(), 0.0))
+            .isEmpty();
+  }
+
+  private NodeCondition getCondition(ClusterDescriptor.NodeDescriptor node) {
+    NodeCondition.Health health =
+        node.state() != ClusterDescriptor.NodeState.ACTIVE
+            ? NodeCondition.Health.LEAVING
+            : isNodeUp(node.nodeId()) ? NodeCondition.Health.HEALTHY : NodeCondition.Health.DOWN;
+    return new NodeCondition(node.nodeId(), node.zone(), health);
+  }
+
+  /** The planner reads only the members' order, their nodes, and whether they vote. */
+  private Route createRoute(Shard shard) {
+    List<Member> members =
+        Objects.requireNonNull(nodeStatuses.get(shard.leader())).replicas().stream()
+            .filter(replica -> replica.shard() == shard.id())
+            .flatMap(replica -> replica.members().stream())
+            .map(member -> new Member(member.nodeId(), member.nodeId(), 0, member.isVoter()))
+            .toList();
+    return new Route(shard.id(), shard.term(), 0, shard.leader(), new Membership(members, 0));
   }
 
   public long countShardsWithLeader() {
