@@ -19,6 +19,7 @@ import lockstep.fault.run.ScenarioRun;
 import lockstep.fault.run.ScenarioSettings;
 import lockstep.fault.scenario.ChurnScenario;
 import lockstep.fault.scenario.DiskDamageScenario;
+import lockstep.fault.scenario.GatewayFailureScenario;
 import lockstep.fault.scenario.HotCounterScenario;
 import lockstep.fault.scenario.KillAllScenario;
 import lockstep.fault.scenario.LostMajorityScenario;
@@ -49,6 +50,7 @@ public final class VerifyCommand implements Callable<Integer> {
     SCENARIOS.put("lost-replies", LostRepliesScenario::new);
     SCENARIOS.put("churn", ChurnScenario::new);
     SCENARIOS.put("worker-failure", WorkerFailureScenario::new);
+    SCENARIOS.put("gateway-failure", GatewayFailureScenario::new);
     SCENARIOS.put("lost-majority", LostMajorityScenario::new);
     SCENARIOS.put("disk-damage", DiskDamageScenario::new);
     SCENARIOS.put("kill-all", KillAllScenario::new);
@@ -81,6 +83,11 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Option(names = "--seed", paramLabel = "N", description = "Seed of the faults (default: random).")
   long seed = ThreadLocalRandom.current().nextLong(1L << 32);
+
+  @Option(
+      names = "--direct",
+      description = "Let clients send to the leaders, not through gateways.")
+  boolean isDirect;
 
   @Option(names = "--work-dir", paramLabel = "DIR", description = "Parent of the temporary files.")
   Path workDirectory = Path.of(System.getProperty("java.io.tmpdir"));
@@ -125,7 +132,8 @@ public final class VerifyCommand implements Callable<Integer> {
         Files.createTempDirectory(Files.createDirectories(workDirectory), "lockstep-" + name + "-");
     try (RunResources resources = new RunResources(log)) {
       resources.add(() -> releaseDirectory(directory, report));
-      ScenarioSettings settings = new ScenarioSettings(isFull, durationSeconds, rate, seed);
+      ScenarioSettings settings =
+          new ScenarioSettings(isFull, durationSeconds, rate, seed, isDirect);
       try {
         Objects.requireNonNull(SCENARIOS.get(name))
             .get()

@@ -33,9 +33,10 @@ class VerifyCommandTest {
   @ValueSource(
       strings = {
         "hot-counter",
-        "lost-replies --duration-s 2",
+        "lost-replies --duration-s 2 --direct",
         "churn --duration-s 30",
         "worker-failure",
+        "gateway-failure",
         "lost-majority --duration-s 2",
         "disk-damage",
         "kill-all --duration-s 2",

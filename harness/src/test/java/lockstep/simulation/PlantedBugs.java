@@ -75,8 +75,33 @@ final class PlantedBugs {
         new PlantedBug(
             "a witness that lost contact vouches for a disk",
             "peer.Witness",
-            "unobservedNodeIds = ping.livePeerIds();",
-            "unobservedNodeIds = List.of();"),
+            "if (silenceNanos >= 0 && silenceNanos < maxSilenceNanos) {",
+            "if (true) {"),
+        new PlantedBug(
+            "a witness takes a reset connection for the exit of its peer",
+            "peer.ControlSession",
+            "&& reason.equals(ConnectionHandler.CLOSED_IN_ORDER)",
+            ""),
+        new PlantedBug(
+            "a gateway's failure counts as its clients' disconnection",
+            "gateway.ForwardedClients",
+            "client.close(/* hasDisconnected= */ false)",
+            "client.close(true)"),
+        new PlantedBug(
+            "a gateway announces no route when a peer's connection is replaced",
+            "gateway.Gateway",
+            "shard < routes.length; shard++) { refreshRoute(shard);",
+            "isConnected && shard < routes.length; shard++) { refreshRoute(shard);"),
+        new PlantedBug(
+            "a gateway does not report that its clients are active",
+            "gateway.Gateway",
+            "reportActivity(activeClients);",
+            ""),
+        new PlantedBug(
+            "no server relays across a cut link",
+            "peer.FailureDetector",
+            "if (!relays.isEmpty()) {",
+            "if (false) {"),
         new PlantedBug(
             "a retry gets a new sequence number, and so is not deduplicated",
             "client.core.Session",

@@ -8,12 +8,14 @@ import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ServerMessage.GatewayStatus;
 import lockstep.protocol.ShardRoute;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,9 @@ public final class ClientConnection {
 
   /** Cost of unhandled messages above which reading pauses. A cost estimates the decoded size. */
   private static final long MAX_UNHANDLED_COST = 4L << 20;
+
+  /** Ticks of silence, two heartbeat intervals, after which the client is sent elsewhere. */
+  private static final int MAX_SILENT_TICK_COUNT = 20;
 
   private static final int MESSAGE_OVERHEAD_COST = 128;
   private static final int LIST_ELEMENT_COST = 64;
@@ -54,6 +59,8 @@ public final class ClientConnection {
   private int partialFrameBytes;
   private int reservedFrameBytes;
   private long lastPartialFrameNanos;
+  private int silentTickCount;
+  private @Nullable GatewayStatus announcedStatus;
   private boolean wasActive;
   private boolean isPaused;
   private boolean isOpen = true;
@@ -150,7 +157,23 @@ public final class ClientConnection {
     }
     boolean isActive = wasActive && isOpen;
     wasActive = false;
+    silentTickCount = isActive ? 0 : Math.min(silentTickCount + 1, MAX_SILENT_TICK_COUNT);
     return isActive;
+  }
+
+  /**
+   * A client whose frames do not arrive cannot tell, as long as it receives any. This gateway is
+   * then unavailable to it, so that it changes to another before its deliveries expire.
+   */
+  void announceStatus(GatewayStatus status) {
+    GatewayStatus current =
+        silentTickCount < MAX_SILENT_TICK_COUNT
+            ? status
+            : new GatewayStatus(false, status.liveNodeIds(), status.acceptsDirectTraffic());
+    if (!current.equals(announcedStatus)) {
+      announcedStatus = current;
+      frames.add(current);
+    }
   }
 
   /** Returns false if it stopped at the limit of unhandled messages. */

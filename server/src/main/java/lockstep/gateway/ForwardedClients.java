@@ -1,5 +1,7 @@
 package lockstep.gateway;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -17,6 +19,10 @@ import lockstep.wire.WireReader;
 /** The clients whose messages gateways forward to one shard loop. Confined to that loop. */
 public final class ForwardedClients {
   private static final Codec<ClientMessage> CODEC = Codec.of(ClientMessage.class);
+
+  /** Time without a report after which a gateway, not its clients, counts as silent. */
+  private static final long GATEWAY_SILENCE_NANOS =
+      Gateway.MAX_TICKS_BETWEEN_REPORTS * Gateway.TICK_NANOS * 3 / 2;
 
   /** The shard loop. */
   public interface Host {
@@ -46,6 +52,8 @@ public final class ForwardedClients {
   private final Host host;
   private final Int2ObjectMap<Long2ObjectMap<ForwardedClient>> clientsByGateway =
       new Int2ObjectLinkedOpenHashMap<>();
+
+  private final Int2LongMap lastEventNanosByGateway = new Int2LongOpenHashMap();
 
   public ForwardedClients(Host host) {
     this.host = host;
@@ -79,6 +87,14 @@ public final class ForwardedClients {
 
   public void handleTick() {
     forEachClient(ForwardedClient::handleTick);
+    // With a long failure timeout, the clients of a gateway that is cut off would expire first.
+    clientsByGateway.forEach(
+        (gatewayNodeId, clients) -> {
+          if (host.nanoTime() - lastEventNanosByGateway.get((int) gatewayNodeId)
+              > GATEWAY_SILENCE_NANOS) {
+            clients.values().forEach(ForwardedClient::markActive);
+          }
+        });
   }
 
   public void forEachClient(Consumer<ForwardedClient> action) {
@@ -86,6 +102,7 @@ public final class ForwardedClients {
   }
 
   private void handleEvent(int gatewayNodeId, ClientEvent event) {
+    lastEventNanosByGateway.put(gatewayNodeId, host.nanoTime());
     if (event instanceof ClientEvent.Opened opened) {
       clientsByGateway
           .computeIfAbsent(gatewayNodeId, (int unused) -> new Long2ObjectLinkedOpenHashMap<>())

@@ -1,5 +1,7 @@
 package lockstep.gateway;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
@@ -35,6 +37,9 @@ public final class Gateway implements Exchange.Listener {
   /** Far below the taker timeout, which the reports of active clients must prevent. */
   public static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A node whose clients are all silent still gets reports, which show that this one is not. */
+  static final int MAX_TICKS_BETWEEN_REPORTS = 11;
+
   /** Each leader limits what it has in this node's sockets; this limits their sum. */
   private static final int MAX_SOCKET_POOL_MULTIPLE = 3;
 
@@ -51,6 +56,8 @@ public final class Gateway implements Exchange.Listener {
   /** What the clients have been told. A route has no leader unless that is connected. */
   private final ShardRoute[] routes;
 
+  private final Int2LongMap lastReportTicks = new Int2LongOpenHashMap();
+  private long tickCount;
   private GatewayStatus status;
   private long lastClientId;
 
@@ -60,14 +67,15 @@ public final class Gateway implements Exchange.Listener {
       PeerDirectory directory,
       RoutingTable routingTable,
       MemoryBudget memory,
-      ConnectionLimits limits) {
+      ConnectionLimits limits,
+      int maxDirectClients) {
     this.loop = loop;
     this.exchange = exchange;
     this.directory = directory;
     this.routingTable = routingTable;
     this.memory = memory;
     this.limits = limits;
-    availability = new GatewayAvailability(directory);
+    availability = new GatewayAvailability(directory, maxDirectClients);
     status = availability.computeStatus(0);
     routes = new ShardRoute[directory.getDescriptor().shardCount()];
     Arrays.setAll(routes, this::computeRoute);
@@ -82,7 +90,7 @@ public final class Gateway implements Exchange.Listener {
     limits.add(client.host);
     refreshStatus();
     clients.put(client.id, client);
-    client.frames.add(status);
+    client.announceStatus(status);
     client.frames.add(createView());
     return client;
   }
@@ -107,12 +115,13 @@ public final class Gateway implements Exchange.Listener {
     GatewayStatus current = availability.computeStatus(limits.getCount());
     if (!current.equals(status)) {
       status = current;
-      sendToAll(current);
+      clients.values().forEach(client -> client.announceStatus(current));
     }
   }
 
   /** Called every {@link #TICK_NANOS}. */
   public void handleTick() {
+    tickCount++;
     refreshStatus();
     long nowNanos = loop.nanoTime();
     List<ClientConnection> activeClients = new ArrayList<>();
@@ -120,6 +129,7 @@ public final class Gateway implements Exchange.Listener {
       if (client.handleTick(nowNanos)) {
         activeClients.add(client);
       }
+      client.announceStatus(status);
     }
     reportActivity(activeClients);
     limitQueuedBytes();
@@ -211,17 +221,20 @@ public final class Gateway implements Exchange.Listener {
   }
 
   private void reportActivity(List<ClientConnection> activeClients) {
-    if (activeClients.isEmpty()) {
-      return;
-    }
     for (NodeDescriptor node : directory.getDescriptor().getCurrentNodes()) {
+      int nodeId = node.nodeId();
       List<Long> clientIds =
           activeClients.stream()
-              .filter(client -> client.upstreams.includesNode(node.nodeId()))
+              .filter(client -> client.upstreams.includesNode(nodeId))
               .map(client -> client.id)
               .toList();
-      if (!clientIds.isEmpty()) {
-        Upstreams.sendEvent(getOutbox(), node.nodeId(), new ClientEvent.Active(clientIds));
+      boolean isReportDue =
+          tickCount - lastReportTicks.get(nodeId) > MAX_TICKS_BETWEEN_REPORTS
+              && clients.values().stream()
+                  .anyMatch(client -> client.upstreams.includesNode(nodeId));
+      if (isReportDue || !clientIds.isEmpty()) {
+        lastReportTicks.put(nodeId, tickCount);
+        Upstreams.sendEvent(getOutbox(), nodeId, new ClientEvent.Active(clientIds));
       }
     }
   }

@@ -43,7 +43,8 @@ final class NetworkLoop {
             services.directory(),
             services.routes(),
             services.memory(),
-            new ConnectionLimits(limits.maxClientConnections(), limits.maxConnectionsPerHost()));
+            new ConnectionLimits(limits.maxClientConnections(), limits.maxConnectionsPerHost()),
+            options.maxDirectClients());
     exchange.setListener(gateway);
     peers =
         new DataConnections(loop, environment.network(), services.directory(), witness, exchange);

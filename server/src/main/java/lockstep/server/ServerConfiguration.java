@@ -85,6 +85,10 @@ public record ServerConfiguration(
             Setting.LOG_CACHE_SIZE,
             createSizeParser("1KiB", "1GiB").andThen(Long::intValue),
             NodeOptions.DEFAULT_LOG_CACHE_BYTES),
+        file.getValue(
+            Setting.MAX_DIRECT_CLIENTS,
+            createIntParser(0, 1_000_000),
+            NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS),
         parseResourceLimits(file));
   }
 

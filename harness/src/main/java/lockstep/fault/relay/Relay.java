@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,6 +35,7 @@ public final class Relay implements Closeable {
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<RelayedConnection> connections = ConcurrentHashMap.newKeySet();
   private final AtomicLong discardedByteCount = new AtomicLong();
+  private final Map<Integer, Long> clientBytesByNode = new ConcurrentHashMap<>();
   private volatile Cut cut = (source, destination) -> false;
 
   /** Starts to forward connections to {@code serverAddress}, and returns the address to use. */
@@ -108,6 +112,19 @@ public final class Relay implements Closeable {
   /** Returns how many bytes a cut was holding back when their connection ended. */
   public long getDiscardedByteCount() {
     return discardedByteCount.get();
+  }
+
+  /** Returns the node to which clients send the most bytes during {@code sampleDuration}. */
+  public int findBusiestGateway(Duration sampleDuration) throws InterruptedException {
+    clientBytesByNode.clear();
+    do {
+      Thread.sleep(sampleDuration.toMillis());
+    } while (clientBytesByNode.isEmpty());
+    return Collections.max(clientBytesByNode.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  void addClientBytes(int nodeId, long byteCount) {
+    clientBytesByNode.merge(nodeId, byteCount, Long::sum);
   }
 
   void addDiscardedBytes(int byteCount) {

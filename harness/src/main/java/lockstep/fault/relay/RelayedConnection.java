@@ -80,6 +80,9 @@ final class RelayedConnection {
           return;
         }
         to.getOutputStream().write(buffer, 0, count);
+        if (source == Relay.CLIENTS) {
+          relay.addClientBytes(nodeId, count);
+        }
       }
     } catch (IOException reset) {
       // Passed on as a closure.

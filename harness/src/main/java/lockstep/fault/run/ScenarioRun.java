@@ -72,6 +72,9 @@ public final class ScenarioRun {
         new LocalClusterOptions(directory.resolve("cluster"))
             .setNodeCount(nodeCount)
             .setShardCount(Keys.SHARD_COUNT);
+    if (!settings.isDirect()) {
+      options.setProperty("max-direct-clients", "0");
+    }
     // At the small size, compilation would take more CPU time than the load.
     return settings.isFull() ? options : options.addJvmOptions("-XX:TieredStopAtLevel=1");
   }

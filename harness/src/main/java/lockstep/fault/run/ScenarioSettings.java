@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param seed selects the faults of the scenarios that draw them
  */
 public record ScenarioSettings(
-    boolean isFull, @Nullable Integer durationSeconds, @Nullable Integer rate, long seed) {
+    boolean isFull,
+    @Nullable Integer durationSeconds,
+    @Nullable Integer rate,
+    long seed,
+    boolean isDirect) {
   public int selectSize(int smallSize, int fullSize) {
     return isFull ? fullSize : smallSize;
   }

@@ -1,6 +1,5 @@
 package lockstep.fault.scenario;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,23 +25,18 @@ public final class HotCounterScenario implements Scenario {
   private static final int CLIENT_COUNT = 4;
   private static final int READ_RATE = 100;
 
-  private interface Fault {
-    void apply(int nodeId) throws IOException;
-  }
-
-  private record Phase(String name, Fault begin, Fault end) {}
-
   @Override
   public void execute(ScenarioRun run) throws Exception {
     Report report = run.getReport();
     Relay relay = run.addResource(new Relay());
     LocalCluster cluster = run.startCluster(3, relay);
-    List<Phase> phases =
+    List<FaultPhase> phases =
         List.of(
-            new Phase("killed", cluster::kill, cluster::restart),
-            new Phase("frozen", cluster::freeze, cluster::resume),
-            new Phase("cut off", relay::isolateNode, nodeId -> relay.endCut()),
-            new Phase("cut off from peers", relay::isolateFromPeers, nodeId -> relay.endCut()));
+            new FaultPhase("killed", cluster::kill, cluster::restart),
+            new FaultPhase("frozen", cluster::freeze, cluster::resume),
+            new FaultPhase("cut off", relay::isolateNode, nodeId -> relay.endCut()),
+            new FaultPhase(
+                "cut off from peers", relay::isolateFromPeers, nodeId -> relay.endCut()));
     int rate = run.getSettings().selectRate(500, 20_000);
     long stepMillis =
         run.getSettings().selectDurationSeconds(9, 72) * 1000L / (2 * phases.size() + 1);
@@ -60,7 +54,7 @@ public final class HotCounterScenario implements Scenario {
     Thread.sleep(2 * stepMillis);
 
     List<Long> phaseTimes = new ArrayList<>(List.of(System.nanoTime()));
-    for (Phase phase : phases) {
+    for (FaultPhase phase : phases) {
       Thread.sleep(stepMillis / 2);
       int leader = cluster.findLeader(Keys.getObjectName(0));
       report.logProgress("leader %d is %s", leader, phase.name());

@@ -4,6 +4,7 @@ import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import lockstep.node.NodeOptions;
 import lockstep.shard.ShardOptions;
@@ -23,6 +24,7 @@ public record ClusterProfile(
     int walSegmentBytes,
     long minWalBytes,
     int logCacheBytes,
+    int maxDirectClients,
     Duration replacementDelay,
     ShardOptions shardOptions,
     long maxNetworkLatency,
@@ -56,6 +58,8 @@ public record ClusterProfile(
         walSegmentBytes,
         (long) walSegmentBytes << random.nextInt(4),
         (int) scheduler.drawLogUniform(64, 64 << 10),
+        // With a small limit, clients change between forwarding and direct connections.
+        scheduler.drawElement(List.of(0, 0, 0, 3, NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS)),
         random.nextBoolean()
             ? NodeOptions.DEFAULT_REPLACEMENT_DELAY
             : Duration.ofMillis(scheduler.drawLogUniform(100, 2000)),

@@ -77,6 +77,7 @@ public final class SimulatedCluster {
               profile.walSegmentBytes(),
               profile.minWalBytes(),
               profile.logCacheBytes(),
+              profile.maxDirectClients(),
               ResourceLimits.createDefaults(64L << 30));
       servers.add(
           new SimulatedServer(scheduler, network, profile, comparator, options, customMachines));

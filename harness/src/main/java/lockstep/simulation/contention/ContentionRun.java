@@ -76,6 +76,7 @@ final class ContentionRun {
             8 << 20,
             32 << 20,
             16 << 20,
+            NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS,
             NodeOptions.DEFAULT_REPLACEMENT_DELAY,
             ShardOptions.DEFAULTS,
             commitNanos * 6 / 10,

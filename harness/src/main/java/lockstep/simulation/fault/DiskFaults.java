@@ -14,7 +14,6 @@ import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedDisk;
-import lockstep.simulation.environment.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,10 +144,19 @@ final class DiskFaults {
     while (laggingServers.size() < context.cluster.getProfile().replicaCount() / 2) {
       laggingServers.add(holders.remove(scheduler.getRandom().nextInt(holders.size())));
     }
+    if (scheduler.drawBoolean(0.3)) {
+      // The last thing that the lagging servers hear is that the holders are unreachable.
+      networkFaults.separateServers(
+          List.of(target), holders, /* isOneWay= */ false, witnessDuration);
+      scheduler.runFor(witnessDuration - MILLISECOND);
+    }
     SimulatedDisk.Image image =
         scheduler.drawBoolean(0.5) ? selectImage(target) : target.getDisk().captureImage();
     long lagDuration = witnessDuration + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
-    laggingServers.forEach(server -> excludeServer(server, lagDuration + MILLISECOND));
+    laggingServers.forEach(
+        server ->
+            ServerExclusion.excludeServer(
+                context, networkFaults, server, lagDuration + MILLISECOND));
     context.scheduleBursts(lagDuration);
     scheduler.runFor(lagDuration);
 
@@ -165,22 +173,6 @@ final class DiskFaults {
         server -> restoreImage(server, image, true));
     context.scheduleBursts(absenceDuration);
     scheduler.runFor(absenceDuration);
-  }
-
-  private void excludeServer(SimulatedServer server, long duration) {
-    SimulatedProcess process = server.getProcess();
-    int choice = scheduler.getRandom().nextInt(3);
-    if (process == null || choice == 0) {
-      context.recordServerFault(duration, "outage", server);
-      server.startOutage(scheduler.drawBoolean(0.5));
-      context.scheduleUndo(duration, server::endOutage);
-    } else if (choice == 1) {
-      context.recordServerFault(duration, "pause", server);
-      process.pause();
-      context.scheduleUndo(duration, process::resume);
-    } else {
-      networkFaults.isolateServer(server, duration);
-    }
   }
 
   /** Returns false, and does nothing, if the damage would exceed the fault model. */

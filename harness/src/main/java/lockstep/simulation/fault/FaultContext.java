@@ -14,7 +14,7 @@ import lockstep.simulation.workload.Workload;
 /** What all faults share: choosing targets and durations, and ending the faults. */
 final class FaultContext {
   /** How long after a fault's end a client may still be reconnecting. */
-  private static final long RECOVERY_DURATION = 3 * SECOND;
+  static final long RECOVERY_DURATION = 3 * SECOND;
 
   final Scheduler scheduler;
   final SimulatedCluster cluster;

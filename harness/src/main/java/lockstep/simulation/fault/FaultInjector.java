@@ -20,6 +20,7 @@ import lockstep.simulation.workload.Workload;
 public final class FaultInjector {
   private final Scheduler scheduler;
   private final FaultContext context;
+  private final NetworkFaults networkFaults;
   private final DiskFaults diskFaults;
   private final List<Runnable> weightedFaults = new ArrayList<>();
 
@@ -30,7 +31,7 @@ public final class FaultInjector {
     context = new FaultContext(scheduler, cluster, workload);
 
     ProcessFaults processFaults = new ProcessFaults(context, network);
-    NetworkFaults networkFaults = new NetworkFaults(context, network);
+    networkFaults = new NetworkFaults(context, network);
     diskFaults = new DiskFaults(context, networkFaults);
     List<Runnable> faults =
         List.of(
@@ -51,6 +52,7 @@ public final class FaultInjector {
             networkFaults::isolateLeaderWithReader,
             networkFaults::partitionPair,
             networkFaults::partitionClient,
+            networkFaults::partitionGateway,
             networkFaults::delayPackets,
             networkFaults::resetConnections,
             diskFaults::slowDownDisk,
@@ -90,6 +92,13 @@ public final class FaultInjector {
       diskFaults.rollBackDiskWithoutWitnesses();
     }
     ClusterProfile profile = context.cluster.getProfile();
+    boolean isDetectionSlow = profile.shardOptions().failureTimeout().toNanos() > 3 * SECOND;
+    if (profile.hasDefaultTakerTimeout() && (isDetectionSlow || scheduler.drawBoolean(0.25))) {
+      GatewayFailure.runOutage(context, networkFaults);
+    }
+    if (scheduler.drawBoolean(0.15)) {
+      LinkFailure.runOutage(context, networkFaults);
+    }
     if (profile.nodeCount() > profile.replicaCount() && scheduler.drawBoolean(0.25)) {
       MajorityLoss.runOutage(context);
     }

@@ -73,6 +73,31 @@ final class NetworkFaults {
     separateHosts(List.of(server.getHost()), others, false, duration);
   }
 
+  void separateServers(
+      List<SimulatedServer> first, List<SimulatedServer> second, boolean isOneWay, long duration) {
+    separateHosts(
+        first.stream().map(SimulatedServer::getHost).toList(),
+        second.stream().map(SimulatedServer::getHost).toList(),
+        isOneWay,
+        duration);
+  }
+
+  /**
+   * Resets the connections of {@code server} to the other servers at both ends, as a firewall does.
+   */
+  void resetPeerConnections(SimulatedServer server) {
+    context.recordServerFault(0, "resets of peer connections", server);
+    for (Host host : getServerHosts()) {
+      for (Socket socket : host.getSockets()) {
+        if (host.equals(server.getHost())
+            ? getServerHosts().contains(socket.getPeerHost())
+            : socket.getPeerHost().equals(server.getHost())) {
+          socket.reset(/* isPeerNotified= */ false);
+        }
+      }
+    }
+  }
+
   /** Cuts a leader off for longer than an election, together with a client that only reads. */
   void isolateLeaderWithReader() {
     long duration = scheduler.drawLogUniform(300 * MILLISECOND, 1200 * MILLISECOND);
@@ -107,6 +132,19 @@ final class NetworkFaults {
         scheduler.drawBoolean(0.5) ? getServerHosts() : List.of(context.selectServer().getHost());
     context.recordClientFault(client, duration);
     separateHosts(List.of(client.getHost()), servers, scheduler.drawBoolean(0.5), duration);
+  }
+
+  /** Cuts a server off from all clients. With other faults, that may leave them no gateway. */
+  void partitionGateway() {
+    long duration = context.drawDuration();
+    context.recordFaultOfAllClients(duration);
+    separateFromClients(context.selectServer(), duration);
+  }
+
+  void separateFromClients(SimulatedServer server, long duration) {
+    List<Host> clients =
+        context.workload.getActiveClients().stream().map(SimulatedClient::getHost).toList();
+    separateHosts(List.of(server.getHost()), clients, scheduler.drawBoolean(0.5), duration);
   }
 
   void delayPackets() {

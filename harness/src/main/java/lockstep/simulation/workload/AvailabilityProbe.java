@@ -49,7 +49,7 @@ final class AvailabilityProbe {
     scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 2 * SECOND));
     for (Key key : liveKeys) {
       liveOperationIds.add(writeKeys(key));
-      liveOperationIds.add(writeKeys(key, scheduler.drawElement(liveKeys)));
+      liveKeys.forEach(other -> liveOperationIds.add(writeKeys(key, other)));
       liveOperationIds.add(client.objects.readObject(key, key.name()));
     }
 

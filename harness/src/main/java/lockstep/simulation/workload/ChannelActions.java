@@ -38,6 +38,7 @@ final class ChannelActions {
   /** The channels on which a take may use the demand of an earlier, cancelled one. */
   private final Set<Channel> channelsWithCancelledTake = new HashSet<>();
 
+  private long holdEndTime;
   private boolean isDraining = true;
 
   ChannelActions(ClientContext context) {
@@ -239,6 +240,10 @@ final class ChannelActions {
     }
   }
 
+  void holdDeliveriesUntil(long time) {
+    holdEndTime = time;
+  }
+
   void stopDraining() {
     isDraining = false;
   }
@@ -333,7 +338,8 @@ final class ChannelActions {
     long maxDuration =
         !context.isFinishing && scheduler.drawBoolean(0.05) ? 7 * SECOND : MILLISECOND;
     context.loop.schedule(
-        scheduler.drawLogUniform(20 * MICROSECOND, maxDuration),
+        Math.max(0, holdEndTime - scheduler.getTime())
+            + scheduler.drawLogUniform(20 * MICROSECOND, maxDuration),
         () -> {
           context.finishOperation(holdId);
           if (!context.isClosing) {

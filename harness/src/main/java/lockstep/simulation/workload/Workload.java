@@ -108,6 +108,13 @@ public final class Workload {
     getActiveClients().forEach(client -> client.recordFault(durationNanos));
   }
 
+  /** Makes the clients keep each new delivery until {@code durationNanos} from now. */
+  public void holdDeliveries(long durationNanos) {
+    getActiveClients()
+        .forEach(
+            client -> client.channels.holdDeliveriesUntil(scheduler.getTime() + durationNanos));
+  }
+
   /** Makes every client start some operations now, so that a fault finds them in flight. */
   public void startBursts() {
     getActiveClients().forEach(SimulatedClient::startBurst);

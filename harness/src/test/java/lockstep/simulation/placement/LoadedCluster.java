@@ -19,6 +19,7 @@ import lockstep.client.core.ResultHandler;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
+import lockstep.node.NodeOptions;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;
@@ -77,6 +78,7 @@ final class LoadedCluster {
             /* walSegmentBytes= */ 1 << 20,
             /* minWalBytes= */ 8 << 20,
             /* logCacheBytes= */ 64 << 10,
+            NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS,
             /* replacementDelay= */ Duration.ofHours(1),
             ShardOptions.DEFAULTS,
             /* maxNetworkLatency= */ MILLISECOND,

@@ -217,9 +217,10 @@ class NodeRecoveryTest {
     rolledBack.startOutage(false);
     rolledBack.recordDamage();
     rolledBack.getDisk().restoreImage(image, /* isInPlace= */ true);
-    Runnable reconnectWitness = nodes.separate(rolledBack.getHost(), List.of(witness));
     third.endOutage();
     nodes.scheduler.runFor(5 * SECOND);
+    // The third server would relay across a single cut link.
+    Runnable reconnectWitness = nodes.separate(witness.getHost(), List.of(rolledBack, third));
     rolledBack.endOutage();
     nodes.scheduler.runFor(5 * SECOND);
     assertThat(nodes.getStatus(rolledBack).incarnation()).isEqualTo(incarnation);

@@ -4,8 +4,11 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
@@ -23,7 +26,8 @@ class RecoveryGateTest {
   enum Exclusion {
     OUTAGE,
     PAUSE,
-    PARTITION
+    PARTITION,
+    RESET_AND_PARTITION
   }
 
   private static Runnable excludeServer(
@@ -38,6 +42,12 @@ class RecoveryGateTest {
         yield server.getProcess()::resume;
       }
       case PARTITION -> nodes.separate(server.getHost(), nodes.getPeers(server));
+      case RESET_AND_PARTITION -> {
+        nodes.cluster.getServers().stream()
+            .flatMap(any -> any.getHost().getSockets().stream())
+            .forEach(socket -> socket.reset(/* isPeerNotified= */ false));
+        yield nodes.separate(server.getHost(), nodes.getPeers(server));
+      }
     };
   }
 
@@ -47,6 +57,14 @@ class RecoveryGateTest {
    */
   private static List<SimulatedServer> rollBackWrites(
       ScriptedNodes nodes, SimulatedServer rolledBack, Exclusion exclusion) {
+    return rollBackWrites(nodes, rolledBack, exclusion, () -> {});
+  }
+
+  private static List<SimulatedServer> rollBackWrites(
+      ScriptedNodes nodes,
+      SimulatedServer rolledBack,
+      Exclusion exclusion,
+      Runnable afterExclusion) {
     List<SimulatedServer> peers = nodes.getPeers(rolledBack);
     List<SimulatedServer> holders = peers.subList(0, peers.size() / 2);
     nodes.scheduler.runFor(SECOND);
@@ -55,6 +73,7 @@ class RecoveryGateTest {
         peers.subList(holders.size(), peers.size()).stream()
             .map(server -> excludeServer(nodes, server, exclusion))
             .toList();
+    afterExclusion.run();
     nodes.scheduler.runFor(3 * SECOND);
     Client writer = nodes.connectClient();
     for (int count = 0; count < WRITE_COUNT; count++) {
@@ -76,6 +95,7 @@ class RecoveryGateTest {
     "3, 2, OUTAGE",
     "3, 0, PAUSE",
     "3, 1, PARTITION",
+    "3, 2, RESET_AND_PARTITION",
     "5, 0, OUTAGE",
     "5, 3, PAUSE",
     "5, 4, PARTITION"
@@ -110,6 +130,101 @@ class RecoveryGateTest {
     nodes.assertUnanswered(read);
     holders.forEach(SimulatedServer::endOutage);
     assertThat(nodes.awaitResult(read)).isEqualTo(WRITE_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Exclusion.class)
+  void peerDoesNotVouchIfTheHolderReturnedWhileThePeerWasAway(Exclusion exclusion) {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    Runnable reconnectHolder =
+        nodes.separate(servers.get(1).getHost(), nodes.getPeers(servers.get(1)));
+    List<SimulatedServer> holders =
+        rollBackWrites(nodes, servers.get(0), exclusion, reconnectHolder);
+
+    CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+    nodes.assertUnanswered(read);
+    holders.forEach(SimulatedServer::endOutage);
+    assertThat(nodes.awaitResult(read)).isEqualTo(WRITE_COUNT);
+  }
+
+  /** A loaded machine can take seconds to end a process, or to schedule the peer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void runningPeerVouchesForAnExitThatItSeesLate(int pausedNodeId) {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    nodes.scheduler.runFor(SECOND);
+    Runnable resume = excludeServer(nodes, servers.get(pausedNodeId), Exclusion.PAUSE);
+    nodes.scheduler.runFor(SECOND);
+    servers.subList(1, 3).forEach(server -> server.startOutage(false));
+    resume.run();
+    nodes.scheduler.runFor(5 * SECOND);
+    servers.get(1).endOutage();
+    assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
+  }
+
+  @Test
+  void votersDoNotWaitForEntriesThatOnlyALearnerHas() {
+    for (long delay = MILLISECOND; delay < 400 * MILLISECOND; delay += 1 + delay / 4) {
+      ScriptedNodes nodes = new ScriptedNodes(5, 1);
+      Client client = nodes.connectClient();
+      nodes.awaitResult(client.increment(0));
+      SimulatedServer leader = nodes.getLeader(0);
+      List<SimulatedServer> followers = nodes.getPeers(leader);
+      eraseDisk(followers.get(0));
+      nodes.scheduler.runFor(delay);
+      Runnable reconnect = nodes.separate(leader.getHost(), followers.subList(1, 4));
+      CompletableFuture<Long> interrupted = client.increment(0);
+      nodes.scheduler.runFor(20 * MILLISECOND);
+      followers.forEach(server -> server.startOutage(true));
+      eraseDisk(leader);
+      reconnect.run();
+      followers.forEach(SimulatedServer::endOutage);
+      assertThat(nodes.awaitResult(interrupted)).as("after %d ns", delay).isEqualTo(2);
+    }
+  }
+
+  private static void eraseDisk(SimulatedServer server) {
+    server.startOutage(true);
+    server.recordDamage();
+    server.getDisk().erase();
+    server.endOutage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedReplicaIsKeptIfItHasWritesThatForceLost(boolean isRolledBack) {
+    ScriptedNodes nodes = new ScriptedNodes(4, 3, 1, Duration.ofSeconds(10));
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    List<SimulatedServer> voters =
+        nodes.awaitHealthy().getNodeIds(0).stream().map(servers::get).toList();
+    SimulatedServer holder = voters.get(0);
+    SimulatedDisk.Image image = voters.get(1).getDisk().captureImage();
+    voters.get(2).startOutage(false);
+    Client writer = nodes.connectClient();
+    for (int count = 0; count < WRITE_COUNT; count++) {
+      nodes.awaitResult(writer.increment(0));
+    }
+    nodes.separate(writer.host, servers);
+    servers.stream()
+        .filter(server -> !server.equals(voters.get(2)))
+        .forEach(server -> server.startOutage(true));
+    if (isRolledBack) {
+      voters.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
+    }
+    nodes.getPeers(holder).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(nodes.getReplicaStatus(nodes.getLeader(0), 0).members())
+        .noneMatch(member -> member.nodeId() == holder.getOptions().nodeId());
+
+    holder.endOutage();
+    nodes.scheduler.runFor(2 * SECOND);
+    assertThat(nodes.getStatus(holder).replicas())
+        .extracting(ReplicaStatus::role)
+        .isEqualTo(isRolledBack ? List.of(ReplicaRole.DIVERGED) : List.of());
   }
 
   @Test

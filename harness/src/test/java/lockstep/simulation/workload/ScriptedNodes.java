@@ -16,6 +16,7 @@ import lockstep.client.core.ClientCore;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
+import lockstep.node.NodeOptions;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -31,9 +32,7 @@ import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
 
-/**
- * Whole production nodes in virtual time, each with a replica of every shard, and no random fault.
- */
+/** Whole production nodes in virtual time, with no random fault. */
 final class ScriptedNodes {
   static final int WAL_SEGMENT_BYTES = 64 << 10;
   static final int MIN_WAL_BYTES = 256 << 10;
@@ -47,16 +46,21 @@ final class ScriptedNodes {
   private long lastOperationId;
 
   ScriptedNodes(int nodeCount, int shardCount) {
+    this(nodeCount, nodeCount, shardCount, Duration.ofHours(1));
+  }
+
+  ScriptedNodes(int nodeCount, int replicaCount, int shardCount, Duration replacementDelay) {
     ClusterProfile profile =
         new ClusterProfile(
             nodeCount,
-            nodeCount,
+            replicaCount,
             shardCount,
             /* maxLoopCount= */ 1,
             WAL_SEGMENT_BYTES,
             MIN_WAL_BYTES,
             /* logCacheBytes= */ 16 << 10,
-            /* replacementDelay= */ Duration.ofHours(1),
+            NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS,
+            replacementDelay,
             ShardOptions.DEFAULTS,
             /* maxNetworkLatency= */ 200 * MICROSECOND,
             /* socketBufferBytes= */ 256 << 10,
