@@ -15,7 +15,6 @@ import java.util.function.Function;
 import lockstep.client.channel.Channels;
 import lockstep.client.channel.HeldDeliveries;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.MemoryBudget;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
@@ -77,7 +76,8 @@ public final class LockstepClient implements Store, Closeable {
     loop = SharedEventLoops.acquire();
     runtime =
         new ClientRuntime(
-            new ClientCore(loop, network, servers, new SecureRandom(), MemoryBudget.PROCESS),
+            new ClientCore(
+                loop, network, servers, new SecureRandom(), ClientRuntime.PROCESS_BUDGET),
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
     channels = new Channels(runtime, this);

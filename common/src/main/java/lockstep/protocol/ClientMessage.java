@@ -17,6 +17,25 @@ public sealed interface ClientMessage {
     int shard();
   }
 
+  /** A message whose sender may stop waiting. Its times affect only whether it is refused. */
+  interface Timed {
+    /** The {@link #remainingMillis} of a message without a deadline. */
+    long NO_DEADLINE = 0;
+
+    /** Returns when it was sent, on the client's own clock, which only measures queueing. */
+    long sentMillis();
+
+    /** Returns how long after sending it the client stops waiting. */
+    long remainingMillis();
+
+    /** Returns whether to refuse it instead of waiting for another shard that is unreachable. */
+    boolean failsFast();
+
+    default boolean hasDeadline() {
+      return remainingMillis() != NO_DEADLINE;
+    }
+  }
+
   /**
    * Binds a session to this connection until the connection or the leader's term ends, and opens
    * the session if necessary. The other session messages carry no session id: they refer to the
@@ -61,8 +80,20 @@ public sealed interface ClientMessage {
    */
   @Tag(2)
   record Request(
-      int shard, long sequence, long releaseBelow, long precedingPut, Operation operation)
-      implements ShardMessage {
+      int shard,
+      long sequence,
+      long releaseBelow,
+      long precedingPut,
+      long sentMillis,
+      long remainingMillis,
+      boolean failsFast,
+      Operation operation)
+      implements ShardMessage, Timed {
+    public Request(
+        int shard, long sequence, long releaseBelow, long precedingPut, Operation operation) {
+      this(shard, sequence, releaseBelow, precedingPut, 0, NO_DEADLINE, false, operation);
+    }
+
     public Request(int shard, long sequence, long releaseBelow, Operation operation) {
       this(shard, sequence, releaseBelow, 0, operation);
     }
@@ -93,10 +124,22 @@ public sealed interface ClientMessage {
 
   /**
    * A linearizable read; needs no session. Answered with {@link ServerMessage.ReadReply}, unless
-   * the leader's term ends first.
+   * the leader's term ends or the deadline passes first.
    */
   @Tag(7)
-  record Read(int shard, long readId, long highestIndex, ObjectName name) implements ShardMessage {}
+  record Read(
+      int shard,
+      long readId,
+      long highestIndex,
+      long sentMillis,
+      long remainingMillis,
+      boolean failsFast,
+      ObjectName name)
+      implements ShardMessage, Timed {
+    public Read(int shard, long readId, long highestIndex, ObjectName name) {
+      this(shard, readId, highestIndex, 0, NO_DEADLINE, false, name);
+    }
+  }
 
   /** 128 random bits. */
   record SessionNonce(long high, long low) {}

@@ -33,10 +33,20 @@ public sealed interface ServerMessage {
    * @param liveNodeIds the nodes that this node reaches, and itself
    * @param acceptsDirectTraffic whether the cluster has so few clients that each should connect to
    *     every leader that it uses
+   * @param unreachableShards the shards that this node has not reached for longer than an election
    */
   @Tag(14)
-  record GatewayStatus(boolean isAvailable, List<Integer> liveNodeIds, boolean acceptsDirectTraffic)
-      implements ServerMessage {}
+  record GatewayStatus(
+      boolean isAvailable,
+      List<Integer> liveNodeIds,
+      boolean acceptsDirectTraffic,
+      List<Integer> unreachableShards)
+      implements ServerMessage {
+    public GatewayStatus(
+        boolean isAvailable, List<Integer> liveNodeIds, boolean acceptsDirectTraffic) {
+      this(isAvailable, liveNodeIds, acceptsDirectTraffic, List.of());
+    }
+  }
 
   /** Sent second on every connection, and again when the set of nodes changes. */
   @Tag(1)
@@ -122,6 +132,10 @@ public sealed interface ServerMessage {
    */
   @Tag(20)
   record ReadRefused(int shard, long readId, String reason) implements ServerMessage {}
+
+  /** Answers a fail-fast read of a key that is granted to {@code unreachableShard}. */
+  @Tag(22)
+  record ReadBlocked(int shard, long readId, int unreachableShard) implements ServerMessage {}
 
   /**
    * Answers a {@link ClientMessage.Attach} that would open one session too many, or whose index is

@@ -4,7 +4,8 @@
             [lockstep.async :as lsa]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
-           [lockstep.client.core MemoryBudget MemoryBudget$Share]))
+           [lockstep.client.core MemoryBudget$Share]
+           [lockstep.client.runtime ClientRuntime]))
 
 (set! *warn-on-reflection* true)
 
@@ -75,7 +76,7 @@
     (repeat-until-refused "watches:" #(add-watch (ls/atom client (str %) large-value) :key (fn [& _])))))
 
 (defn- list-used-bytes []
-  (let [budget MemoryBudget/PROCESS]
+  (let [budget ClientRuntime/PROCESS_BUDGET]
     (mapv #(.getUsedBytes ^MemoryBudget$Share %)
           [(.puts budget) (.requests budget) (.deliveries budget) (.watches budget)])))
 

@@ -82,6 +82,11 @@ public final class LoopPort {
     }
   }
 
+  /** Returns whether messages wait to be handled. */
+  public boolean hasInput() {
+    return reader.hasRemaining() || input.getQueuedBytes() > 0;
+  }
+
   /** Thread-safe. */
   boolean hasWork() {
     return isWakeUpRequested || input.getQueuedBytes() > 0;

@@ -1,6 +1,5 @@
 package lockstep.gateway;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
@@ -9,12 +8,12 @@ import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 
 /**
- * One client as the shards of one loop see it. Its messages are handled in order, and after a time
- * slice of work for it the loop serves the others first. Confined to that loop.
+ * One client as the shards of one loop see it. Its messages are handled in order, within its share
+ * of the loop. Confined to that loop.
  */
 public final class ForwardedClient implements ClientEndpoint {
-  /** Work for one client or one input after which the loop serves the others. */
-  public static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
+  /** The time of a put counts this often, so that finishing tasks goes before adding them. */
+  private static final int PUT_WEIGHT = 4;
 
   private record Input(ClientMessage.ShardMessage message, int cost) {}
 
@@ -25,17 +24,29 @@ public final class ForwardedClient implements ClientEndpoint {
   private final boolean isRemote;
   private final ArrayDeque<Input> backlog = new ArrayDeque<>(0);
 
+  /** The work on earlier messages than those of {@link #backlog}. */
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>(0);
+
+  private final ClientScheduler.Share share;
+  private final ClientClock clock = new ClientClock();
+
   /** The waiting messages of another node's client. This node's gateway counts its own. */
   private final MemoryAccount waitingInputs;
 
-  private long usedNanos;
   private long lastActivityNanos;
+  private boolean isRunning;
   private boolean isOpen = true;
   private boolean hasDisconnected;
 
-  ForwardedClient(ForwardedClients.Host loop, int gatewayNodeId, long clientId, String host) {
+  ForwardedClient(
+      ForwardedClients.Host loop,
+      ClientScheduler scheduler,
+      int gatewayNodeId,
+      long clientId,
+      String host) {
     this.loop = loop;
     this.host = host;
+    share = scheduler.createShare(this::runNextWork);
     isRemote = gatewayNodeId != loop.getOwnNodeId();
     output = new ForwardedOutput(loop, gatewayNodeId, clientId);
     waitingInputs = loop.getMemory().openAccount(MemoryBudget.Use.INPUTS);
@@ -79,41 +90,63 @@ public final class ForwardedClient implements ClientEndpoint {
     output.addWaitingBytes(bytes);
   }
 
+  @Override
+  public long measureAgeMillis(ClientMessage.Timed message) {
+    return clock.measureAgeMillis(message.sentMillis(), loop.nanoTime());
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (isOpen) {
+      tasks.add(task);
+      if (!isRunning) {
+        requestTurn();
+      }
+    }
+  }
+
   void markActive() {
     lastActivityNanos = loop.nanoTime();
   }
 
   void handleTick() {
-    if (backlog.isEmpty()) {
-      usedNanos = 0;
-    }
+    clock.handleTick(!backlog.isEmpty());
     output.handleTick();
   }
 
   /** Drops the messages that wait in either direction. A client that is alive repeats them. */
   void close(boolean hasDisconnected) {
+    if (hasDisconnected) {
+      // The end of a session also stops its transactions that have been admitted.
+      backlog.stream()
+          .map(Input::message)
+          .filter(ClientMessage.CloseSession.class::isInstance)
+          .forEach(message -> loop.dispatch(this, message));
+    }
     isOpen = false;
     this.hasDisconnected = hasDisconnected;
     if (hasDisconnected) {
       markActive();
     }
     backlog.clear();
+    tasks.clear();
     waitingInputs.close();
     output.close();
   }
 
   void addMessage(ClientMessage.ShardMessage message, int cost) {
     markActive();
+    if (message instanceof ClientMessage.Timed timed && timed.hasDeadline()) {
+      clock.recordArrival(timed.sentMillis(), loop.nanoTime());
+    }
     if (isRemote && waitingInputs.isFull() && waitingInputs.getPool().isExhausted()) {
       // Only gateways can pause a client, and together they can send more than fits here.
       output.addHandledCost(message.shard(), cost);
       send(message.shard(), new ServerMessage.NotLeader(message.shard()));
-    } else if (backlog.isEmpty() && canDispatch()) {
+    } else if (backlog.isEmpty() && share.canRunNow() && !output.isOverloaded()) {
       dispatch(message, cost);
     } else {
-      if (backlog.isEmpty()) {
-        scheduleBacklog();
-      }
+      requestTurn();
       countWaitingInput(cost);
       backlog.add(new Input(message, cost));
     }
@@ -125,29 +158,40 @@ public final class ForwardedClient implements ClientEndpoint {
     }
   }
 
-  private boolean canDispatch() {
-    return usedNanos < TIME_SLICE_NANOS && !output.isOverloaded();
+  private void requestTurn() {
+    share.requestTurn(
+        tasks.isEmpty() && output.isOverloaded() ? ClientConnection.RETRY_DELAY_NANOS : 0);
   }
 
-  private void scheduleBacklog() {
-    loop.schedule(
-        output.isOverloaded() ? ClientConnection.RETRY_DELAY_NANOS : 1, this::dispatchBacklog);
-  }
-
-  private void dispatchBacklog() {
-    usedNanos = 0;
-    while (!backlog.isEmpty() && canDispatch()) {
+  private void runNextWork() {
+    if (!tasks.isEmpty()) {
+      long startNanos = startWork();
+      tasks.remove().run();
+      finishWork(startNanos, 1);
+    } else if (!backlog.isEmpty() && !output.isOverloaded()) {
       Input input = backlog.remove();
       countWaitingInput(-input.cost());
       dispatch(input.message(), input.cost());
+    } else if (!backlog.isEmpty()) {
+      requestTurn();
     }
-    if (!backlog.isEmpty()) {
-      scheduleBacklog();
+  }
+
+  private long startWork() {
+    isRunning = true;
+    return loop.nanoTime();
+  }
+
+  private void finishWork(long startNanos, int weight) {
+    isRunning = false;
+    share.chargeWork(startNanos, weight);
+    if (!tasks.isEmpty() || !backlog.isEmpty()) {
+      requestTurn();
     }
   }
 
   private void dispatch(ClientMessage.ShardMessage message, int cost) {
-    long startNanos = loop.nanoTime();
+    long startNanos = startWork();
     int shard = message.shard();
     if (loop.dispatch(this, message)) {
       output.addHandledCost(shard, cost);
@@ -162,6 +206,7 @@ public final class ForwardedClient implements ClientEndpoint {
             }
           });
     }
-    usedNanos += loop.readClock() - startNanos;
+    boolean isPut = message instanceof ClientMessage.Request request && request.operation().isPut();
+    finishWork(startNanos, isPut ? PUT_WEIGHT : 1);
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
@@ -25,7 +26,7 @@ public final class ForwardedClients {
       Gateway.MAX_TICKS_BETWEEN_REPORTS * Gateway.TICK_NANOS * 3 / 2;
 
   /** The shard loop. */
-  public interface Host {
+  public interface Host extends ClientScheduler.Loop {
     int getIndex();
 
     int getOwnNodeId();
@@ -33,14 +34,6 @@ public final class ForwardedClients {
     Outbox getOutbox();
 
     MemoryBudget getMemory();
-
-    /** Returns the time at which the current message or task started. */
-    long nanoTime();
-
-    /** Updates and returns {@link #nanoTime}. */
-    long readClock();
-
-    void schedule(long delayNanos, Runnable task);
 
     /** Passes {@code message} to its shard. Returns false if it has to wait there. */
     boolean dispatch(ClientEndpoint client, ClientMessage.ShardMessage message);
@@ -50,6 +43,13 @@ public final class ForwardedClients {
   }
 
   private final Host host;
+  private final ClientScheduler scheduler;
+
+  /** The slow calls of transactions that have been admitted, maybe on other nodes. */
+  private final ArrayDeque<Runnable> slowCalls = new ArrayDeque<>();
+
+  private final ClientScheduler.Share slowCallShare;
+  private boolean isSlowCallRunning;
   private final Int2ObjectMap<Long2ObjectMap<ForwardedClient>> clientsByGateway =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -57,6 +57,8 @@ public final class ForwardedClients {
 
   public ForwardedClients(Host host) {
     this.host = host;
+    scheduler = new ClientScheduler(host);
+    slowCallShare = scheduler.createShare(this::runSlowCall);
   }
 
   public void handleMessage(int gatewayNodeId, MessageKind kind, int shard, WireReader body) {
@@ -85,7 +87,31 @@ public final class ForwardedClients {
     }
   }
 
+  /** Runs {@code task} in a share of the loop that all such tasks have together. */
+  public void executeSlowCall(Runnable task) {
+    slowCalls.add(task);
+    if (!isSlowCallRunning) {
+      slowCallShare.requestTurn(0);
+    }
+  }
+
+  private void runSlowCall() {
+    long startNanos = host.nanoTime();
+    isSlowCallRunning = true;
+    slowCalls.remove().run();
+    isSlowCallRunning = false;
+    slowCallShare.chargeWork(startNanos, 1);
+    if (!slowCalls.isEmpty()) {
+      slowCallShare.requestTurn(0);
+    }
+  }
+
+  public void handleEndOfCycle() {
+    scheduler.handleEndOfCycle();
+  }
+
   public void handleTick() {
+    scheduler.handleTick();
     forEachClient(ForwardedClient::handleTick);
     // With a long failure timeout, the clients of a gateway that is cut off would expire first.
     clientsByGateway.forEach(
@@ -108,7 +134,8 @@ public final class ForwardedClients {
           .computeIfAbsent(gatewayNodeId, (int unused) -> new Long2ObjectLinkedOpenHashMap<>())
           .put(
               opened.clientId(),
-              new ForwardedClient(host, gatewayNodeId, opened.clientId(), opened.host()));
+              new ForwardedClient(
+                  host, scheduler, gatewayNodeId, opened.clientId(), opened.host()));
     } else if (event instanceof ClientEvent.Closed closed) {
       getClient(gatewayNodeId, closed.clientId()).close(/* hasDisconnected= */ true);
       clientsByGateway.get(gatewayNodeId).remove(closed.clientId());

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.Route;
 import lockstep.cluster.RoutingTable;
@@ -68,15 +69,16 @@ public final class Gateway implements Exchange.Listener {
       RoutingTable routingTable,
       MemoryBudget memory,
       ConnectionLimits limits,
-      int maxDirectClients) {
+      int maxDirectClients,
+      IntPredicate isShardReachable) {
     this.loop = loop;
     this.exchange = exchange;
     this.directory = directory;
     this.routingTable = routingTable;
     this.memory = memory;
     this.limits = limits;
-    availability = new GatewayAvailability(directory, maxDirectClients);
-    status = availability.computeStatus(0);
+    availability = new GatewayAvailability(directory, maxDirectClients, isShardReachable);
+    status = new GatewayStatus(false, List.of(), false);
     routes = new ShardRoute[directory.getDescriptor().shardCount()];
     Arrays.setAll(routes, this::computeRoute);
   }

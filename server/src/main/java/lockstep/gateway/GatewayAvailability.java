@@ -1,6 +1,8 @@
 package lockstep.gateway;
 
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.peer.PeerDirectory;
@@ -13,10 +15,13 @@ final class GatewayAvailability {
 
   private final PeerDirectory directory;
   private final int maxDirectClients;
+  private final IntPredicate isShardReachable;
   private boolean acceptsDirectTraffic = true;
 
-  GatewayAvailability(PeerDirectory directory, int maxDirectClients) {
+  GatewayAvailability(
+      PeerDirectory directory, int maxDirectClients, IntPredicate isShardReachable) {
     this.maxDirectClients = maxDirectClients;
+    this.isShardReachable = isShardReachable;
     this.directory = directory;
   }
 
@@ -36,6 +41,11 @@ final class GatewayAvailability {
             && !directory.isStopping()
             && !directory.isSlow()
             && 2 * liveNodeIds.size() > nodes.size();
-    return new GatewayStatus(isAvailable, liveNodeIds, acceptsDirectTraffic);
+    List<Integer> unreachableShards =
+        IntStream.range(0, directory.getDescriptor().shardCount())
+            .filter(isShardReachable.negate())
+            .boxed()
+            .toList();
+    return new GatewayStatus(isAvailable, liveNodeIds, acceptsDirectTraffic, unreachableShards);
   }
 }

@@ -42,6 +42,11 @@ record ClientDispatcher(ShardLoop loop, ShardLoops loops) implements ForwardedCl
   }
 
   @Override
+  public boolean hasInput() {
+    return loop.hasInput();
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     loop.schedule(delayNanos, task);
   }

@@ -68,7 +68,8 @@ final class ClusterNode implements ShardLoops {
             services,
             lifecycle,
             witness,
-            shard -> getOwner(shard).getIndex());
+            shard -> getOwner(shard).getIndex(),
+            shard -> getControl().isShardReachable(shard));
     owners = new ShardLoop[descriptor.shardCount()];
     control = new ControlPlane(options, environment, this, storage, services);
     for (int index = 0; index < environment.shardLoops().size(); index++) {

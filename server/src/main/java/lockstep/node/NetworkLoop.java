@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import lockstep.exchange.Exchange;
 import lockstep.gateway.ClientConnection;
@@ -31,7 +32,8 @@ final class NetworkLoop {
       NodeServices services,
       NodeLifecycle lifecycle,
       Witness witness,
-      IntUnaryOperator getLoopIndex) {
+      IntUnaryOperator getLoopIndex,
+      IntPredicate isShardReachable) {
     loop = environment.networkLoop();
     this.lifecycle = lifecycle;
     exchange = new Exchange(options.nodeId(), loop, services.wal(), getLoopIndex);
@@ -44,7 +46,8 @@ final class NetworkLoop {
             services.routes(),
             services.memory(),
             new ConnectionLimits(limits.maxClientConnections(), limits.maxConnectionsPerHost()),
-            options.maxDirectClients());
+            options.maxDirectClients(),
+            isShardReachable);
     exchange.setListener(gateway);
     peers =
         new DataConnections(loop, environment.network(), services.directory(), witness, exchange);

@@ -85,6 +85,10 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     return meter;
   }
 
+  boolean hasInput() {
+    return port.hasInput();
+  }
+
   List<ShardHost> getHosts() {
     return hosts;
   }
@@ -129,6 +133,7 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
       return false;
     }
     meter.startWork(LoopMeter.SHARED);
+    clients.handleEndOfCycle();
     logWriter.reportSyncedRecords();
     // A flush can resume waiting inputs, which add to the list.
     for (int position = 0; position < unflushedLeaders.size(); position++) {
@@ -288,8 +293,13 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public boolean isTimeSliceUsed() {
-    return eventLoop.nanoTime() - nowNanos > ForwardedClient.TIME_SLICE_NANOS;
+  public long measureInputNanos() {
+    return eventLoop.nanoTime() - nowNanos;
+  }
+
+  @Override
+  public void executeSlowCall(Runnable task) {
+    clients.executeSlowCall(task);
   }
 
   @Override

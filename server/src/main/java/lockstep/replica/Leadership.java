@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
+import lockstep.gateway.ClientScheduler;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage.ShardMessage;
 import lockstep.protocol.ObjectName;
@@ -298,12 +299,27 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public boolean isInputOverdue() {
-    return context.isTimeSliceUsed();
+    return context.measureInputNanos() > ClientScheduler.TIME_SLICE_NANOS;
+  }
+
+  @Override
+  public boolean isInputSlow() {
+    return context.measureInputNanos() >= ClientScheduler.SLOW_WORK_NANOS;
+  }
+
+  @Override
+  public void executeSlowCall(Runnable task) {
+    context.executeSlowCall(() -> handleInput(task));
   }
 
   @Override
   public void execute(Runnable task) {
     context.executeAfterIo(() -> handleInput(task));
+  }
+
+  @Override
+  public void executeForClient(ClientEndpoint client, Runnable task) {
+    client.execute(() -> handleInput(task));
   }
 
   private void handleInput(Runnable input) {

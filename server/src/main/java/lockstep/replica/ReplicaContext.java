@@ -85,8 +85,11 @@ public interface ReplicaContext {
   /** Returns the shards that must not grow, each with the reason. */
   Map<Integer, Shortage> getShortages();
 
-  /** Returns whether so much time has passed since {@link #nanoTime} that other work should run. */
-  boolean isTimeSliceUsed();
+  /** Returns how long the current message or task has kept the loop. */
+  long measureInputNanos();
+
+  /** Runs {@code task} when it is the turn of such tasks among the loop's clients. */
+  void executeSlowCall(Runnable task);
 
   /** Returns whether the node is so near its memory limit that caches should shrink. */
   boolean isHeapScarce();

@@ -1,5 +1,7 @@
 package lockstep.shard;
 
+import lockstep.protocol.ClientMessage;
+
 /** One client connection, as a shard's leader sees it. Compared by identity. */
 public interface ClientEndpoint {
   boolean isOpen();
@@ -22,6 +24,12 @@ public interface ClientEndpoint {
   default String getHost() {
     return "";
   }
+
+  /** Returns how long {@code message}, which has a deadline, has been queued since it was sent. */
+  long measureAgeMillis(ClientMessage.Timed message);
+
+  /** Runs {@code task} in this client's share of the thread, unless the connection closes first. */
+  void execute(Runnable task);
 
   /** Counts values for this client that await a commit; a negative {@code bytes} undoes that. */
   default void addHeldBytes(long bytes) {}

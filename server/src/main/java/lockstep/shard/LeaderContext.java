@@ -59,6 +59,17 @@ public interface LeaderContext {
   /** Returns whether the current input has kept the thread for so long that it should end. */
   boolean isInputOverdue();
 
+  /** Returns whether the current input has kept the thread for so long that others notice it. */
+  boolean isInputSlow();
+
+  /**
+   * Like {@link #executeForClient}, in one share for all slow calls that this thread coordinates.
+   */
+  void executeSlowCall(Runnable task);
+
   /** Runs {@code task} as an input of its own, unless the term ends first. Thread-safe. */
   void execute(Runnable task);
+
+  /** Like {@link #execute}, through {@link ClientEndpoint#execute}. Not thread-safe. */
+  void executeForClient(ClientEndpoint client, Runnable task);
 }

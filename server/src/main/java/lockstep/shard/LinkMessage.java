@@ -83,7 +83,8 @@ public sealed interface LinkMessage {
       Call call,
       Footprint footprint,
       boolean canOverflow,
-      boolean isRetry)
+      boolean isRetry,
+      boolean failsFast)
       implements LinkMessage {}
 
   /** Answers a {@link Forward} whose attempt has ended with no effect. */

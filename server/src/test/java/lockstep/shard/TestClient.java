@@ -57,6 +57,18 @@ final class TestClient {
     }
 
     @Override
+    public long measureAgeMillis(ClientMessage.Timed message) {
+      return fixture.nowNanos / 1_000_000 - message.sentMillis();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      if (isOpen) {
+        task.run();
+      }
+    }
+
+    @Override
     public boolean isCongested() {
       return isCongested;
     }
@@ -78,6 +90,12 @@ final class TestClient {
   long sessionId;
   long takerEpoch;
   long lastSequence;
+
+  // These apply to the next requests and reads.
+  long timeoutMillis = ClientMessage.Timed.NO_DEADLINE;
+  long queuedMillis;
+  boolean failsFast;
+
   private long attachId;
   private long lastReadId;
   private long lastDeliveryNumber;
@@ -107,6 +125,10 @@ final class TestClient {
             shard, takeAttachId(), nonce, sessionId, 0, lastDeliveryNumber, positions));
   }
 
+  private long getSentMillis() {
+    return fixture.nowNanos / 1_000_000 - queuedMillis;
+  }
+
   long takeAttachId() {
     return ++attachId;
   }
@@ -119,7 +141,9 @@ final class TestClient {
 
   /** Sends {@code operation} and returns its sequence number. */
   long send(Operation operation) {
-    ClientMessage.Request request = new ClientMessage.Request(shard, ++lastSequence, 0, operation);
+    ClientMessage.Request request =
+        new ClientMessage.Request(
+            shard, ++lastSequence, 0, 0, getSentMillis(), timeoutMillis, failsFast, operation);
     unanswered.put(lastSequence, request);
     sendMessage(request);
     return lastSequence;
@@ -174,7 +198,9 @@ final class TestClient {
   }
 
   long read(ObjectName name) {
-    sendMessage(new ClientMessage.Read(shard, ++lastReadId, 0, name));
+    sendMessage(
+        new ClientMessage.Read(
+            shard, ++lastReadId, 0, getSentMillis(), timeoutMillis, failsFast, name));
     return lastReadId;
   }
 

@@ -34,6 +34,11 @@ final class TestShard implements LeaderContext {
   /** Whether the shard has no majority: it gets no input and commits nothing. */
   boolean isDown;
 
+  boolean isEveryCallSlow;
+
+  /** The test runs these. */
+  final ArrayDeque<Runnable> slowCalls = new ArrayDeque<>();
+
   TestShard(ShardFixture fixture, int index) {
     this.fixture = fixture;
     this.index = index;
@@ -193,6 +198,21 @@ final class TestShard implements LeaderContext {
   @Override
   public void execute(Runnable task) {
     tasks.addLast(task);
+  }
+
+  @Override
+  public void executeForClient(ClientEndpoint client, Runnable task) {
+    tasks.addLast(() -> client.execute(task));
+  }
+
+  @Override
+  public boolean isInputSlow() {
+    return isEveryCallSlow;
+  }
+
+  @Override
+  public void executeSlowCall(Runnable task) {
+    slowCalls.addLast(task);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import java.util.concurrent.TimeUnit;
+import lockstep.protocol.ClientMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A call to {@link ClientCore}, on its way from the calling thread to the event loop. */
@@ -36,6 +37,18 @@ abstract class Command {
 
   /** Tells the handler that the command ended without a result. */
   abstract void fail(RequestFailure failure);
+
+  /** Returns the time left at {@code now}, for {@link ClientMessage.Timed#remainingMillis}. */
+  final long computeRemainingMillis(long now) {
+    return deadline == Scheduler.NEVER
+        ? ClientMessage.Timed.NO_DEADLINE
+        : Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadline - now)) + 1;
+  }
+
+  /** Returns {@code now} for {@link ClientMessage.Timed#sentMillis}, or 0 without a deadline. */
+  final long computeSentMillis(long now) {
+    return deadline == Scheduler.NEVER ? 0 : TimeUnit.NANOSECONDS.toMillis(now);
+  }
 
   final String describeTimeout() {
     return "no result within " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms";

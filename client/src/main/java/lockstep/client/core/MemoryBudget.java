@@ -14,9 +14,6 @@ public final class MemoryBudget {
   /** The shares add up to a third of the heap; a large array can take twice its size in G1. */
   private static final int SHARES_PER_HEAP = 12;
 
-  /** The budget of all clients in this JVM. */
-  public static final MemoryBudget PROCESS = new MemoryBudget(Runtime.getRuntime().maxMemory());
-
   public final Share puts;
   public final Share requests;
   public final Share deliveries;

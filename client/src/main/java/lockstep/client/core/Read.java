@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,14 @@ final class Read extends Command {
   private final CommandQueue commands;
   private final ReadHandler handler;
   final ObjectName name;
+  final boolean failsFast;
 
   Read(CommandQueue commands, ObjectName name, long timeoutNanos, ReadHandler handler) {
     super(timeoutNanos);
     this.commands = commands;
     this.name = name;
     this.handler = handler;
+    failsFast = handler.failsFast();
   }
 
   @Override
@@ -24,7 +27,17 @@ final class Read extends Command {
 
   @Override
   void start(Router router) {
-    router.getShard(name).submitRead(this);
+    ShardClient shard = router.getShard(name);
+    if (!failsFast || !shard.tryRefuse(this)) {
+      shard.submitRead(this);
+    }
+  }
+
+  ClientMessage createMessage(int shard, long readId, long highestIndex) {
+    long now = commands.scheduler.getTime();
+    long sentMillis = computeSentMillis(now);
+    return new ClientMessage.Read(
+        shard, readId, highestIndex, sentMillis, computeRemainingMillis(now), failsFast, name);
   }
 
   void complete(@Nullable StoredObject object) {

@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import java.util.concurrent.CompletableFuture;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ final class Request extends Command implements Cancellable {
 
   private final CommandQueue commands;
   final boolean canPark;
+  final boolean failsFast;
   final int encodedBytes;
   final byte @Nullable [] bundle;
   Operation operation;
@@ -48,6 +50,7 @@ final class Request extends Command implements Cancellable {
     this.operation = operation;
     this.bundle = bundle;
     this.handler = handler;
+    this.failsFast = operation instanceof Operation.Transact && handler.failsFast();
     this.canPark = operation.canPark();
     this.encodedBytes = HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
   }
@@ -72,7 +75,32 @@ final class Request extends Command implements Cancellable {
 
   @Override
   void start(Router router) {
-    router.selectShard(operation).getSession().submit(this);
+    ShardClient shard = router.selectShard(operation);
+    if (!failsFast || !shard.tryRefuse(this)) {
+      shard.getSession().submit(this);
+    }
+  }
+
+  /**
+   * Only a transaction carries its deadline: refusing anything else costs as much as running it.
+   */
+  ClientMessage createMessage(int shard, long releaseBelow) {
+    if (isAbandoned) {
+      return new ClientMessage.Abandon(shard, sequence);
+    } else if (!(operation instanceof Operation.Transact)) {
+      return new ClientMessage.Request(
+          shard, sequence, releaseBelow, getPrecedingPutSequence(), operation);
+    }
+    long now = commands.scheduler.getTime();
+    return new ClientMessage.Request(
+        shard,
+        sequence,
+        releaseBelow,
+        getPrecedingPutSequence(),
+        computeSentMillis(now),
+        computeRemainingMillis(now),
+        failsFast,
+        operation);
   }
 
   @Override
@@ -107,7 +135,11 @@ final class Request extends Command implements Cancellable {
   void complete(Result result) {
     ResultHandler pendingHandler = handler;
     if (resolution != null) {
-      resolution.complete(result instanceof Result.ChannelFull ? new Result.NotApplied() : result);
+      boolean isRefused =
+          result instanceof Result.ChannelFull || result instanceof Result.ShardUnreachable;
+      resolution.complete(isRefused ? new Result.NotApplied() : result);
+    } else if (result instanceof Result.ShardUnreachable unreachable) {
+      fail(RequestFailure.createUnreachable(unreachable.shard()));
     } else if (result instanceof Result.ChannelFull full) {
       fail(
           RequestFailure.createUnavailable(
@@ -124,6 +156,11 @@ final class Request extends Command implements Cancellable {
   }
 
   private String describeAbandonment() {
+    if (!isAbandoned
+        && timeoutNanos != Scheduler.NEVER
+        && operation instanceof Operation.Transact) {
+      return describeTimeout() + " was possible, because its shard is overloaded";
+    }
     return isAbandoned && timeoutNanos != Scheduler.NEVER
         ? describeTimeout()
         : "the request was cancelled, or the client was closed";

@@ -103,7 +103,12 @@ final class Router implements ConnectionPool.Listener {
       getCheckedShard(reply.shard()).handleReadReply(reply);
       progressListener.run();
     } else if (message instanceof ServerMessage.ReadRefused refusal) {
-      getCheckedShard(refusal.shard()).handleReadRefusal(refusal);
+      getCheckedShard(refusal.shard())
+          .failRead(refusal.readId(), RequestFailure.createLimitExceeded(refusal.reason()));
+      progressListener.run();
+    } else if (message instanceof ServerMessage.ReadBlocked blocked) {
+      getCheckedShard(blocked.shard())
+          .failRead(blocked.readId(), RequestFailure.createUnreachable(blocked.unreachableShard()));
       progressListener.run();
     } else if (message instanceof ServerMessage.AttachRefused refusal) {
       getCheckedShard(refusal.shard()).handleAttachRefusal(source, refusal.reason());
@@ -156,6 +161,7 @@ final class Router implements ConnectionPool.Listener {
   public void handleConnectionsChanged() {
     if (!shards.isEmpty()) {
       shards.forEach(ShardClient::connect);
+      shards.forEach(ShardClient::refuseWaitingCommands);
       progressListener.run();
     }
   }

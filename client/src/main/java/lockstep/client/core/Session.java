@@ -128,14 +128,7 @@ final class Session {
       installBundle(transact.call().bundleId(), request.bundle, request.sequence);
     }
     shard.send(
-        request.isAbandoned
-            ? new ClientMessage.Abandon(shard.index, request.sequence)
-            : new ClientMessage.Request(
-                shard.index,
-                request.sequence,
-                window.releasePrefix(),
-                request.getPrecedingPutSequence(),
-                request.operation));
+        request.createMessage(shard.index, request.isAbandoned ? 0 : window.releasePrefix()));
   }
 
   private void installBundle(BundleId bundleId, byte[] bundle, long sequence) {
@@ -337,6 +330,15 @@ final class Session {
       sendAdmissible();
     } else {
       abandon(request);
+    }
+  }
+
+  /** Refuses the fail-fast requests that have not been sent. The others may have taken effect. */
+  void refuseUnsentRequests() {
+    for (Request request : window.listUnsent()) {
+      if (request.failsFast && shard.tryRefuse(request)) {
+        window.removeUnsent(request);
+      }
     }
   }
 

@@ -52,6 +52,9 @@ final class ShardClient {
   /** Whether a message was refused, so that only a new route or the retry ends the wait. */
   private boolean isRefused;
 
+  /** Whether a command has failed fast since the last retry, so that the search goes on. */
+  private boolean hasFailedFast;
+
   private boolean isRetrying;
   private boolean isRetryScheduled;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
@@ -127,7 +130,7 @@ final class ShardClient {
 
   /** Moves to the best connection, unless a refusal delays that or nothing needs one. */
   void connect() {
-    if (isRefused || (connection == null && !isInUse())) {
+    if (isRefused || (connection == null && !isInUse() && !hasFailedFast)) {
       return;
     }
     ServerConnection selected = selectConnection();
@@ -172,7 +175,7 @@ final class ShardClient {
   }
 
   private void scheduleRetry() {
-    if (isRetryScheduled || !isInUse()) {
+    if (isRetryScheduled || !(isInUse() || hasFailedFast)) {
       return;
     }
     isRetryScheduled = true;
@@ -195,6 +198,44 @@ final class ShardClient {
     if (connection == null) {
       scheduleRetry();
     }
+    hasFailedFast = false;
+    refuseWaitingCommands();
+  }
+
+  /** Fails {@code command} if the shard is unreachable, and returns whether it is. */
+  boolean tryRefuse(Command command) {
+    if (!isUnreachable()) {
+      return false;
+    }
+    hasFailedFast = true;
+    scheduleRetry();
+    command.fail(RequestFailure.createUnreachable(index));
+    return true;
+  }
+
+  /** Refuses the fail-fast commands that cannot have taken effect, if the shard is unreachable. */
+  void refuseWaitingCommands() {
+    if (isUnreachable()) {
+      unansweredReads.values().removeIf(read -> read.failsFast && tryRefuse(read));
+      waitingReads.removeIf(read -> read.failsFast && tryRefuse(read));
+      sendWaitingReads();
+      if (session != null) {
+        session.refuseUnsentRequests();
+      }
+    }
+  }
+
+  /**
+   * Returns whether the gateway reports an outage of this shard, and the search for another server
+   * has failed. If it reaches no shard at all, waiting delays no other work.
+   */
+  private boolean isUnreachable() {
+    if (connection != null || retryDelayNanos < MAX_RETRY_DELAY_NANOS) {
+      return false;
+    }
+    ServerConnection gateway = pool.getGateway();
+    List<Integer> shards = gateway == null ? List.of() : gateway.getStatus().unreachableShards();
+    return shards.size() < pool.getShardCount() && shards.contains(index) && !isReachable();
   }
 
   void resetRetryDelay() {
@@ -263,7 +304,7 @@ final class ShardClient {
   }
 
   private void sendRead(long readId, Read read) {
-    send(new ClientMessage.Read(index, readId, highestIndex, read.name));
+    send(read.createMessage(index, readId, highestIndex));
   }
 
   void handleReadReply(ServerMessage.ReadReply reply) {
@@ -276,10 +317,10 @@ final class ShardClient {
     }
   }
 
-  void handleReadRefusal(ServerMessage.ReadRefused refusal) {
-    Read read = unansweredReads.remove(refusal.readId());
+  void failRead(long readId, RequestFailure failure) {
+    Read read = unansweredReads.remove(readId);
     if (read != null) {
-      read.fail(RequestFailure.createLimitExceeded(refusal.reason()));
+      read.fail(failure);
       sendWaitingReads();
     }
   }

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.MemoryBudget;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@code subject} names an operation in error messages, as in {@code a put on channel "a"}.
  */
 public final class ClientRuntime {
+  /** The budget of all clients in this JVM. */
+  public static final MemoryBudget PROCESS_BUDGET =
+      new MemoryBudget(Runtime.getRuntime().maxMemory());
+
   static final String INTERRUPT_MESSAGE = "the calling thread was interrupted";
 
   private final ClientCore core;

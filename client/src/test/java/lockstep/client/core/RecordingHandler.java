@@ -13,6 +13,12 @@ final class RecordingHandler
   RequestFailure failure;
   TakerEpoch epoch;
   Reservation reservation;
+  boolean failsFast;
+
+  @Override
+  public boolean failsFast() {
+    return failsFast;
+  }
 
   @Override
   public void handleResult(Result result) {

@@ -72,6 +72,21 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public void executeForClient(ClientEndpoint client, Runnable task) {
+    delegate.executeForClient(client, task);
+  }
+
+  @Override
+  public boolean isInputSlow() {
+    return delegate.isInputSlow();
+  }
+
+  @Override
+  public void executeSlowCall(Runnable task) {
+    delegate.executeSlowCall(task);
+  }
+
+  @Override
   public void execute(Runnable task) {
     delegate.execute(task);
   }

@@ -122,6 +122,11 @@ final class ClientContext {
   ResultHandler createHandler(long id, long timeout, Consumer<Result> onResult) {
     return new ResultHandler() {
       @Override
+      public boolean failsFast() {
+        return timeout != ClientCore.NO_TIMEOUT && id % 2 == 0;
+      }
+
+      @Override
       public void handleResult(Result result) {
         finishOperation(id);
         onResult.accept(result);

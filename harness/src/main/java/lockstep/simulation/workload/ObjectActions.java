@@ -8,6 +8,7 @@ import lockstep.checker.HistoryEvent.Access;
 import lockstep.checker.HistoryEvent.Version;
 import lockstep.checker.ViolationException;
 import lockstep.client.core.Cancellable;
+import lockstep.client.core.ClientCore;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.WatchHandler;
@@ -44,6 +45,11 @@ final class ObjectActions {
         name,
         timeout,
         new ReadHandler() {
+          @Override
+          public boolean failsFast() {
+            return timeout != ClientCore.NO_TIMEOUT && id % 2 == 0;
+          }
+
           @Override
           public void handleObject(@Nullable StoredObject object) {
             context.finishOperation(id);

@@ -55,6 +55,7 @@ final class Attempt extends Ticket {
   int discoveryCount;
   int fetchCount;
   boolean isAwaitingBundle;
+  boolean isAwaitingTurn;
   boolean hasEnded;
   long proposalNanos;
   long lastCheckNanos;

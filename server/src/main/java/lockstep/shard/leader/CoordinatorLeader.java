@@ -2,7 +2,9 @@ package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.BundleId;
@@ -27,6 +29,7 @@ final class CoordinatorLeader {
   private static final int MAX_REQUEUED_DISCOVERIES = 2;
 
   private static final int MAX_BUNDLE_FETCHES = 4;
+  private static final int MAX_SLOW_BUNDLES = 256;
 
   private final LeaderLog log;
   private final ShardState state;
@@ -40,6 +43,9 @@ final class CoordinatorLeader {
   private final Consumer<LinkMessage.Declined> localOrigin;
 
   private final Consumer<Attempt> advancer = this::advanceAttempt;
+
+  /** The code whose last call was slow, so that its calls must not hold up other input. */
+  private final Set<@Nullable BundleId> slowBundles = new HashSet<>();
 
   CoordinatorLeader(
       LeaderLog log,
@@ -145,7 +151,12 @@ final class CoordinatorLeader {
   }
 
   private void advanceAttempt(Attempt attempt) {
+    advanceAttempt(attempt, /* hasTurn= */ false);
+  }
+
+  private void advanceAttempt(Attempt attempt, boolean hasTurn) {
     if (!attempt.isQueued()
+        || attempt.isAwaitingTurn
         || attempt.isAwaitingBundle
         || !attempt.isGranted()
         || !scheduler.requestRun(attempt)) {
@@ -153,10 +164,18 @@ final class CoordinatorLeader {
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
       abortAttempt(attempt, Outcomes.createReadLimitFailure());
       return;
+    } else if (!hasTurn && slowBundles.contains(attempt.job.call().bundleId())) {
+      awaitTurn(attempt);
+      return;
     }
     TransactionView view =
         new TransactionView(state, scheduler, attempt.footprint.deliveries(), attempt);
     Evaluation evaluation = runner.evaluateCall(attempt.job.call(), view);
+    if (log.context.isInputSlow()) {
+      slowBundles.add(attempt.job.call().bundleId());
+    } else if (hasTurn) {
+      slowBundles.remove(attempt.job.call().bundleId());
+    }
     if (evaluation instanceof Evaluation.Completed completed) {
       executeAttempt(attempt, completed, view);
     } else if (evaluation instanceof Evaluation.Failed failed) {
@@ -167,6 +186,16 @@ final class CoordinatorLeader {
       BundleId id = ((Evaluation.NeedsBundle) evaluation).id();
       awaitBundle(attempt, id, view.findBundleSource(id));
     }
+  }
+
+  private void awaitTurn(Attempt attempt) {
+    attempt.isAwaitingTurn = true;
+    log.context.executeSlowCall(
+        () -> {
+          attempt.isAwaitingTurn = false;
+          advanceAttempt(attempt, /* hasTurn= */ true);
+          log.finishInput();
+        });
   }
 
   private void executeAttempt(
@@ -309,6 +338,9 @@ final class CoordinatorLeader {
   }
 
   void handleTick() {
+    if (slowBundles.size() > MAX_SLOW_BUNDLES) {
+      slowBundles.clear();
+    }
     sequencer.handleTick(this::abortIfStalled);
   }
 
@@ -316,7 +348,9 @@ final class CoordinatorLeader {
     boolean isStalled =
         attempt.parts.stream()
                 .anyMatch(part -> part.values == null && !log.context.isShardReachable(part.shard))
-            || ((attempt.footprint.countNames() > 1 || !attempt.parts.isEmpty())
+            || ((attempt.footprint.countNames() > 1
+                    || !attempt.parts.isEmpty()
+                    || attempt.job.failsFast())
                 && StuckKeys.hasStuckKey(log, scheduler, attempt.localPart));
     if (isStalled) {
       abortAttempt(attempt, null);

@@ -158,6 +158,7 @@ final class LeaderSession {
   /** Drops everything that the client sends again after its next attach. */
   void detach() {
     isAttached = false;
+    isRetryScheduled = false;
     waitingMessages.clear();
     abandonedSequences.clear();
     watchVersions.clear();

@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
@@ -33,6 +35,8 @@ final class OriginLeader {
 
   /** Parkings after which a transaction goes to an owner of its keys, whatever their affinity. */
   private static final int MAX_PARKINGS_WITH_AFFINITY = 1;
+
+  final TransactionWindow window;
 
   private final LeaderLog log;
   private final ShardState state;
@@ -66,11 +70,13 @@ final class OriginLeader {
     this.selector = selector;
     this.coordinator = coordinator;
     state = log.state;
+    window = new TransactionWindow(log.context.nanoTime());
     parked = new ParkedTransactions(log, probeResponder, coordinator::canBegin);
   }
 
   /** Admits or resumes request {@code sequence}, whose bundle is installed. */
-  void startTransaction(LeaderSession session, long sequence, Operation.Transact operation) {
+  void startTransaction(
+      LeaderSession session, long sequence, Operation.Transact operation, boolean failsFast) {
     Footprint footprint =
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
     Footprint predicted = runner.addPredictions(operation.call(), footprint);
@@ -80,7 +86,10 @@ final class OriginLeader {
       if (sequence == session.session.getNextSequence()) {
         log.appendCommand(new Command.Defer(session.getId(), sequence));
       }
-      dispatchTransaction(addTransaction(session, sequence, operation, footprint.merge(addition)));
+      RunningTransaction transaction =
+          addTransaction(session, sequence, operation, footprint.merge(addition));
+      transaction.failsFast = failsFast;
+      dispatchTransaction(transaction);
     }
   }
 
@@ -97,6 +106,7 @@ final class OriginLeader {
             onStopped);
     transaction.attachCount = session.attachCount;
     session.addRunningRequest(sequence, transaction);
+    window.recordStart();
     return transaction;
   }
 
@@ -127,7 +137,8 @@ final class OriginLeader {
             call,
             footprint,
             transaction.canOverflow,
-            transaction.isRetry);
+            transaction.isRetry,
+            transaction.failsFast);
     if (transaction.coordinator == state.shard) {
       transaction.attemptId = coordinator.beginAttempt(job, footprint, parts, match);
     } else {
@@ -208,7 +219,15 @@ final class OriginLeader {
   }
 
   private void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
+    boolean usedPredictions = !transaction.isRetry;
     transaction.isRetry = true;
+    transaction.fullChannel = fullChannel;
+    if (usedPredictions && findRefusal(transaction) != null) {
+      dispatchTransaction(transaction);
+      return;
+    } else if (tryFailFast(transaction)) {
+      return;
+    }
     // Waiting for room says nothing about the coordinator.
     transaction.parkCount += fullChannel == null ? 1 : 0;
     parked.parkTransaction(transaction, fullChannel);
@@ -216,6 +235,31 @@ final class OriginLeader {
     if (fullChannel != null || transaction.parkCount == 1) {
       parked.sendProbes(transaction);
     }
+  }
+
+  private boolean tryFailFast(RunningTransaction transaction) {
+    Result refusal = findRefusal(transaction);
+    if (refusal != null) {
+      rejectRequest(transaction.request, refusal);
+    }
+    return refusal != null;
+  }
+
+  /**
+   * A fail-fast {@code transaction} that is parked during an outage, and not for lack of room,
+   * needs the unreachable shard or a key that is granted to it.
+   */
+  private @Nullable Result findRefusal(RunningTransaction transaction) {
+    if (!transaction.failsFast || transaction.fullChannel != null) {
+      return null;
+    }
+    OptionalInt shard =
+        IntStream.concat(
+                transaction.footprint.splitByShard(state.shardCount).keySet().intStream(),
+                IntStream.range(0, state.shardCount))
+            .filter(candidate -> !log.context.isShardReachable(candidate))
+            .findFirst();
+    return shard.isPresent() ? new Result.ShardUnreachable(shard.getAsInt()) : null;
   }
 
   void handleProbeReply(int source, LinkMessage.ProbeReply reply) {
@@ -246,6 +290,7 @@ final class OriginLeader {
   }
 
   private void forgetTransaction(RunningTransaction transaction) {
+    window.recordEnd();
     clearCoordinator(transaction);
     parked.removeTransaction(transaction);
     if (!undispatched.isEmpty()) {
@@ -274,7 +319,17 @@ final class OriginLeader {
             nowNanos - transaction.lastCheckNanos >= FORWARD_TIMEOUT_NANOS
                 || !log.context.isShardReachable(transaction.coordinator));
     resumeDispatch();
-    parked.handleTick();
+    parked.handleTick(this::tryFailFast);
+    window.handleTick(nowNanos, parked.getCount() + countStuckTransactions());
+  }
+
+  private int countStuckTransactions() {
+    return forwarded.getSize() == 0
+        ? 0
+        : (int)
+            forwarded.copyEntries().stream()
+                .filter(transaction -> !log.context.isShardReachable(transaction.coordinator))
+                .count();
   }
 
   /**

@@ -63,15 +63,23 @@ final class ParkedTransactions {
     areAllProbesDue = true;
   }
 
-  void handleTick() {
+  int getCount() {
+    return transactions.size();
+  }
+
+  /** Repeats the probes that are due, unless {@code tryRefuse} ends the transaction. */
+  void handleTick(Predicate<RunningTransaction> tryRefuse) {
     long nowNanos = log.context.nanoTime();
-    for (int count = transactions.size(); count > 0; count--) {
+    for (int count = transactions.size(); count > 0 && !transactions.isEmpty(); count--) {
       long id = transactions.firstLongKey();
       if (!areAllProbesDue
           && nowNanos - transactions.get(id).lastCheckNanos < PROBE_INTERVAL_NANOS) {
         break;
       }
-      sendProbes(transactions.getAndMoveToLast(id));
+      RunningTransaction transaction = transactions.getAndMoveToLast(id);
+      if (!tryRefuse.test(transaction)) {
+        sendProbes(transaction);
+      }
     }
     areAllProbesDue = false;
   }

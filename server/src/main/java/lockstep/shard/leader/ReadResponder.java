@@ -74,12 +74,29 @@ public final class ReadResponder {
   }
 
   private void startRead(ClientEndpoint client, ClientMessage.Read read) {
+    if (read.hasDeadline() && client.measureAgeMillis(read) > read.remainingMillis()) {
+      return;
+    }
     if (!releaseWaiters.isGranted(read.name())) {
       answerAfterEvents(client, read);
+    } else if (read.failsFast() && releaseWaiters.isStuck(read.name())) {
+      failFast(client, read, releaseWaiters.getHolderShard(read.name()));
     } else if (tryStartWaiting(client, read, releaseWaiters.isStuck(read.name()))) {
       releaseWaiters.addWaiter(
-          read.name(), () -> continueRead(client, read, this::answerAfterEvents));
+          read.name(),
+          () -> continueRead(client, read, this::answerAfterEvents),
+          read.failsFast()
+              ? shard -> {
+                endWaiting(client, read);
+                failFast(client, read, shard);
+              }
+              : null);
     }
+  }
+
+  private void failFast(ClientEndpoint client, ClientMessage.Read read, int unreachableShard) {
+    log.context.sendToClient(
+        client, new ServerMessage.ReadBlocked(log.state.shard, read.readId(), unreachableShard));
   }
 
   private void answerAfterEvents(ClientEndpoint client, ClientMessage.Read read) {

@@ -1,11 +1,16 @@
 package lockstep.shard.leader;
 
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import lockstep.shard.ordering.KeyScheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the reads, watches and acknowledgements of a key that is granted to another shard, which
@@ -21,9 +26,11 @@ final class ReleaseWaiters {
     final Object key;
     final long holdCount = scheduler.getHoldCount();
     final Runnable task;
+    final @Nullable IntConsumer onStuck;
     boolean isStopped;
 
-    Waiter(Object key, Runnable task) {
+    Waiter(Object key, Runnable task, @Nullable IntConsumer onStuck) {
+      this.onStuck = onStuck;
       this.key = key;
       this.task = task;
     }
@@ -52,7 +59,7 @@ final class ReleaseWaiters {
 
   private final LeaderLog log;
   private final KeyScheduler scheduler;
-  private final Map<Object, Set<Waiter>> waitersByKey = new HashMap<>();
+  private final Map<Object, Set<Waiter>> waitersByKey = new LinkedHashMap<>();
 
   ReleaseWaiters(LeaderLog log, KeyScheduler scheduler) {
     this.scheduler = scheduler;
@@ -70,9 +77,30 @@ final class ReleaseWaiters {
 
   /** Runs {@code task} when the current grants of {@code key} end, unless the result is stopped. */
   RunningRequest addWaiter(Object key, Runnable task) {
-    Waiter waiter = new Waiter(key, task);
+    return addWaiter(key, task, null);
+  }
+
+  /** If {@code key} gets stuck first, {@code onStuck} gets the unreachable shard instead. */
+  RunningRequest addWaiter(Object key, Runnable task, @Nullable IntConsumer onStuck) {
+    Waiter waiter = new Waiter(key, task, onStuck);
     waitersByKey.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(waiter);
     return waiter;
+  }
+
+  /** Returns the shard to which {@code key} is granted. */
+  int getHolderShard(Object key) {
+    return requireNonNull(scheduler.findHolder(key)).coordinator;
+  }
+
+  void handleTick() {
+    for (Object key : waitersByKey.keySet().stream().filter(this::isStuck).toList()) {
+      for (Waiter waiter : List.copyOf(requireNonNull(waitersByKey.get(key)))) {
+        if (waiter.onStuck != null) {
+          waiter.stop();
+          waiter.onStuck.accept(getHolderShard(key));
+        }
+      }
+    }
   }
 
   /** Reacts to the end of a grant of {@code key}. */

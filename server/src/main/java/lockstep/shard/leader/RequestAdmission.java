@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestAdmission {
   /** How long a transaction waits for memory while none of its session's transactions ends. */
   private static final long MAX_STALL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The time that a request needs for its commit and its reply on a busy server. */
+  private static final long REPLY_MARGIN_MILLIS = 250;
 
   private static final Result NOT_APPLIED = new Result.NotApplied();
 
@@ -75,6 +80,11 @@ final class RequestAdmission {
   }
 
   void handleTick() {
+    for (LeaderSession session : waitingSessions) {
+      if (session.client != null && !session.client.isOpen()) {
+        session.detach();
+      }
+    }
     waitingSessions.removeIf(
         session -> session.waitingMessages.isEmpty() && !session.waitingMessages.hasDropped());
     waitingSessions.forEach(this::scheduleWaitingMessage);
@@ -135,7 +145,12 @@ final class RequestAdmission {
     WaitingMessages waiting = session.waitingMessages;
     if ((!waiting.isEmpty() || waiting.hasDropped()) && !session.isRetryScheduled) {
       session.isRetryScheduled = true;
-      log.scheduleTask(() -> retryWaitingMessage(session));
+      log.context.executeForClient(
+          requireNonNull(session.client),
+          () -> {
+            retryWaitingMessage(session);
+            log.finishInput();
+          });
     }
   }
 
@@ -216,6 +231,11 @@ final class RequestAdmission {
           || state.getRetainedBytes() > Limits.MAX_RETAINED_RESULT_BYTES
           || log.memory.mustAwaitRelease(state, operation)) {
         return false;
+      } else if (isLate(session, request)) {
+        log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
+        return true;
+      } else if (mustAwaitWindow(session, request)) {
+        return false;
       } else if (request.precedingPut() != 0 && !wasAdmitted(state, request.precedingPut())) {
         log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
         return true;
@@ -234,15 +254,43 @@ final class RequestAdmission {
     if (violation != null) {
       log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
     } else if (operation instanceof Operation.Transact transact) {
-      return tryTransact(session, sequence, transact, WaitingMessages.estimateHeapBytes(request));
+      return tryTransact(session, request, transact);
     } else {
       runOperation(session, sequence, operation, findReleasedKey(operation));
     }
     return true;
   }
 
+  /**
+   * Returns whether {@code request} has waited for so long that it would miss its deadline. One
+   * that has used less than half of its time is never refused on a prediction.
+   */
+  private boolean isLate(LeaderSession session, ClientMessage.Request request) {
+    if (!request.hasDeadline()) {
+      return false;
+    }
+    long leftMillis =
+        request.remainingMillis() - requireNonNull(session.client).measureAgeMillis(request);
+    return leftMillis < request.remainingMillis() / 2
+        && leftMillis < REPLY_MARGIN_MILLIS + 2 * origin.window.predictLatencyMillis();
+  }
+
+  /**
+   * A session can always run one transaction. One that acknowledges a delivery finishes a task, and
+   * the deliveries bound their number.
+   */
+  private boolean mustAwaitWindow(LeaderSession session, ClientMessage.Request request) {
+    return request.hasDeadline()
+        && session.getRunningHeapBytes() > 0
+        && request.operation() instanceof Operation.Transact transact
+        && transact.deliveries().isEmpty()
+        && !origin.window.hasRoom(request.remainingMillis());
+  }
+
   private boolean tryTransact(
-      LeaderSession session, long sequence, Operation.Transact transact, int heapBytes) {
+      LeaderSession session, ClientMessage.Request request, Operation.Transact transact) {
+    long sequence = request.sequence();
+    int heapBytes = WaitingMessages.estimateHeapBytes(request);
     BundleId bundleId = transact.call().bundleId();
     long exchangedBytes = log.memory.estimateExchangedBytes(transact);
     if (log.memory.hasRunningShare(session.getRunningHeapBytes())) {
@@ -266,7 +314,7 @@ final class RequestAdmission {
       }
       return false;
     }
-    origin.startTransaction(session, sequence, transact);
+    origin.startTransaction(session, sequence, transact, request.failsFast());
     session.countRunningRequest(sequence, heapBytes, exchangedBytes, log.context.nanoTime());
     return true;
   }

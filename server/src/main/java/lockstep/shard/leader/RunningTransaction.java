@@ -45,6 +45,7 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
 
   int parkCount;
   boolean isRetry;
+  boolean failsFast;
   boolean canOverflow;
 
   /** When the transaction was last forwarded or probed. */

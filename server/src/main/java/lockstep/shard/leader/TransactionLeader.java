@@ -127,6 +127,7 @@ final class TransactionLeader {
     coordinator.handleTick();
     withheldResults.handleTick();
     origin.handleTick();
+    releaseWaiters.handleTick();
   }
 
   List<ObjectName> findStuckKeys(int limit) {

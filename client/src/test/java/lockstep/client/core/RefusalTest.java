@@ -1,0 +1,132 @@
+package lockstep.client.core;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lockstep.client.core.ClientCore.NO_TIMEOUT;
+import static lockstep.client.core.RequestFailure.Kind.SHARD_UNREACHABLE;
+import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
+import static lockstep.client.core.ScriptedCluster.NODE_IDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import lockstep.client.core.ScriptedCluster.Server;
+import lockstep.protocol.Call;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ShardRoute;
+import org.junit.jupiter.api.Test;
+
+/** Deadlines and fail-fast operations on shard 0 of two. */
+class RefusalTest {
+  private static final ObjectName NAME =
+      IntStream.range(0, 100)
+          .mapToObj(index -> ObjectName.of("key-" + index))
+          .filter(name -> name.getShard(2) == 0)
+          .findFirst()
+          .orElseThrow();
+  private static final Operation SWAP =
+      new Operation.Transact(new Call(null, new byte[1]), List.of(NAME), List.of(), List.of());
+
+  private final ScriptedCluster cluster = ScriptedCluster.connect(2);
+  private final Server leader = cluster.servers.get(0);
+
+  private RecordingHandler submit(Operation operation, boolean failsFast) {
+    RecordingHandler handler = new RecordingHandler();
+    handler.failsFast = failsFast;
+    cluster.client.submit(operation, null, SECONDS.toNanos(30), handler);
+    cluster.advanceMillis(0);
+    return handler;
+  }
+
+  private RecordingHandler read() {
+    RecordingHandler handler = new RecordingHandler();
+    handler.failsFast = true;
+    cluster.client.read(NAME, NO_TIMEOUT, handler);
+    cluster.advanceMillis(0);
+    return handler;
+  }
+
+  private void loseLeader() {
+    leader.send(new ServerMessage.RouteChanged(new ShardRoute(0, 2, null, NODE_IDS)));
+  }
+
+  private void reportUnreachable(Integer... shards) {
+    cluster.advanceMillis(1000);
+    cluster.servers.stream()
+        .filter(Server::isConnected)
+        .toList()
+        .forEach(
+            server ->
+                server.send(
+                    new ServerMessage.GatewayStatus(true, NODE_IDS, true, List.of(shards))));
+  }
+
+  @Test
+  void resentTransactionCarriesWhatRemainsOfItsTimeout() {
+    RecordingHandler handler = submit(SWAP, false);
+    leader.acceptAttach();
+    ClientMessage.Request first = leader.drainRequests().get(0);
+    assertThat(first.remainingMillis()).isBetween(29_990L, 30_001L);
+    cluster.advanceMillis(10_000);
+    leader.announceLeadership(2);
+    leader.acceptAttach();
+    ClientMessage.Request second = leader.drainRequests().get(0);
+    assertThat(second.sentMillis() - first.sentMillis()).isBetween(10_000L, 10_010L);
+    assertThat(second.sentMillis() + second.remainingMillis())
+        .isEqualTo(first.sentMillis() + first.remainingMillis());
+    leader.reply(1, new Result.NotApplied());
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
+    assertThat(handler.failure.message()).contains("overloaded");
+  }
+
+  @Test
+  void refusesOnlyFailFastOperationsThatCannotHaveTakenEffect() {
+    RecordingHandler sent = submit(SWAP, true);
+    leader.acceptAttach();
+    RecordingHandler sentRead = read();
+    loseLeader();
+    RecordingHandler unsent = submit(SWAP, true);
+    RecordingHandler ordinary = submit(SWAP, false);
+    RecordingHandler put = submit(new Operation.Put(NAME, new byte[1]), true);
+    cluster.advanceMillis(5000);
+    assertThat(List.of(sent, sentRead, unsent)).allMatch(handler -> handler.events.isEmpty());
+
+    reportUnreachable(0);
+    assertThat(List.of(sentRead, unsent, read(), submit(SWAP, true)))
+        .allMatch(handler -> handler.events.equals(List.of(SHARD_UNREACHABLE)));
+    assertThat(List.of(sent, ordinary, put)).allMatch(handler -> handler.events.isEmpty());
+
+    leader.drain();
+    leader.announceLeadership(3);
+    leader.acceptAttach();
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(
+            Operation.Transact.class, Operation.Transact.class, Operation.Put.class);
+    assertThat(read().events).isEmpty();
+  }
+
+  @Test
+  void waitsWhileNoShardIsReachable() {
+    loseLeader();
+    RecordingHandler handler = read();
+    reportUnreachable(0, 1);
+    cluster.advanceMillis(5000);
+    assertThat(handler.events).isEmpty();
+  }
+
+  @Test
+  void passesOnTheRefusalOfAnotherShard() {
+    RecordingHandler write = submit(SWAP, true);
+    leader.acceptAttach();
+    RecordingHandler read = read();
+    leader.reply(1, new Result.ShardUnreachable(1));
+    leader.send(new ServerMessage.ReadBlocked(0, 1, 1));
+    for (RecordingHandler handler : List.of(write, read)) {
+      assertThat(handler.events).containsExactly(SHARD_UNREACHABLE);
+      assertThat(handler.failure.message()).contains("shard 1");
+    }
+  }
+}
