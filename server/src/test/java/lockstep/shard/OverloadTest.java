@@ -72,9 +72,9 @@ class OverloadTest {
     long bystander = other.append("b", fixture.createName("bystander", 0));
     fixture.advanceTime(Duration.ofMillis(900));
     assertThat(other.getReturned(bystander)).isEqualTo("b");
-    assertThat(client.results.values()).hasSize(66).containsOnly(new Result.NotApplied());
+    assertThat(client.results.values()).hasSize(87).containsOnly(new Result.NotApplied());
     fixture.releaseMessages();
-    assertThat(fixture.readValue(remote)).hasSize(34);
+    assertThat(fixture.readValue(remote)).hasSize(13);
   }
 
   @Test
@@ -92,7 +92,7 @@ class OverloadTest {
     client.connection.close();
     fixture.releaseMessages();
     fixture.advanceTime(Duration.ofMillis(200));
-    assertThat(fixture.readValue(remote)).hasSize(34);
+    assertThat(fixture.readValue(remote)).hasSize(13);
   }
 
   @Test
@@ -107,7 +107,7 @@ class OverloadTest {
           List.of(), List.of(), List.of(channel), run -> String.valueOf(run.put(channel, "next")));
     }
     long last = client.append("a", local);
-    fixture.advanceTime(Duration.ofMillis(300));
+    fixture.advanceTime(Duration.ofMillis(600));
     assertThat(client.getReturned(last)).isEqualTo("a");
     client
         .results
@@ -153,15 +153,15 @@ class OverloadTest {
   void callsOfSlowCodeWaitForTheirTurnUntilOneIsFast() {
     TestShard shard = fixture.shards.get(0);
     shard.isEveryCallSlow = true;
-    List.of("a", "b", "c").forEach(suffix -> client.append(suffix, local, remote));
+    List.of("a", "b", "c", "d").forEach(suffix -> client.append(suffix, local, remote));
     fixture.settle();
-    assertThat(fixture.evaluator.runCount).isEqualTo(1);
-    shard.slowCalls.remove().run();
     assertThat(fixture.evaluator.runCount).isEqualTo(2);
+    shard.slowCalls.remove().run();
+    assertThat(fixture.evaluator.runCount).isEqualTo(3);
     shard.isEveryCallSlow = false;
     shard.slowCalls.remove().run();
-    client.append("d", local, remote);
+    client.append("e", local, remote);
     fixture.settle();
-    assertThat(fixture.readValue(remote)).isEqualTo("abcd");
+    assertThat(fixture.readValue(remote)).isEqualTo("abcde");
   }
 }

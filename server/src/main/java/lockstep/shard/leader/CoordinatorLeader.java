@@ -2,9 +2,9 @@ package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.BundleId;
@@ -44,8 +44,8 @@ final class CoordinatorLeader {
 
   private final Consumer<Attempt> advancer = this::advanceAttempt;
 
-  /** The code whose last call was slow, so that its calls must not hold up other input. */
-  private final Set<@Nullable BundleId> slowBundles = new HashSet<>();
+  /** How many calls of each piece of code in a row were slow. */
+  private final Map<@Nullable BundleId, Integer> slowCallCounts = new HashMap<>();
 
   CoordinatorLeader(
       LeaderLog log,
@@ -164,7 +164,7 @@ final class CoordinatorLeader {
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
       abortAttempt(attempt, Outcomes.createReadLimitFailure());
       return;
-    } else if (!hasTurn && slowBundles.contains(attempt.job.call().bundleId())) {
+    } else if (!hasTurn && isSlow(attempt.job.call().bundleId())) {
       awaitTurn(attempt);
       return;
     }
@@ -172,9 +172,9 @@ final class CoordinatorLeader {
         new TransactionView(state, scheduler, attempt.footprint.deliveries(), attempt);
     Evaluation evaluation = runner.evaluateCall(attempt.job.call(), view);
     if (log.context.isInputSlow()) {
-      slowBundles.add(attempt.job.call().bundleId());
-    } else if (hasTurn) {
-      slowBundles.remove(attempt.job.call().bundleId());
+      slowCallCounts.merge(attempt.job.call().bundleId(), 1, Integer::sum);
+    } else if (!slowCallCounts.isEmpty()) {
+      slowCallCounts.remove(attempt.job.call().bundleId());
     }
     if (evaluation instanceof Evaluation.Completed completed) {
       executeAttempt(attempt, completed, view);
@@ -186,6 +186,11 @@ final class CoordinatorLeader {
       BundleId id = ((Evaluation.NeedsBundle) evaluation).id();
       awaitBundle(attempt, id, view.findBundleSource(id));
     }
+  }
+
+  /** One slow call can be a pause of the process. */
+  private boolean isSlow(@Nullable BundleId bundleId) {
+    return !slowCallCounts.isEmpty() && slowCallCounts.getOrDefault(bundleId, 0) > 1;
   }
 
   private void awaitTurn(Attempt attempt) {
@@ -338,8 +343,8 @@ final class CoordinatorLeader {
   }
 
   void handleTick() {
-    if (slowBundles.size() > MAX_SLOW_BUNDLES) {
-      slowBundles.clear();
+    if (slowCallCounts.size() > MAX_SLOW_BUNDLES) {
+      slowCallCounts.clear();
     }
     sequencer.handleTick(this::abortIfStalled);
   }

@@ -284,7 +284,7 @@ final class RequestAdmission {
         && session.getRunningHeapBytes() > 0
         && request.operation() instanceof Operation.Transact transact
         && transact.deliveries().isEmpty()
-        && !origin.window.hasRoom(request.remainingMillis());
+        && !origin.window.hasRoom(request.remainingMillis(), log.context.getCommitLatencyNanos());
   }
 
   private boolean tryTransact(

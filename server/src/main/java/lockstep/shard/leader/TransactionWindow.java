@@ -1,6 +1,7 @@
 package lockstep.shard.leader;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Predicts how long a shard's next transaction takes, by Little's law, so that a backlog waits
@@ -14,7 +15,10 @@ final class TransactionWindow {
   private static final double MIN_COMPLETIONS_PER_SECOND = 100;
 
   /** A transaction starts if it is predicted to take at most this fraction of its timeout. */
-  private static final int TIMEOUT_DIVISOR = 3;
+  private static final int TIMEOUT_DIVISOR = 8;
+
+  /** It also starts if the prediction is at most this many commits, which it needs anyway. */
+  private static final int COMMIT_COUNT = 4;
 
   private int runningCount;
 
@@ -49,7 +53,9 @@ final class TransactionWindow {
     return (long) (1000 * Math.max(0, runningCount - blockedCount) / completionsPerSecond);
   }
 
-  boolean hasRoom(long timeoutMillis) {
-    return predictLatencyMillis() <= timeoutMillis / TIMEOUT_DIVISOR;
+  boolean hasRoom(long timeoutMillis, long commitLatencyNanos) {
+    long commitsMillis = TimeUnit.NANOSECONDS.toMillis(COMMIT_COUNT * commitLatencyNanos);
+    return predictLatencyMillis()
+        <= Math.max(timeoutMillis / TIMEOUT_DIVISOR, Math.min(commitsMillis, timeoutMillis / 2));
   }
 }
