@@ -228,6 +228,10 @@ final class TestClient {
     isDetached |=
         message instanceof ServerMessage.Detached detached && detached.attachId() == attachId;
     if (message instanceof ServerMessage.Attached attached) {
+      if (sessionId != attached.sessionId()) {
+        // A new session uses the same sequence numbers again.
+        results.clear();
+      }
       sessionId = attached.sessionId();
       takerEpoch = attached.takerEpoch();
     } else if (message instanceof ServerMessage.Reply reply) {
