@@ -109,11 +109,6 @@ public final class Peer {
     return isAlive && !isDegraded && nowNanos - healthySinceNanos >= durationNanos;
   }
 
-  /** Returns for how long the peer has been alive and fit to lead, or 0 if it is not. */
-  public long getHealthyNanos(long nowNanos) {
-    return isAlive && !isDegraded ? nowNanos - healthySinceNanos : 0;
-  }
-
   /**
    * Returns whether the peer has reported a stalled disk or a stop in the last {@code
    * durationNanos}.

@@ -66,7 +66,9 @@ final class TransferPlanner implements TransferHost {
       return null;
     }
     if (hasEntries && missingBytes <= stateBytes + marginBytes) {
-      logStart(request, "log", missingBytes);
+      if (missingBytes > marginBytes) {
+        logStart(request, "log", missingBytes);
+      }
       return Plan.ENTRIES_ONLY;
     }
     if (estimateBytesFrom(snapshotIndex + 1) > stateBytes / 2 + marginBytes
