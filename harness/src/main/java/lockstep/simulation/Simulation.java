@@ -91,6 +91,7 @@ public final class Simulation {
     return statistics.pendingTransactionCount()
         + statistics.outboxMessageCount()
         + statistics.bufferedValueCount()
+        + statistics.parkedWriteCount()
         + statistics.heldDeliveryCount();
   }
 

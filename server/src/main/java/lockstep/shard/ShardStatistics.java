@@ -4,6 +4,7 @@ package lockstep.shard;
  * Counts that describe a shard's state.
  *
  * @param stateBytes approximately the size of a snapshot
+ * @param parkedWriteCount puts and reservations that wait for room in a channel
  * @param pendingTransactionCount attempts and parked transactions, as coordinator or participant
  */
 public record ShardStatistics(
@@ -14,6 +15,7 @@ public record ShardStatistics(
     int channelCount,
     long bufferedValueCount,
     long heldDeliveryCount,
+    long parkedWriteCount,
     int pendingTransactionCount,
     long outboxMessageCount,
     int bundleCount) {

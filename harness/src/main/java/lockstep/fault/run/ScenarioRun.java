@@ -147,7 +147,8 @@ public final class ScenarioRun {
 
   public void awaitEmptyChannels() throws IOException {
     awaitZeroCount(
-        "empty channels", shard -> shard.bufferedValueCount() + shard.heldDeliveryCount());
+        "empty channels",
+        shard -> shard.bufferedValueCount() + shard.heldDeliveryCount() + shard.parkedWriteCount());
   }
 
   /** Skips the shards that have no leader. */

@@ -282,6 +282,10 @@ public final class ChannelTable {
         .sum();
   }
 
+  public long countParkedWrites() {
+    return channels.values().stream().mapToLong(Channel::getParkedWriteCount).sum();
+  }
+
   public long countHeldDeliveries() {
     return channels.values().stream().mapToLong(channel -> channel.deliveries.getSize()).sum();
   }

@@ -84,6 +84,7 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
         state.channels.getChannelCount(),
         state.channels.countBufferedValues(),
         state.channels.countHeldDeliveries(),
+        state.channels.countParkedWrites(),
         state.claims.getClaimCount()
             + state.heldPuts.getAttemptCount()
             + state.coordinator.getWithheldResults().size()
