@@ -33,10 +33,10 @@ class HotKeyTest {
   }
 
   /**
-   * Runs {@code perTick} transactions on {@code keys} that write nothing, for each of ten ticks.
+   * Runs {@code perTick} transactions on {@code keys} that write nothing, per tick for a second.
    */
   private void heatKeys(int perTick, ObjectName... keys) {
-    for (int tick = 0; tick < 10; tick++) {
+    for (int tick = 0; tick < 20; tick++) {
       for (int count = 0; count < perTick; count++) {
         ObjectName fresh = fixture.createName("fresh" + fixture.nowNanos + "-" + count, 4);
         List<ObjectName> used = keys.length > 1 ? List.of(keys) : List.of(fresh, keys[0]);

@@ -191,8 +191,9 @@ final class ShardFixture {
       assertThat(shard.getStatistics().pendingTransactionCount()).isZero();
       assertThat(shard.getStatistics().outboxMessageCount()).isZero();
     }
-    if (!findMessages(LinkMessage.BusyKeys.class).isEmpty()) {
-      advanceTime(Duration.ofSeconds(6));
+    if (findMessages(LinkMessage.BusyKeys.class).stream()
+        .anyMatch(message -> !message.keys().isEmpty())) {
+      advanceTime(Duration.ofSeconds(15));
     }
     List<Long> lastIndexes = shards.stream().map(shard -> shard.lastIndex).toList();
     int messageCount = sentMessages.size();

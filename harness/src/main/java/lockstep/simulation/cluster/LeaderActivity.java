@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.ordering.Affinity;
 import lockstep.shard.ordering.BusyKey;
 
 /** What the leaders of a checked cluster have done outside their logs. */
@@ -29,7 +30,10 @@ public final class LeaderActivity {
   void recordMessage(LinkMessage message) {
     if (message instanceof LinkMessage.BusyKeys busyKeys && !busyKeys.isWholeTable()) {
       for (BusyKey key : busyKeys.keys()) {
-        delegations.add(new Delegation(key.name(), key.affinity().coordinator()));
+        Affinity affinity = key.affinity();
+        if (affinity != null) {
+          delegations.add(new Delegation(key.name(), affinity.coordinator()));
+        }
       }
     }
   }

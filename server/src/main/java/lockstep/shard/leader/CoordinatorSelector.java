@@ -112,7 +112,7 @@ final class CoordinatorSelector {
   void handleBusyKeys(LinkMessage.BusyKeys message) {
     table.recordKeys(message.keys(), log.context.nanoTime());
     isAwaitingTable &= !message.isWholeTable();
-    for (BusyKey key : message.keys()) {
+    for (BusyKey key : message.isWholeTable() ? message.keys() : List.<BusyKey>of()) {
       if (state.isLocal(key.name())) {
         loads.inheritKey(key);
       }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     Other shards only copy it, so keys cannot keep an affinity alive among themselves.
  */
 public record Affinity(int coordinator, int weight, long reading) {
-  private static final long LIFETIME = RankClock.convertToUnits(Duration.ofSeconds(6).toNanos());
+  private static final long LIFETIME = RankClock.convertToUnits(Duration.ofSeconds(20).toNanos());
 
   boolean isExpired(long currentReading) {
     return currentReading - reading > LIFETIME;

@@ -1,6 +1,5 @@
 package lockstep.shard.ordering;
 
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +12,9 @@ public final class BusyKeyTable {
   /** The strongest affinity among some keys, and whether more than one of them is busy. */
   public record Match(Affinity affinity, boolean hasSeveralKeys) {}
 
-  private static final long LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long LIFETIME_NANOS = 3 * KeyLoadTracker.REFRESH_INTERVAL_NANOS;
 
-  private record Announcement(BusyKey key, long nanos) {}
+  private record Announcement(ObjectName name, int attemptCount, Affinity affinity, long nanos) {}
 
   private final Map<ObjectName, Announcement> announcements = new LinkedHashMap<>();
   private long lastSweepNanos;
@@ -25,7 +24,15 @@ public final class BusyKeyTable {
   }
 
   public void recordKeys(List<BusyKey> keys, long nowNanos) {
-    keys.forEach(key -> announcements.put(key.name(), new Announcement(key, nowNanos)));
+    for (BusyKey key : keys) {
+      Affinity affinity = key.affinity();
+      if (affinity == null) {
+        announcements.remove(key.name());
+      } else {
+        announcements.put(
+            key.name(), new Announcement(key.name(), key.attemptCount(), affinity, nowNanos));
+      }
+    }
   }
 
   /** Returns the match among those {@code keys} whose coordinator {@code isReachable}, or null. */
@@ -34,8 +41,8 @@ public final class BusyKeyTable {
     int busyCount = 0;
     for (int index = 0; index < keys.size() && !announcements.isEmpty(); index++) {
       Announcement announcement = announcements.get(keys.get(index));
-      if (announcement != null && isReachable.test(announcement.key().affinity().coordinator())) {
-        strongest = announcement.key().affinity().selectStronger(strongest);
+      if (announcement != null && isReachable.test(announcement.affinity().coordinator())) {
+        strongest = announcement.affinity().selectStronger(strongest);
         busyCount++;
       }
     }
@@ -43,11 +50,13 @@ public final class BusyKeyTable {
   }
 
   public List<BusyKey> copyKeys() {
-    return announcements.values().stream().map(Announcement::key).toList();
+    return announcements.values().stream()
+        .map(entry -> new BusyKey(entry.name(), entry.attemptCount(), entry.affinity()))
+        .toList();
   }
 
   public void removeExpired(long nowNanos) {
-    if (nowNanos - lastSweepNanos >= LIFETIME_NANOS / 4) {
+    if (nowNanos - lastSweepNanos >= KeyLoadTracker.REFRESH_INTERVAL_NANOS) {
       lastSweepNanos = nowNanos;
       announcements.values().removeIf(entry -> nowNanos - entry.nanos() > LIFETIME_NANOS);
     }

@@ -2,7 +2,7 @@ package lockstep.shard.ordering;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,32 +14,43 @@ import org.jspecify.annotations.Nullable;
  * Finds the busy keys of this shard, and their affinities. A key is busy if a change of coordinator
  * for each of its attempts would take a noticeable share of its time. It follows a heavier key if
  * that holds for the attempts that it shares with other busy keys.
+ *
+ * <p>Every announcement goes to all shards, so only changes are announced, and rare refreshes.
  */
 public final class KeyLoadTracker {
+  static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final long DECAY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-  private static final float DECAY_FACTOR = 0.75f;
+
+  /** A count decays so that it covers about {@link #WINDOW_SECONDS}. */
+  private static final float DECAY_FACTOR = 0.875f;
+
+  private static final float WINDOW_SECONDS = 2;
   private static final float WEIGHT_DECAY_FACTOR = 0.95f;
-  private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Changes of keys near the threshold are collected for this many decays. */
+  private static final int DECAYS_PER_ROUND = 4;
 
   /** The share of its time in hand-over from which a key is busy, or follows another. */
   private static final float BUSY_SHARE = 0.05f;
 
-  /** Lower loads are mostly noise. */
-  private static final float MIN_LOAD = 2f;
+  /** The share from which a change does not wait for the end of the round. */
+  private static final float URGENT_SHARE = 0.5f;
 
-  private static final float MIN_TRACKED_LOAD = 0.6f;
+  /** Lower counts are mostly noise. */
+  private static final float MIN_COUNT = 5;
 
   /** A hand-over takes two commits and a round trip. */
   private static final int COMMITS_PER_HANDOVER = 3;
 
-  private static final int MAX_TRACKED_KEYS = 8192;
-  private static final int MAX_BUSY_KEYS_PER_CLUSTER = 4096;
+  private static final int MAX_TRACKED_KEYS = 4096;
+  private static final int MAX_BUSY_KEYS_PER_CLUSTER = 2048;
   private static final int MIN_BUSY_KEY_LIMIT = 16;
+  private static final int MAX_CONGESTIONS_PER_DECAY = 2;
 
-  /** The counts decay so that they approximate attempts per second. */
   private static final class Load {
     final ObjectName name;
-    float count;
+    float count = RepetitionFilter.THRESHOLD - 1;
 
     /** Counts the attempts that have another busy key. */
     float sharedCount;
@@ -47,10 +58,8 @@ public final class KeyLoadTracker {
     /** The strongest affinity of those attempts. */
     @Nullable Affinity partner;
 
+    /** What the other shards were last told, or null if the key is not busy for them. */
     @Nullable Affinity announced;
-
-    /** The coordinator that the other shards were last told, which can lag {@link #announced}. */
-    int publishedCoordinator = -1;
 
     Load(ObjectName name) {
       this.name = name;
@@ -59,8 +68,8 @@ public final class KeyLoadTracker {
 
   private final int shard;
   private final int maxBusyCount;
+  private final RepetitionFilter filter;
   private final Map<ObjectName, Load> loads = new LinkedHashMap<>();
-  private List<BusyKey> busyKeys = List.of();
 
   /** Counts the attempts that this shard coordinates because of a busy key. */
   private float groupCount;
@@ -68,7 +77,8 @@ public final class KeyLoadTracker {
   /** The recent peak of {@link #groupCount}, which outlasts a failover. */
   private float groupWeight;
 
-  private int urgentCount;
+  private int congestionCount;
+  private int decayCount;
   private long lastDecayNanos;
   private long lastRefreshNanos;
 
@@ -78,19 +88,18 @@ public final class KeyLoadTracker {
   public KeyLoadTracker(int shard, int shardCount, long nowNanos) {
     this.shard = shard;
     maxBusyCount = Math.max(MIN_BUSY_KEY_LIMIT, MAX_BUSY_KEYS_PER_CLUSTER / shardCount);
+    filter = new RepetitionFilter(shardCount);
     lastDecayNanos = nowNanos;
-    lastRefreshNanos = nowNanos;
-  }
-
-  /** Returns the keys that the last {@link #update} found. */
-  public List<BusyKey> getBusyKeys() {
-    return busyKeys;
+    // The first refresh is early, because the inherited announcements are about to expire.
+    lastRefreshNanos = nowNanos - REFRESH_INTERVAL_NANOS;
   }
 
   /** Counts an attempt on {@code name}; {@code partner} is present if it has several busy keys. */
   public void countAttempt(ObjectName name, @Nullable Affinity partner) {
-    Load load =
-        loads.size() < MAX_TRACKED_KEYS ? loads.computeIfAbsent(name, Load::new) : loads.get(name);
+    Load load = loads.get(name);
+    if (load == null && filter.countUse(name) && loads.size() < MAX_TRACKED_KEYS) {
+      load = loads.computeIfAbsent(name, Load::new);
+    }
     if (load != null) {
       load.count++;
       if (partner != null) {
@@ -107,18 +116,18 @@ public final class KeyLoadTracker {
   /** Continues from what an earlier leader of this shard announced, unless the key is known. */
   public void inheritKey(BusyKey key) {
     Load load = loads.computeIfAbsent(key.name(), Load::new);
-    if (load.announced == null) {
-      load.announced = key.affinity();
-      load.publishedCoordinator = key.affinity().coordinator();
-      load.count = Math.max(load.count, key.attemptsPerSecond());
-      if (key.affinity().coordinator() != shard
-          || key.affinity().weight() > key.attemptsPerSecond()) {
-        load.partner = key.affinity();
-        load.sharedCount = load.count;
-      }
-      if (key.affinity().coordinator() == shard) {
-        groupWeight = Math.max(groupWeight, key.affinity().weight());
-      }
+    Affinity affinity = key.affinity();
+    if (load.announced != null || affinity == null) {
+      return;
+    }
+    load.announced = affinity;
+    load.count = Math.max(load.count, key.attemptCount());
+    if (affinity.coordinator() != shard || affinity.weight() > key.attemptCount()) {
+      load.partner = affinity;
+      load.sharedCount = load.count;
+    }
+    if (affinity.coordinator() == shard) {
+      groupWeight = Math.max(groupWeight, affinity.weight());
     }
   }
 
@@ -132,18 +141,16 @@ public final class KeyLoadTracker {
    * if its affinity stays.
    */
   public @Nullable BusyKey handleCongestion(ObjectName name, long reading) {
-    Load load = loads.get(name);
-    if (load == null || urgentCount >= maxBusyCount) {
+    Load load = congestionCount < MAX_CONGESTIONS_PER_DECAY ? loads.get(name) : null;
+    if (load == null || load.count < MIN_COUNT) {
       return null;
     }
     Affinity affinity = selectAffinity(load, true, reading);
-    if (load.announced != null && load.publishedCoordinator == affinity.coordinator()) {
+    if (load.announced != null && load.announced.coordinator() == affinity.coordinator()) {
       return null;
     }
-    urgentCount++;
-    load.announced = affinity;
-    load.publishedCoordinator = affinity.coordinator();
-    return new BusyKey(name, Math.round(load.count), affinity);
+    congestionCount++;
+    return announceKey(load, affinity);
   }
 
   /** Decays the loads when that is due, and returns the keys to announce. */
@@ -153,88 +160,92 @@ public final class KeyLoadTracker {
       return List.of();
     }
     lastDecayNanos = nowNanos;
-    urgentCount = 0;
+    congestionCount = 0;
     groupWeight = Math.max(groupCount, groupWeight * WEIGHT_DECAY_FACTOR);
     groupCount *= DECAY_FACTOR;
     float handoverSeconds = Math.max(grantNanos, COMMITS_PER_HANDOVER * commitNanos) / 1e9f;
     // The estimate must not outlive the last grant.
     grantNanos -= grantNanos / 16;
-    List<Load> busyLoads = new ArrayList<>();
-    for (Load load : loads.values()) {
+    float countPerShare = WINDOW_SECONDS / handoverSeconds;
+    float threshold = Math.max(MIN_COUNT, BUSY_SHARE * countPerShare);
+    float urgentThreshold = Math.max(4 * MIN_COUNT, URGENT_SHARE * countPerShare);
+    boolean isRoundEnd = ++decayCount % DECAYS_PER_ROUND == 0;
+    boolean isRefresh = isRoundEnd && nowNanos - lastRefreshNanos >= REFRESH_INTERVAL_NANOS;
+    lastRefreshNanos = isRefresh ? nowNanos : lastRefreshNanos;
+    if (isRoundEnd) {
+      filter.decayCounts();
+    }
+
+    List<Load> candidates = decayLoads(threshold);
+    List<BusyKey> changes = new ArrayList<>();
+    for (int index = 0; index < candidates.size(); index++) {
+      Load load = candidates.get(index);
       if (load.partner != null
           && (load.partner.isExpired(reading) || !isReachable.test(load.partner.coordinator()))) {
         load.partner = null;
       }
-      if (exceedsShare(load.count, handoverSeconds, load.announced != null)) {
-        busyLoads.add(load);
-      } else {
-        load.announced = null;
+      // A threshold that a key has passed counts half, so that keys near it do not alternate.
+      boolean isFollowing = load.announced != null && load.announced.coordinator() != shard;
+      boolean isShared = load.sharedCount >= (isFollowing ? threshold / 2 : threshold);
+      boolean isBusy =
+          load.announced == null
+              ? index < maxBusyCount
+              : index < 2 * maxBusyCount && load.count >= threshold / 2;
+      Affinity affinity = isBusy ? selectAffinity(load, isShared, reading) : null;
+      if ((isRoundEnd || load.count >= urgentThreshold)
+          && (hasChanged(load.announced, affinity) || (isRefresh && affinity != null))) {
+        changes.add(announceKey(load, affinity));
       }
     }
-    busyLoads.sort(Comparator.comparingDouble(load -> -load.count));
-    boolean hasChanged = selectBusyKeys(busyLoads, handoverSeconds, reading);
-    loads.values().removeIf(KeyLoadTracker::decayLoad);
-    if (!hasChanged && nowNanos - lastRefreshNanos < REFRESH_INTERVAL_NANOS) {
-      return List.of();
-    }
-    lastRefreshNanos = nowNanos;
-    for (Load load : loads.values()) {
-      load.publishedCoordinator = load.announced == null ? -1 : load.announced.coordinator();
-    }
-    return busyKeys;
+    return changes;
   }
 
-  /** Returns whether the coordinator of a key that is far over the threshold has changed. */
-  private boolean selectBusyKeys(List<Load> busyLoads, float handoverSeconds, long reading) {
-    boolean hasChanged = false;
-    busyKeys = new ArrayList<>();
-    for (Load load : busyLoads) {
-      Affinity previous = load.announced;
-      if (busyKeys.size() >= maxBusyCount) {
-        load.announced = null;
-      } else {
-        boolean isFollowing = previous != null && previous.coordinator() != shard;
-        load.announced =
-            selectAffinity(
-                load, exceedsShare(load.sharedCount, handoverSeconds, isFollowing), reading);
-        busyKeys.add(new BusyKey(load.name, Math.round(load.count), load.announced));
-        hasChanged |=
-            load.count * handoverSeconds > 4 * BUSY_SHARE
-                && load.publishedCoordinator != load.announced.coordinator();
+  /** Returns the loads that are announced or at least {@code threshold}, the highest first. */
+  private List<Load> decayLoads(float threshold) {
+    List<Load> candidates = new ArrayList<>();
+    for (Iterator<Load> iterator = loads.values().iterator(); iterator.hasNext(); ) {
+      Load load = iterator.next();
+      load.count *= DECAY_FACTOR;
+      load.sharedCount *= DECAY_FACTOR;
+      if (load.announced != null || load.count >= threshold) {
+        candidates.add(load);
+      } else if (load.count < RepetitionFilter.THRESHOLD - 1) {
+        iterator.remove();
       }
     }
-    return hasChanged;
+    candidates.sort((first, second) -> Float.compare(second.count, first.count));
+    return candidates;
   }
 
-  /** A threshold that {@code wasExceeded} counts half, so that keys near it do not alternate. */
-  private static boolean exceedsShare(float count, float handoverSeconds, boolean wasExceeded) {
-    float weighted = wasExceeded ? 2 * count : count;
-    return weighted >= MIN_LOAD && weighted * handoverSeconds >= BUSY_SHARE;
+  /** A weight matters only on the shard that it names, and only if it is far off. */
+  private boolean hasChanged(@Nullable Affinity announced, @Nullable Affinity affinity) {
+    if (announced == null || affinity == null) {
+      return announced != null || affinity != null;
+    }
+    return announced.coordinator() != affinity.coordinator()
+        || (affinity.coordinator() == shard && affinity.weight() > 3 * announced.weight());
+  }
+
+  private static BusyKey announceKey(Load load, @Nullable Affinity affinity) {
+    load.announced = affinity;
+    return new BusyKey(load.name, Math.round(load.count), affinity);
   }
 
   /**
    * A key that {@code isShared} has the weight of its whole group, so a group that has won keeps
-   * winning. Only published weights are compared, so that two shards cannot follow each other.
+   * winning. Only announced weights are compared, so that two shards cannot follow each other.
    */
   private Affinity selectAffinity(Load load, boolean isShared, long reading) {
     int keyWeight = Math.round(load.count);
+    Affinity own = new Affinity(shard, keyWeight, reading);
     Affinity partner = load.partner;
     if (!isShared || partner == null) {
-      return new Affinity(shard, keyWeight, reading);
+      return own;
     }
-    Affinity previous = load.announced;
-    boolean wasLocal = previous != null && previous.coordinator() == shard;
-    Affinity own =
-        previous != null && wasLocal ? previous : new Affinity(shard, keyWeight, reading);
-    return partner.selectStronger(own).coordinator() != shard
+    Affinity announced = load.announced;
+    Affinity rival = announced != null && announced.coordinator() == shard ? announced : own;
+    return partner.selectStronger(rival).coordinator() != shard
         ? partner
         : new Affinity(shard, Math.max(keyWeight, Math.round(groupWeight)), reading);
-  }
-
-  /** Returns whether {@code load} has become too low to track. */
-  private static boolean decayLoad(Load load) {
-    load.count *= DECAY_FACTOR;
-    load.sharedCount *= DECAY_FACTOR;
-    return load.count < MIN_TRACKED_LOAD;
   }
 }
