@@ -189,8 +189,8 @@ final class PlantedBugs {
         new PlantedBug(
             "a result is revealed before the transaction's puts are applied",
             "shard.transaction.Coordinator",
-            "boolean isWithheld = isHeldHere ||",
-            "boolean isWithheld = isHeldHere &&"),
+            "if (isWithheld) {",
+            "if (isWithheld && request.origin() != shard) {"),
         new PlantedBug(
             "deliveries are not sent again after a failover",
             "shard.channel.ChannelTable",

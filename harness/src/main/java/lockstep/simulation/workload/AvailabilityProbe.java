@@ -13,12 +13,15 @@ import lockstep.simulation.environment.Scheduler;
 
 /**
  * Checks, with a new client and new keys, that shards without a majority answer nothing and that
- * the others keep working, also on keys that a pending transaction shares with a dead shard.
+ * the others keep working, also on busy keys, and on keys that a pending transaction shares with a
+ * dead shard.
  */
 final class AvailabilityProbe {
 
   /** Above the ids of the workload's keys. */
   private static final long FIRST_KEY_ID = 1_000_000;
+
+  private static final int BUSY_WRITE_COUNT = 60;
 
   private final SimulatedClient client;
   private final Scheduler scheduler;
@@ -53,6 +56,9 @@ final class AvailabilityProbe {
       liveOperationIds.add(client.objects.readObject(key, key.name()));
     }
 
+    if (liveKeys.size() > 1) {
+      writeBusyPair(liveKeys.get(0), liveKeys.get(liveKeys.size() - 1));
+    }
     Set<Long> pendingIds = client.context.pendingOperations.keySet();
     if (!scheduler.runUntil(
         () -> liveOperationIds.stream().noneMatch(pendingIds::contains), timeout)) {
@@ -64,6 +70,14 @@ final class AvailabilityProbe {
     if (!deadOperationIds.isEmpty()) {
       throw new ViolationException(
           "availability", "operations " + deadOperationIds + " ended without a majority");
+    }
+  }
+
+  /** Uses both keys often enough for their shards to choose one coordinator for them. */
+  private void writeBusyPair(Key first, Key second) {
+    for (int count = 0; count < BUSY_WRITE_COUNT; count++) {
+      liveOperationIds.add(count % 2 == 0 ? writeKeys(first, second) : writeKeys(second, first));
+      scheduler.runFor(10 * MILLISECOND);
     }
   }
 
