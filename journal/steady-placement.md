@@ -95,7 +95,9 @@ The simulator (`SteadinessTest`): five servers, 500 calls a second of 3 ms each,
 | Second rule | Rolling restart | 4,000; 0.5 million | 90 | 45 s. 507 late tasks, the latest at 2.6 s |
 
 On this machine servers that no run had slowed were still found slow, two to seven times a run, with delays of 39 to 170 ms, and got their
-leaders back afterwards. The target of no late task at 30,000/s was not measured.
+leaders back afterwards. A run without a fault, at a load of 200, found none slow but made 30 moves for balance in 2 minutes: 22 in the first
+31 s, nearly all off one server, and 8 later, of which three moved shards that had moved before. Wall time per shard is that noisy
+when threads wait for cores. The target of no late task at 30,000/s was not measured.
 
 ## Not built
 
