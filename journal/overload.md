@@ -60,7 +60,11 @@ rate whenever any other is active, so it is a quarter.
 | Nothing | 4.3 ms | 21 ms | 37 ms |
 | 200 swaps of about 110 ms on one atom | 6.4 ms | 64 ms | 178 ms |
 | 100 such transactions on two refs | 3.1 ms | 33 ms | 73 ms |
-| 600 swaps that run into the step limit, before the longer pause was added | 4.2 ms | | 2,802 ms |
+| 600 looping swaps with a timeout of 2 s, before the longer pause was added, at load 160 | 4.2 ms | | 2,802 ms |
+| The same with it, at load 170 to 200, twice | 10.7 ms; 5.7 ms | | 3,609 ms; 4,885 ms |
+
+The aim for the looping swaps was 3 s, so the last two runs missed it. A call may use 400 ms of CPU time, which is probably over 2 s on a machine
+that is five times oversubscribed, and the last run had elections. Stopping a running call at its deadline would bound that; it is not built.
 
 One slow call does not mark a client or a bundle: on a starved machine, a coordinator spent 4% of its time on calls that had been
 deferred by mistake when it did.
