@@ -1,5 +1,7 @@
 # Hot keys
 
+[Sequencing](sequencing.md) has replaced the locks, redirects and key loads of this entry.
+
 ## Problem
 
 The dispatch job saturated near 2,000/s with idle servers when a commit took 9 ms. It must hold 30,000/s with commits of about
