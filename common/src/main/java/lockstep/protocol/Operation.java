@@ -152,7 +152,8 @@ public sealed interface Operation {
 
   /**
    * Asks for {@code count} more {@link ServerMessage.Delivered} events. Takers with demand are
-   * served in turn. Result: {@link Result.Done}; it has no effect if {@code takerEpoch} has ended.
+   * served in turn. Result: {@link Result.Done}, or {@link Result.ChannelOpened} on a promise
+   * channel. It has no effect if {@code takerEpoch} has ended.
    */
   @Tag(18)
   record AddDemand(ObjectName channel, long takerEpoch, int count) implements ChannelOperation {}

@@ -108,7 +108,8 @@ class ChannelTest {
   void promiseGivesFirstValueToEveryTake() {
     createChannel(ChannelBuffer.Kind.PROMISE, 1, "a", "b");
     producer.call(new Operation.CloseChannel(channel));
-    worker.demand(channel, 2);
+    assertThat(worker.call(new Operation.AddDemand(channel, worker.takerEpoch, 2)))
+        .isEqualTo(new Result.ChannelOpened(new ChannelBuffer(ChannelBuffer.Kind.PROMISE, 1)));
     assertThat(worker.getDeliveredValues()).containsExactly("a", "a");
     assertThat(worker.call(new Operation.Ack(worker.deliveries.get(0).id()))).isEqualTo(DONE);
     assertThat(shard.getStatistics().heldDeliveryCount()).isZero();

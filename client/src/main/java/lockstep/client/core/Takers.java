@@ -48,6 +48,7 @@ final class Takers {
   private final Runnable sendDemandTask = this::sendDemand;
   private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
   private long lastDeliveryNumber;
+  private long reattachCount;
   private boolean isSendingDemand;
 
   Takers(Session session, Scheduler scheduler, MemoryBudget.Share memory) {
@@ -119,9 +120,8 @@ final class Takers {
     Taker taker = takers.get(delivery.id().channel());
     if (taker != null) {
       taker.demand = Math.max(0, taker.demand - 1);
-      taker.mayBePromise = delivery.id().isPromised();
       taker.lastValueBytes = delivery.value().length;
-      if (!taker.mayBePromise && (taker.isGivingBack || memory.isFull())) {
+      if (!delivery.id().isPromised() && (taker.isGivingBack || memory.isFull())) {
         taker.startGivingBack();
         giveBack(delivery);
         return;
@@ -196,12 +196,8 @@ final class Takers {
   /** The shard does not resend a promised value, so demand that one may have used is renewed. */
   void handleReattached(long epochNumber) {
     advanceEpoch(epochNumber);
-    for (Taker taker : takers.values()) {
-      if (taker.mayBePromise && taker.demand > 0) {
-        taker.hasStaleDemand = true;
-        markChanged(taker);
-      }
-    }
+    reattachCount++;
+    takers.values().forEach(Taker::renewPromiseDemand);
   }
 
   void handleSessionEnded() {
@@ -229,8 +225,8 @@ final class Takers {
     /** Whether the shard may have demand for takes that have ended. */
     boolean hasStaleDemand;
 
-    /** False once a delivery has shown that the shard holds this channel's deliveries. */
-    boolean mayBePromise = true;
+    /** Whether the last {@link Operation.AddDemand} found a promise channel. */
+    boolean isPromise;
 
     int lastValueBytes;
 
@@ -264,6 +260,14 @@ final class Takers {
         }
       } else if (takes.isEmpty()) {
         takers.remove(channel, this);
+      }
+    }
+
+    /** Other channels keep their demand: an offer during the renewal would find no taker. */
+    void renewPromiseDemand() {
+      if (isPromise && demand > 0) {
+        hasStaleDemand = true;
+        markChanged(this);
       }
     }
 
@@ -301,21 +305,24 @@ final class Takers {
         takes.remove().complete(handlerCall);
       }
       hasStaleDemand = true;
-      mayBePromise = true;
       markChanged(this);
     }
 
     private void addDemand(int count) {
       demand += count;
       budgetDeadline = Scheduler.NEVER;
+      long initialReattachCount = reattachCount;
       session.submitInternal(
           new Operation.AddDemand(channel, epoch.number, count),
           Scheduler.NEVER,
           new ResultHandler() {
             @Override
             public void handleResult(Result result) {
+              isPromise = result instanceof Result.ChannelOpened;
               if (result instanceof Result.Failed failed && !isCancelling) {
                 endRequestedTakes(handler -> Take.reportFailed(handler, failed));
+              } else if (reattachCount != initialReattachCount) {
+                renewPromiseDemand();
               }
             }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
@@ -20,6 +21,8 @@ class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
   private static final Operation CANCEL_DEMAND = new Operation.CancelDemand(CHANNEL);
   private static final Result DONE = new Result.Done();
+  private static final Result PROMISE_RESULT =
+      new Result.ChannelOpened(new ChannelBuffer(ChannelBuffer.Kind.PROMISE, 1));
 
   private final ScriptedCluster cluster = ScriptedCluster.connect(1);
   private final ClientCore client = cluster.client;
@@ -118,10 +121,35 @@ class TakersTest {
   }
 
   @Test
-  void renewsDemandThatALostCopyOfAPromisedValueMayHaveUsed() {
+  void keepsDemandForAnOfferAfterALeaderChange() {
     client.take(CHANNEL, handler);
     leader.acceptAttach();
     leader.reply(1, DONE);
+    follower.announceLeadership(2);
+    follower.acceptAttach();
+    Operation offer = new Operation.Offer(CHANNEL, new byte[0]);
+    client.submit(offer, null, NO_TIMEOUT, handler);
+    assertThat(follower.drainOperations()).singleElement().isInstanceOf(Operation.Offer.class);
+  }
+
+  @Test
+  void renewsPromiseDemandWhoseResultArrivesAfterALeaderChange() {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    follower.announceLeadership(2);
+    follower.acceptAttach();
+    follower.drain();
+    follower.reply(1, PROMISE_RESULT);
+    assertThat(follower.drainOperations()).containsExactly(CANCEL_DEMAND);
+    follower.reply(2, DONE);
+    assertThat(follower.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  @Test
+  void renewsDemandThatALostCopyOfAPromisedValueMayHaveUsed() {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.reply(1, PROMISE_RESULT);
     follower.announceLeadership(2);
     follower.acceptAttach();
     assertThat(follower.drainOperations()).containsExactly(CANCEL_DEMAND);

@@ -184,7 +184,9 @@ public final class ChannelRequests {
     if (channel.wasDrained) {
       table.listener.onDrained(session.getId(), channel.name);
     }
-    return DONE;
+    return channel.isPromise() && table.getLogFormatVersion() > 1
+        ? new Result.ChannelOpened(channel.buffer)
+        : DONE;
   }
 
   private Result cancelDemand(Session session, ObjectName name) {
