@@ -326,11 +326,20 @@ class NodeRecoveryTest {
     assertThat(countIdleEvents(shardCount) - countIdleEvents(1)).isLessThan(heartbeatCount / 2);
   }
 
+  /** Measures the first interval in which no leader moves. */
   private static long countIdleEvents(int shardCount) {
     ScriptedNodes nodes = new ScriptedNodes(3, shardCount);
+    SimulatedServer server = nodes.cluster.getServers().get(0);
     nodes.scheduler.runFor(10 * SECOND);
-    long startCount = nodes.scheduler.getEventCount();
-    nodes.scheduler.runFor(10 * SECOND);
-    return nodes.scheduler.getEventCount() - startCount;
+    for (int interval = 0; interval < 10; interval++) {
+      var routes = nodes.getStatus(server).routes();
+      long startCount = nodes.scheduler.getEventCount();
+      nodes.scheduler.runFor(10 * SECOND);
+      long eventCount = nodes.scheduler.getEventCount() - startCount;
+      if (nodes.getStatus(server).routes().equals(routes)) {
+        return eventCount;
+      }
+    }
+    throw new AssertionError("the leaders of an idle cluster still move after 100 s");
   }
 }
