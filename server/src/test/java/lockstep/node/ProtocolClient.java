@@ -49,9 +49,16 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   }
 
   void send(List<? extends ClientMessage> batch) {
+    sendRepeatedly(batch, 1);
+  }
+
+  /** Encodes {@code batch} once, and sends it in {@code frameCount} frames. */
+  void sendRepeatedly(List<? extends ClientMessage> batch, int frameCount) {
     WireWriter frame = new WireWriter();
     batch.forEach(message -> Codec.of(ClientMessage.class).write(frame, message));
-    getConnection().send(frame.getBuffer(), frame.size());
+    for (int index = 0; index < frameCount; index++) {
+      getConnection().send(frame.getBuffer(), frame.size());
+    }
   }
 
   /** Returns the next message that is not about routes. */
