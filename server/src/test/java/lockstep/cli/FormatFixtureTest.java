@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import lockstep.admin.client.ClusterLayout;
@@ -22,33 +23,38 @@ import lockstep.testing.TestCluster;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.WireWriter;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens the data directories and the backup that format version 1 wrote. A failure here means that
- * a change needs a migration. {@code -DregenerateFixture=true} writes the fixture of the current
- * version, and never that of an earlier one.
+ * Opens the data directories and the backup that each format version wrote. A failure here means
+ * that a change needs a migration. {@code -DregenerateFixture=true} writes the fixture of the
+ * current version, and never that of an earlier one.
  */
 @Timeout(180)
 class FormatFixtureTest {
-  private static final Path FIXTURE = Path.of("src/test/resources/format-1.zip");
-
   @TempDir Path directory;
 
   @BeforeAll
   static void regenerateOnRequest() throws Exception {
     if (Boolean.getBoolean("regenerateFixture")) {
-      FormatFixture.writeFixture(
-          FIXTURE.resolveSibling("format-" + FormatVersion.CURRENT + ".zip"));
+      FormatFixture.writeFixture(getFixturePath(FormatVersion.CURRENT));
     }
   }
 
-  @BeforeEach
-  void extractFixture() throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(FIXTURE)) {
+  static IntStream listFormatVersions() {
+    return IntStream.rangeClosed(1, FormatVersion.CURRENT);
+  }
+
+  private static Path getFixturePath(int formatVersion) {
+    return Path.of("src/test/resources/format-" + formatVersion + ".zip");
+  }
+
+  private void extractFixture(int formatVersion) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(getFixturePath(formatVersion))) {
       Directories.copyTree(archive.getPath("/"), directory);
     }
   }
@@ -87,8 +93,10 @@ class FormatFixtureTest {
     SampleClient.checkData(cluster);
   }
 
-  @Test
-  void opensAdoptedDirectories() throws IOException {
+  @ParameterizedTest
+  @MethodSource("listFormatVersions")
+  void opensAdoptedDirectories(int formatVersion) throws IOException {
+    extractFixture(formatVersion);
     try (TestCluster cluster = installDirectories()) {
       assertThat(adoptDirectories(cluster).requireOutput()).doesNotContain("quarantine");
       startServers(cluster);
@@ -98,6 +106,7 @@ class FormatFixtureTest {
 
   @Test
   void adoptsCopiesThatWereStartedByMistake() throws IOException {
+    extractFixture(1);
     try (TestCluster cluster = installDirectories()) {
       adoptDirectories(cluster).requireOutput();
       for (int mistake = 0; mistake < 2; mistake++) {
@@ -117,8 +126,10 @@ class FormatFixtureTest {
     }
   }
 
-  @Test
-  void restoresBackup() throws IOException {
+  @ParameterizedTest
+  @MethodSource("listFormatVersions")
+  void restoresBackup(int formatVersion) throws IOException {
+    extractFixture(formatVersion);
     BackupFile backup = BackupFile.verify(directory.resolve(FormatFixture.BACKUP_NAME));
     try (TestCluster cluster =
         TestCluster.start(options -> options.setLayout(ClusterLayout.DEFAULTS).setBackup(backup))) {
@@ -126,8 +137,10 @@ class FormatFixtureTest {
     }
   }
 
-  @Test
-  void adoptRefusesDamagedCopy() throws IOException {
+  @ParameterizedTest
+  @MethodSource("listFormatVersions")
+  void adoptRefusesDamagedCopy(int formatVersion) throws IOException {
+    extractFixture(formatVersion);
     Path node = directory.resolve("node-0");
     runCommand("adopt", node, "--address", "7=127.0.0.1:1").assertFailure(2, "has no node 7");
     try (Stream<Path> files = Files.list(node)) {
@@ -145,6 +158,7 @@ class FormatFixtureTest {
 
   @Test
   void refusesNewerFormatVersion() throws IOException {
+    extractFixture(1);
     Path node = directory.resolve("node-0");
     byte[] content = Files.readAllBytes(node.resolve("node.meta"));
     content[0] = FormatVersion.CURRENT + 1;
