@@ -67,6 +67,9 @@ class PlantedBugsTest {
     List<String> command =
         new ArrayList<>(
             List.of(
+                // Tests with real timeouts run in other JVMs at the same time.
+                "nice",
+                "-n19",
                 JavaExecutable.PATH,
                 "-XX:+UseParallelGC",
                 "-XX:ActiveProcessorCount=" + threadCount,
