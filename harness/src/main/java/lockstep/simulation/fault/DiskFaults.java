@@ -146,8 +146,10 @@ final class DiskFaults {
     }
     if (scheduler.drawBoolean(0.3)) {
       // The last thing that the lagging servers hear is that the holders are unreachable.
-      networkFaults.separateServers(
-          List.of(target), holders, /* isOneWay= */ false, witnessDuration);
+      // They are cut off from the holders too, or they would relay the target's connections.
+      List<SimulatedServer> others = new ArrayList<>(laggingServers);
+      others.add(target);
+      networkFaults.separateServers(others, holders, /* isOneWay= */ false, witnessDuration);
       scheduler.runFor(witnessDuration - MILLISECOND);
     }
     SimulatedDisk.Image image =
