@@ -6,27 +6,30 @@ import java.time.Duration;
  * Chooses how long a cycle of the {@link Exchange} lasts at least. A cycle costs a frame for each
  * active connection, a wake-up for each loop and a sync, whatever it carries. Waiting merges more
  * into it only if there are independent senders, so the length follows the number of connections
- * that were active recently: none for one client, however much it sends. journal/data-path.md has
- * the measurements.
+ * that were active recently. Clients that are few enough to connect directly do not count: they get
+ * a lower latency for more CPU time. journal/data-path.md has the measurements.
  */
 public final class CyclePacer {
   private static final long WINDOW_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** A leader that serves one client also talks to two followers. */
+  /** A small cluster with few clients is never paced. */
   private static final int FREE_CONNECTION_COUNT = 3;
 
-  private static final long NANOS_PER_CONNECTION = Long.getLong("x.conn", 30_000);
+  private static final long NANOS_PER_CONNECTION = 30_000;
 
   /**
    * Most clients have no message in a given cycle, so beyond this they gain little from waiting.
    */
-  private static final long BASE_LIMIT_NANOS = Long.getLong("x.base", 500_000);
+  private static final long BASE_LIMIT_NANOS = 500_000;
 
   /** Every peer has messages in every cycle. This keeps their frames below 8,000 per second. */
-  private static final long LIMIT_NANOS_PER_PEER = Long.getLong("x.peer", 125_000);
+  private static final long LIMIT_NANOS_PER_PEER = 125_000;
 
   /** Cycles in a window from which a sleeping thread's wake-up is much of a caller's latency. */
   private static final int BACK_TO_BACK_CYCLE_COUNT = 10;
+
+  /** Above this average, a caller has several requests in flight and gains nothing by spinning. */
+  private static final int MAX_SERIAL_MESSAGES_PER_CYCLE = 4;
 
   /** Records that one connection has been counted in a window. */
   public static final class Mark {
@@ -38,11 +41,22 @@ public final class CyclePacer {
   private int connectionCount;
   private int peerCount;
   private int cycleCount;
+  private long messageCount;
+  private boolean hasManyClients;
   private long cycleNanos;
   private boolean isServingOneCaller;
 
   CyclePacer(long nowNanos) {
     windowStartNanos = nowNanos;
+  }
+
+  public void setHasManyClients(boolean hasMany) {
+    hasManyClients = hasMany;
+  }
+
+  /** Reports messages for the shard loops or the gateway. */
+  void countMessages(int count) {
+    messageCount += count;
   }
 
   /** Reports a frame from a client. */
@@ -64,21 +78,24 @@ public final class CyclePacer {
     cycleCount++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       boolean wasIdle = cycleCount == 1 && nowNanos - windowStartNanos >= 2 * WINDOW_NANOS;
+      int pacedCount = hasManyClients ? connectionCount : peerCount;
       cycleNanos =
           wasIdle
               ? 0
               : Math.min(
-                  Math.max(0, connectionCount - FREE_CONNECTION_COUNT) * NANOS_PER_CONNECTION,
+                  Math.max(0, pacedCount - FREE_CONNECTION_COUNT) * NANOS_PER_CONNECTION,
                   BASE_LIMIT_NANOS + peerCount * LIMIT_NANOS_PER_PEER);
       isServingOneCaller =
           connectionCount - peerCount <= 1
               && cycleCount >= BACK_TO_BACK_CYCLE_COUNT
+              && messageCount <= (long) MAX_SERIAL_MESSAGES_PER_CYCLE * cycleCount
               && cycleNanos == 0;
       window++;
       windowStartNanos = nowNanos;
       connectionCount = 0;
       peerCount = 0;
       cycleCount = 0;
+      messageCount = 0;
     }
     return cycleNanos;
   }

@@ -141,7 +141,7 @@ public final class Exchange {
     Outlet outlet = outletsByNode.get(nodeId);
     if (length > 0 && outlet != null) {
       pacer.countPeer(outlet.mark);
-      splitter.splitEnvelopes(nodeId, envelopes, getListener());
+      pacer.countMessages(splitter.splitEnvelopes(nodeId, envelopes, getListener()));
       requestCycle();
     }
   }
@@ -271,8 +271,8 @@ public final class Exchange {
       return false;
     }
     for (WireWriter chunk = null; (chunk = ownOutlet.mailbox.poll(chunk)) != null; ) {
-      splitter.splitEnvelopes(
-          ownOutlet.nodeId, new WireReader(chunk.getBuffer(), 0, chunk.size()), getListener());
+      WireReader envelopes = new WireReader(chunk.getBuffer(), 0, chunk.size());
+      pacer.countMessages(splitter.splitEnvelopes(ownOutlet.nodeId, envelopes, getListener()));
     }
     return splitter.hasWork();
   }

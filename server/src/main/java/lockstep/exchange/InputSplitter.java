@@ -54,10 +54,11 @@ final class InputSplitter {
     inputs.add(new Input(port));
   }
 
-  /** Stages the loops' envelopes, and passes the others to {@code listener}. */
-  void splitEnvelopes(int sourceNodeId, WireReader envelopes, Exchange.Listener listener) {
+  /** Stages the loops' envelopes, passes the others to {@code listener}, and counts all. */
+  int splitEnvelopes(int sourceNodeId, WireReader envelopes, Exchange.Listener listener) {
     byte[] buffer = envelopes.getBuffer();
-    while (envelopes.hasRemaining()) {
+    int count = 0;
+    for (; envelopes.hasRemaining(); count++) {
       int startOffset = envelopes.getOffset();
       MessageKind kind = MessageKind.decode(envelopes.readByte());
       int address = envelopes.readVarInt();
@@ -80,6 +81,7 @@ final class InputSplitter {
         throw new MalformedDataException("node " + sourceNodeId + " may not send " + kind);
       }
     }
+    return count;
   }
 
   /** Tells each loop, in the order of its input, that the outlet of {@code nodeId} has changed. */

@@ -15,6 +15,9 @@ public final class LoopPort {
   /** Time after which a loop with more input publishes the output that it has. */
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
+  /** The same in cycles that are not paced, where the next stage can start on it at once. */
+  private static final long UNPACED_SLICE_NANOS = Duration.ofNanos(250_000).toNanos();
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LoopPort.class);
 
   /** The shard loop. */
@@ -107,9 +110,10 @@ public final class LoopPort {
     isWakeUpRequested = false;
     requestEndOfCycle();
     long startNanos = receiver.readClock();
+    long sliceNanos = exchange.isPaused() ? SLICE_NANOS : UNPACED_SLICE_NANOS;
     while (reader.hasRemaining() || takeChunk()) {
       readEnvelope();
-      if (receiver.readClock() - startNanos > SLICE_NANOS) {
+      if (receiver.readClock() - startNanos > sliceNanos) {
         loop.schedule(1, readTask);
         return;
       }

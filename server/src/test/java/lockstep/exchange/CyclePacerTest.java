@@ -11,6 +11,7 @@ class CyclePacerTest {
 
   private final CyclePacer pacer = new CyclePacer(0);
   private long nowNanos;
+  private int messagesPerCycle = 1;
 
   /** Runs 50 ms in which every connection has a frame in each cycle. */
   private long runCycles(int clientCount, int peerCount) {
@@ -21,6 +22,7 @@ class CyclePacerTest {
     for (int count = 0; count < 250; count++) {
       clients.forEach(pacer::countClient);
       peers.forEach(pacer::countPeer);
+      pacer.countMessages(messagesPerCycle);
       cycleNanos = pacer.startCycle(nowNanos);
       nowNanos += 200 * MICROSECOND;
     }
@@ -34,7 +36,16 @@ class CyclePacerTest {
   }
 
   @Test
+  void doesNotSpinForAClientWithManyRequestsInFlight() {
+    messagesPerCycle = 50;
+    assertThat(runCycles(1, 2)).isZero();
+    assertThat(pacer.isServingOneCaller()).isFalse();
+  }
+
+  @Test
   void lengthensCyclesWithClientsUpToALimitThatGrowsWithPeers() {
+    assertThat(runCycles(16, 2)).isZero();
+    pacer.setHasManyClients(true);
     long fewClientsNanos = runCycles(8, 2);
     long manyClientsNanos = runCycles(100, 2);
     assertThat(fewClientsNanos).isPositive().isLessThan(manyClientsNanos);
@@ -45,6 +56,7 @@ class CyclePacerTest {
 
   @Test
   void neitherWaitsNorSpinsAfterAnIdlePeriod() {
+    pacer.setHasManyClients(true);
     runCycles(100, 2);
     nowNanos += 100_000 * MICROSECOND;
     pacer.startCycle(nowNanos);

@@ -8,10 +8,10 @@ import lockstep.wire.Codec;
 import lockstep.wire.WireWriter;
 
 /**
- * Packs a client's messages into frames, with a window of one frame: after a frame, messages wait
- * for one round trip. A caller that waits for each result is never delayed, concurrent callers
- * share frames, and a slow or congested network gets fewer packets. journal/data-path.md has the
- * measurements.
+ * Packs a client's messages into frames, with a window of one frame if the cluster has many
+ * clients: after a frame, messages wait for one round trip. A caller that waits for each result is
+ * never delayed, concurrent callers share frames, and a slow or congested network gets fewer
+ * packets. journal/data-path.md has the measurements.
  */
 final class FrameWindow {
   /** Timers are no finer than this, so a shorter round trip ends with the server's next frame. */
@@ -37,6 +37,7 @@ final class FrameWindow {
   private long lastSampleNanos;
   private long heartbeatNanos;
   private boolean isHeartbeatUnanswered;
+  private boolean isLimited;
   private boolean isFrameUnanswered;
   private boolean isEndOfCycleQueued;
   private boolean isTimeoutScheduled;
@@ -49,6 +50,11 @@ final class FrameWindow {
   /** Returns whether the server has sent nothing since the last frame. */
   boolean isFrameUnanswered() {
     return isFrameUnanswered;
+  }
+
+  /** Without a limit, messages leave at the end of the loop's cycle. */
+  void setLimited(boolean limited) {
+    isLimited = limited;
   }
 
   void send(ClientMessage message) {
@@ -115,7 +121,8 @@ final class FrameWindow {
   }
 
   private void flushIfAllowed() {
-    boolean isWindowFull = isFrameUnanswered || roundTripNanos > TIMER_RESOLUTION_NANOS;
+    boolean isWindowFull =
+        isLimited && (isFrameUnanswered || roundTripNanos > TIMER_RESOLUTION_NANOS);
     long delayNanos =
         isWindowFull
             ? lastFrameNanos + Math.max(roundTripNanos, TIMER_RESOLUTION_NANOS) - loop.nanoTime()

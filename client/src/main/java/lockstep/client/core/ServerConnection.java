@@ -126,6 +126,7 @@ final class ServerConnection implements ConnectionHandler {
       ServerMessage message = CODEC.read(reader);
       if (message instanceof GatewayStatus newStatus) {
         status = newStatus;
+        openWindow.setLimited(!status.acceptsDirectTraffic());
       } else if (message instanceof ServerMessage.HeartbeatReply) {
         openWindow.handleHeartbeatReply();
       }
