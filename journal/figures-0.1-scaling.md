@@ -1,4 +1,4 @@
-# Scaling
+# Scaling of release 0.1
 
 Lockstep misses its scaling targets on the hardware below. On 30 servers the dispatch job reaches 21% of linear, or 32% with
 few clients, and transfers on uniform keys reach 42%. Every run in the tables passed its audit.
@@ -8,7 +8,7 @@ under load. **Speeds vary between runs**, and processors by up to a factor of 2.
 (*steal*), so all runs but the two marked † had their servers on the machines with the least steal. Most runs overlapped with another, on other machines.
 
 Each figure is from one run on commit 471b1c8, with mutual TLS and default server settings and JVM options, unless it names another
-commit. Each load machine runs the [same command](benchmarks.md#load-from-several-machines).
+commit. Each load machine runs the [same command](../docs/benchmarks.md#load-from-several-machines).
 
 ## Throughput by cluster size
 
