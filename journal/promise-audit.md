@@ -285,3 +285,77 @@ It found no path to a wrong answer, and no weakened test.
 - `ResourceExhaustionTest` now pins the preferred leader, which it had assumed. Its quota, load and assertions are unchanged.
 
 Not audited: separate machines, a real power loss, TLS, backups and the sandbox on processes.
+
+## Audit of 0.2.0: gateways and sequenced transactions
+
+A fifth model, which wrote none of the code, audited 1a4e333. The machine had 32 cores and a load average of 10 to 190 from other jobs and from
+the audit's parallel runs, so lateness says little. Each check ran twice: with every client forced through a gateway, and with direct connections.
+
+**No run on processes lost or doubled an operation, gave a wrong answer or left anything stuck. One simulator seed showed a watch that skipped
+commits in a case that the manual did not list. That is documented now, and not fixed.**
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| An acknowledged write survives a minority of crashes, and a crash of all servers | `hot-counter`, `kill-all`, the independent checker | Held |
+| It applies once; `unavailable` means not applied; `resolve-outcome` is final | `lost-replies`; the independent checker, with a timeout of 700 ms | Held |
+| Atoms and refs are linearizable; a `dosync` is atomic and strictly serializable | Every scenario; the independent checker | Held |
+| Channels are FIFO, in the order of commits, and redeliver only after a taker fails | `worker-failure`, `gateway-failure`, dispatch; no redelivery in the independent checker | Held |
+| A shard without a majority serves nothing, and others keep running | `lost-majority`: 0 of 229 and 0 of 231 operations answered | Held |
+| An old, empty or damaged disk catches up first | `disk-damage`: no answer in any of the ten outages | Held |
+| State is bounded | `churn`, for 45 s only | Held at that size |
+| A watch gets every commit, within its stated limits | `random-faults`, `kill-all`; simulator seed 24630 | **Deviated**, see below |
+| Data and backups of 0.1.0 open whole | The upgrade check | Held |
+
+### Runs
+
+| Check | Through gateways | Direct |
+|---|---|---|
+| `verify`, all ten scenarios at their default size | All passed | All passed |
+| `bench dispatch`, 1,500 tasks/s at scale 0.02. A server and a worker are killed and frozen, all clients reconnect, and a server loses its disk | Clean audit of 115,390 tasks | The same |
+| The independent checker | 298,359 operations and 71,140 deliveries, no violation | 318,114 and 75,809, no violation |
+
+The ten scenarios also passed through gateways on acb5fb3 and c9c0d74, and directly on 0cd167a. Three dispatch runs on acb5fb3 and 0cd167a had clean audits. In
+one of them, at a load average of 80 to 190, a frozen server delayed 3,043 tasks by up to 2.4 s. Three later freezes delayed none by more than 0.4 s, and the cause is not known. In
+another, two of five servers were restarted 7 s after being killed, and tasks that needed their shards took up to 19.8 s.
+
+The independent checker is a Clojure program outside the repository that shares only the TCP relay with `verify`. Twelve clients run transfers between 24 refs
+on 16 shards, two of them hot, half with a put, besides swaps, reads, read-only transactions and puts. One more client takes and acknowledges. Four servers suffer
+15 faults in turn: a kill, SIGTERM, long and short freezes, an empty disk, a lost majority, a kill of all, reset connections, cuts from peers or clients or both, and a cut
+link, also one-way and with a third server killed. Each object carries an order-sensitive hash of its writes. The checker replays every object, searches the graph of
+versions and real time for a cycle, and compares the deliveries with the order of puts and commits. After each pass it reported all five faults planted in that history.
+It also passed on acb5fb3 three times and on c9c0d74 twice.
+
+### The upgrade
+
+0.1.0 ran the same load without a taker, wrote a backup, and was killed with 86 transactions pending.
+
+| Opened by 1a4e333 | Result |
+|---|---|
+| The data directories | All 61,885 acknowledged writes were present. Of 32 unanswered ones, 3 had committed whole and 29 not at all. 36 requests counted as pending until their sessions expired, and held no key |
+| The backup | All 40,594 writes that were acknowledged before the command were present, and no transaction was partial |
+
+Two earlier runs, opened by acb5fb3 and 0cd167a, passed too. 0.1.0 refuses an upgraded directory without changing it, and a new backup. Its clients and commands are
+refused with both protocol versions in the message.
+
+### Open: a watch can skip when its client changes its server
+
+Seed 24630 failed on 0cd167a, and the audit traced it. After an outage the leader sent a burst of about 120 watch events. The client attached through another server while they were in flight, and
+ignored the old connection from then on. The leader keeps evicted events only for sessions that it knows to be disconnected, and the shard's resume buffer of 4 MiB had
+dropped the first ones. So the watch got one event in place of 47, with the right final value. The manual allowed that limit only when the leader fails.
+A fix needs the leader to keep events until the client confirms them. The checker is unchanged, so the seed still fails.
+
+### A gap: `verify` never lets a server relay
+
+Its TCP relay attributes a connection to the node in its `PeerHello`, which a relaying server passes on. A cut between two nodes therefore also cuts their relayed
+connections. That is a harsher fault, and histories stay correct, but only the simulator tests relaying. With that cut, the independent checker's throughput fell by over 90%
+until it ended. With a copy of the relay that lets relayed connections pass, no operation that started 3 s or more into a cut link failed.
+
+### Failures that were the audit's own
+
+| Symptom | Cause |
+|---|---|
+| Puts reported as lost | The taker took one value per round trip, and had not drained the channel in 60 s. After a restart, 50,395 acknowledged and 62,797 remaining values made exactly the 113,192 puts. It now keeps 128 takes pending |
+| Deliveries reported out of order | `take!` with `on-caller?` false runs callbacks on core.async's pool, in any order. The checker now requires that the nth take gets the nth value. The same seed then passed |
+| The upgraded cluster never became healthy | The directories had been copied with `cp`, and servers rightly quarantine a copy |
+
+Not audited: the full sizes, separate machines, a real power loss, TLS, the sandbox, and shortages of disk or heap.
