@@ -112,3 +112,14 @@ run; at this rate it takes about 35 minutes.
   A report now counts only once the entry that asked for it has committed.
 - **The simulator declared quiescence too early** (1 seed). A client that was closing behind a partition
   delivered its requests after the final drain. The wait now includes closing clients; no check changed.
+
+## Open failures
+
+Seeds 1 to 100,100 on 1a4e333: 100,093 pass. None of the other seven reports a lost, doubled or reordered write.
+
+| Seeds | Report | What the traces show |
+|---|---|---|
+| 5261, 9669, 24398, 58539 | A value is redelivered although its holder had no fault | Failure timeouts of 3.7 to 5.8 s beside a taker timeout of 5 s, with a partition or a power loss. The leader expires the taker, probably before its gateway has a path again. The taker timeout should grow with the failure timeout |
+| 15679 | A watch skips 9 versions | Its session, with a timeout of 5.2 s, expires during a partition under a failure timeout of 4.5 s |
+| 24630 | A watch skips 38 versions | On 0cd167a: the client changes its gateway with more events in flight than the resume buffer holds. The fix needs watch positions that the client confirms |
+| 57118 | A watch skips 39 versions | Not traced |
