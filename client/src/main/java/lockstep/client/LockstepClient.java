@@ -60,7 +60,7 @@ public final class LockstepClient implements Store, Closeable {
   private final NettyEventLoop loop;
   private final ClientRuntime runtime;
   private final Channels channels;
-  private final Watches watches;
+  private final WatchRegistry watches;
   private final CallSequence.Table callSequences;
   private final FailFast failFast;
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -81,7 +81,7 @@ public final class LockstepClient implements Store, Closeable {
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
     channels = new Channels(runtime, this);
-    watches = new Watches(runtime);
+    watches = new WatchRegistry(runtime);
     callSequences = new CallSequence.Table(runtime.getPortExecutor());
   }
 

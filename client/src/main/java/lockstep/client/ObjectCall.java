@@ -3,7 +3,7 @@ package lockstep.client;
 import clojure.lang.Util;
 import clojure.lang.Var;
 import java.util.List;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
@@ -78,13 +78,13 @@ final class ObjectCall implements ResultHandler {
 
   /** Charges this unsent call to the budget, or fails it and returns false. */
   boolean tryReserveMemory() {
-    MemoryBudget.Share share = runtime.getCore().getBudget().requests;
+    ClientMemoryBudget.Share share = runtime.getCore().getBudget().requests;
     RequestFailure refusal = share.findRefusal();
     if (refusal != null) {
       completeWithFailure(refusal);
       return false;
     }
-    reservedBytes = (long) MemoryBudget.OVERHEAD_BYTES + captured.call().payload().length;
+    reservedBytes = (long) ClientMemoryBudget.OVERHEAD_BYTES + captured.call().payload().length;
     share.addUsage(reservedBytes);
     return true;
   }

@@ -125,7 +125,7 @@ final class BenchmarkRunner {
         new RunUsageMeter(() -> ClusterOptions.getProcesses(cluster), () -> clients);
     CompletableFuture<RunUsage> ownUsage = new CompletableFuture<>();
     FaultTimeline timeline = new FaultTimeline(clock, meter, log);
-    FaultInjector injector = new FaultInjector(faults, cluster, workload, timeline);
+    TimedFaultInjector injector = new TimedFaultInjector(faults, cluster, workload, timeline);
     runConcurrently(
         new ProgressPrinter(clock, load, workload),
         List.of(

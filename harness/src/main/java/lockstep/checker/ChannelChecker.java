@@ -24,7 +24,7 @@ import lockstep.checker.ValueHistory.Settlement;
 final class ChannelChecker {
   private final History history;
   private final Collection<ValueHistory> values;
-  private final ClientFaults faults;
+  private final ClientFaultIndex faults;
   private final List<ClockFault> clockFaults;
   private final Set<Integer> emptiedChannels;
 
@@ -44,7 +44,7 @@ final class ChannelChecker {
   ChannelChecker(History history) {
     this.history = history;
     values = ValueHistory.groupByValue(history);
-    faults = new ClientFaults(history);
+    faults = new ClientFaultIndex(history);
     clockFaults = history.getEvents(ClockFault.class);
     emptiedChannels =
         history.getEvents(ChannelEmptied.class).stream()

@@ -17,7 +17,7 @@ final class WatchChecker {
   private WatchChecker() {}
 
   static void checkHistory(History history, Collection<KeyHistory> keys, WatchSkipRule skipRule) {
-    ClientFaults faults = new ClientFaults(history);
+    ClientFaultIndex faults = new ClientFaultIndex(history);
     Set<Long> finishedWatchIds =
         history.getEvents(WatchFinished.class).stream()
             .map(WatchFinished::watchId)

@@ -7,13 +7,13 @@ import lockstep.checker.HistoryChecker;
 import lockstep.checker.HistoryEvent;
 import lockstep.shard.ShardStatistics;
 import lockstep.simulation.cluster.ClusterProfile;
-import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedCluster;
+import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.simulation.fault.FaultInjector;
-import lockstep.simulation.workload.Workload;
+import lockstep.simulation.workload.SimulatedWorkload;
 import org.jspecify.annotations.Nullable;
 
 /** Runs production servers and clients under faults, on one thread, as a function of one seed. */
@@ -32,7 +32,7 @@ public final class Simulation {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final SimulatedCluster cluster;
-  private final Workload workload;
+  private final SimulatedWorkload workload;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
@@ -42,7 +42,7 @@ public final class Simulation {
         new SimulatedNetwork(scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
     long progressTimeout = profile.scaleDuration(PROGRESS_TIMEOUT);
     cluster = new SimulatedCluster(scheduler, network, profile, progressTimeout);
-    workload = new Workload(scheduler, network, cluster.getAddresses(), progressTimeout);
+    workload = new SimulatedWorkload(scheduler, network, cluster.getAddresses(), progressTimeout);
   }
 
   /**
@@ -101,7 +101,7 @@ public final class Simulation {
         status ->
             status.isHealthy() && status.sumStatistic(ShardStatistics::retainedResultCount) == 0);
     workload.closeClients();
-    ClusterStatus finalStatus =
+    StatusRound finalStatus =
         cluster.waitForStatus(
             "all sessions have ended and all replicas are current",
             status ->

@@ -4,7 +4,7 @@
             [lockstep.async :as lsa]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
-           [lockstep.client.core MemoryBudget$Share]
+           [lockstep.client.core ClientMemoryBudget$Share]
            [lockstep.client.runtime ClientRuntime]))
 
 (set! *warn-on-reflection* true)
@@ -77,7 +77,7 @@
 
 (defn- list-used-bytes []
   (let [budget ClientRuntime/PROCESS_BUDGET]
-    (mapv #(.getUsedBytes ^MemoryBudget$Share %)
+    (mapv #(.getUsedBytes ^ClientMemoryBudget$Share %)
           [(.puts budget) (.requests budget) (.deliveries budget) (.watches budget)])))
 
 (doseq [overload [overload-puts overload-takes overload-deliveries overload-decoded-values

@@ -12,12 +12,12 @@ final class PlantedBugs {
             "the WAL is not synced", "storage.WalSegments", "segment.file().sync();", ""),
         new PlantedBug(
             "a follower acknowledges entries before they are synced",
-            "raft.Follower",
+            "raft.FollowerRole",
             "acknowledgedIndex = Math.min(matchIndex, log.getSyncedIndex());",
             "acknowledgedIndex = matchIndex;"),
         new PlantedBug(
             "the leader counts its own unsynced entries",
-            "raft.Leader",
+            "raft.LeaderRole",
             "getQuorumValue(log.getSyncedIndex(),",
             "getQuorumValue(log.getLastIndex(),"),
         new PlantedBug(
@@ -104,7 +104,7 @@ final class PlantedBugs {
             "if (false) {"),
         new PlantedBug(
             "a retry gets a new sequence number, and so is not deduplicated",
-            "client.core.Session",
+            "client.core.ClientSession",
             "window.getUnanswered().forEach(this::send);",
             """
             for (Request request : window.getUnanswered()) {

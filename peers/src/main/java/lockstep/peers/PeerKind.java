@@ -10,7 +10,7 @@ import lockstep.peers.postgres.PostgresTransfers;
 import lockstep.peers.raft.FrontendClient;
 import lockstep.peers.raft.JraftNode;
 import lockstep.peers.raft.RatisNode;
-import lockstep.peers.run.Peer;
+import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.Row;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
@@ -44,7 +44,7 @@ enum PeerKind {
     return this == POSTGRES_BATCHED || this == POSTGRES_UNBATCHED;
   }
 
-  Peer createPeer(Servers servers, RunSettings settings) throws IOException {
+  ComparedSystem createPeer(Servers servers, RunSettings settings) throws IOException {
     return switch (this) {
       case RATIS -> new FrontendClient(RatisNode.class, servers, settings);
       case SOFAJRAFT -> new FrontendClient(JraftNode.class, servers, settings);

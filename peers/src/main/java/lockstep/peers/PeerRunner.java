@@ -18,7 +18,7 @@ import lockstep.benchmark.report.BenchmarkResult;
 import lockstep.benchmark.usage.RunUsage;
 import lockstep.benchmark.usage.RunUsageMeter;
 import lockstep.benchmark.workload.LoadSettings;
-import lockstep.peers.run.Peer;
+import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.Row;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
@@ -31,7 +31,7 @@ public final class PeerRunner {
   private final RunSettings settings;
   private final LoadSettings load;
   private final Servers servers;
-  private final Peer peer;
+  private final ComparedSystem peer;
   private final LatencyRecorder latencies;
   private final RunUsageMeter meter;
   private long successCount;

@@ -2,7 +2,7 @@ package lockstep.admin;
 
 import java.util.List;
 import lockstep.cluster.Shortage;
-import lockstep.metrics.Activity;
+import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public record NodeHealth(
     long maxStateBytes,
     int clientCount,
     List<ObjectName> stuckKeys,
-    Activity.Totals activity) {
+    ActivityCounters.Totals activity) {
   public static final int MAX_STUCK_KEYS_PER_SHARD = 100;
 
   public @Nullable Shortage findShortage(int nodeId) {

@@ -41,7 +41,7 @@ public final class LeaderPlanner {
   private static final double LOOP_FACTOR = 2;
 
   /** Uptime after which a JVM has compiled its hot code. */
-  private static final long WARM_UPTIME_NANOS = 60_000_000_000L;
+  private static final long JIT_WARMUP_NANOS = 60_000_000_000L;
 
   private final class NodeWeights {
     final Candidate node;
@@ -107,15 +107,16 @@ public final class LeaderPlanner {
    * weight, or null if there is none. A hand-over pauses its shard, so a node keeps its heaviest.
    */
   public @Nullable Move findBestMove() {
-    List<NodeWeights> fitNodes = nodes.values().stream().filter(LeaderPlanner::isFit).toList();
-    double meanWeight = fitNodes.stream().mapToDouble(node -> node.weight).average().orElse(0);
+    List<NodeWeights> eligibleNodes =
+        nodes.values().stream().filter(LeaderPlanner::isEligible).toList();
+    double meanWeight = eligibleNodes.stream().mapToDouble(node -> node.weight).average().orElse(0);
     List<Integer> laggingNodeIds =
         loads.stream().flatMap(load -> load.laggingNodeIds().stream()).distinct().toList();
     Move best = null;
     for (Route route : routes) {
       int shard = route.shard();
       NodeWeights source = nodes.get(route.leader());
-      if (source == null || !isFit(source) || source.heaviestShard == shard) {
+      if (source == null || !isEligible(source) || source.heaviestShard == shard) {
         continue;
       }
       double ownCost =
@@ -123,7 +124,7 @@ public final class LeaderPlanner {
       for (NodeWeights target : findTargets(route)) {
         double imbalance =
             (source.computeCost(shard) - ownCost - target.computeCost(shard)) / meanWeight;
-        if (isFit(target)
+        if (isEligible(target)
             && !laggingNodeIds.contains(target.node.nodeId())
             && imbalance > (best == null ? 0 : best.imbalance())) {
           best = new Move(createChange(route, target), imbalance, getUtilization(shard));
@@ -158,7 +159,7 @@ public final class LeaderPlanner {
                               loads.get(shard).laggingNodeIds().contains(node.node.nodeId()))
                       .thenComparing(node -> node.node.load().isSlow())
                       .thenComparing(node -> node.node.health())
-                      .thenComparingLong(node -> isHeaviest ? -getWarmthNanos(node) : 0)
+                      .thenComparingLong(node -> isHeaviest ? -getCappedUptimeNanos(node) : 0)
                       .thenComparingDouble(node -> node.computeCost(shard)))
               .orElse(null);
       if (target != null) {
@@ -178,12 +179,12 @@ public final class LeaderPlanner {
         .toList();
   }
 
-  private static boolean isFit(NodeWeights weights) {
+  private static boolean isEligible(NodeWeights weights) {
     return weights.node.health() == Health.HEALTHY && !weights.node.load().isSlow();
   }
 
-  private static long getWarmthNanos(NodeWeights weights) {
-    return Math.min(weights.node.load().uptimeNanos(), WARM_UPTIME_NANOS);
+  private static long getCappedUptimeNanos(NodeWeights weights) {
+    return Math.min(weights.node.load().uptimeNanos(), JIT_WARMUP_NANOS);
   }
 
   private static PlacementChange createChange(Route route, NodeWeights target) {

@@ -28,7 +28,7 @@ import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.cluster.Shortage;
-import lockstep.metrics.Activity;
+import lockstep.metrics.ActivityCounters;
 import lockstep.metrics.LatencyHistogram;
 import lockstep.shard.ShardStatistics;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +168,7 @@ final class PrometheusMetrics {
   }
 
   private void addActivity(NodeView view) {
-    Activity.Totals totals = view.health().activity();
+    ActivityCounters.Totals totals = view.health().activity();
     addCounter(
         "requests", "Answered writes, transactions and channel operations.", totals.requestCount());
     addCounter("reads", "Answered reads.", totals.readCount());

@@ -3,7 +3,7 @@ package lockstep.monitoring;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import lockstep.metrics.Activity;
+import lockstep.metrics.ActivityCounters;
 import lockstep.metrics.LatencyHistogram;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,8 @@ final class RateHistory {
         && previous != null
         && previous.status().incarnation() == view.status().incarnation()) {
       double seconds = (nowNanos - previousNanos) / 1e9;
-      Activity.Totals end = view.health().activity();
-      Activity.Totals start = previous.health().activity();
+      ActivityCounters.Totals end = view.health().activity();
+      ActivityCounters.Totals start = previous.health().activity();
       LatencyHistogram.Counts commits = end.commitLatencies().subtract(start.commitLatencies());
       samples.add(
           new Sample(

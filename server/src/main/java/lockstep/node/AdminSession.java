@@ -12,7 +12,7 @@ import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an administrator's requests. */
-final class AdminSession implements Session {
+final class AdminSession implements InboundSession {
   private static final Codec<AdminRequest> REQUEST_CODEC = Codec.of(AdminRequest.class);
   private static final Codec<AdminReply> REPLY_CODEC = Codec.of(AdminReply.class);
 

@@ -139,12 +139,12 @@ final class ClusterNode implements ShardLoops {
     return owners[shard];
   }
 
-  Session openControlSession(Connection connection, PeerHello hello) {
+  InboundSession openControlSession(Connection connection, PeerHello hello) {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
     ControlSession session =
         new ControlSession(sender, hello.boot(), witness, services.directory(), control);
-    return new Session() {
+    return new InboundSession() {
       @Override
       public void handleFrame(WireReader frame) {
         session.handleFrame(frame);

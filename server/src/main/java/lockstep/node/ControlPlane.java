@@ -22,7 +22,7 @@ import lockstep.transport.EventLoop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The work of the control loop: failure detection, routes, the descriptor and the log's upkeep. */
+/** The work of the control loop: failure detection, routes, the descriptor and log compaction. */
 final class ControlPlane implements PeerEvents {
   /** Failure timeouts without a live leader after which a shard counts as unreachable. */
   private static final int UNREACHABLE_TIMEOUT_COUNT = 4;
@@ -30,7 +30,7 @@ final class ControlPlane implements PeerEvents {
   /** Ticks without a completed sync after which the node hands its shards over. */
   private static final int STALLED_TICK_COUNT = FailureDetector.TICKS_PER_TIMEOUT;
 
-  private static final int TICKS_PER_UPKEEP = 2;
+  private static final int TICKS_PER_MAINTENANCE = 2;
   private static final int TICKS_PER_WAL_TICK = 4;
   private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
 
@@ -97,7 +97,7 @@ final class ControlPlane implements PeerEvents {
     long tick = tickCount + 1;
     failureDetector.handleTick();
     detectStalledDisk();
-    if (tick % TICKS_PER_UPKEEP == 0) {
+    if (tick % TICKS_PER_MAINTENANCE == 0) {
       progressReporter.handleTick();
       refreshReachability(tick);
       resources.handleTick();

@@ -17,7 +17,10 @@ import lockstep.transport.EventLoop;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the handshake of an accepted connection, then passes its frames to a {@link Session}. */
+/**
+ * Checks the handshake of an accepted connection, then passes its frames to a {@link
+ * InboundSession}.
+ */
 final class InboundConnection implements ConnectionHandler {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HANDSHAKE_CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -29,7 +32,7 @@ final class InboundConnection implements ConnectionHandler {
   private final EventLoop loop;
 
   private @Nullable Connection connection;
-  private Session session = this::handleHandshake;
+  private InboundSession session = this::handleHandshake;
   private boolean hasHandshake;
   private boolean isAccepted;
   private boolean isClosed;
@@ -166,7 +169,7 @@ final class InboundConnection implements ConnectionHandler {
     isAccepted = true;
     Tunnel tunnel = new Tunnel(getConnection(), hello);
     tunnel.open(node.getEnvironment().network(), loop, lane, target);
-    session = Session.of(tunnel::forwardFrame, tunnel::close);
+    session = InboundSession.of(tunnel::forwardFrame, tunnel::close);
   }
 
   /** Returns why the peer is refused, or null. A node without a cluster joins the peer's. */

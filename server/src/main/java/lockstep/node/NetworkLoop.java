@@ -82,9 +82,9 @@ final class NetworkLoop {
         });
   }
 
-  Session openClientSession(Connection connection) {
+  InboundSession openClientSession(Connection connection) {
     ClientConnection client = gateway.addClient(connection);
-    return new Session() {
+    return new InboundSession() {
       @Override
       public void handleFrame(WireReader frame) {
         client.handleFrame(frame);
@@ -102,9 +102,9 @@ final class NetworkLoop {
     };
   }
 
-  Session openPeerSession(Connection connection, Peer peer, Boot peerBoot) {
+  InboundSession openPeerSession(Connection connection, Peer peer, Boot peerBoot) {
     DataConnections.Receiver receiver = peers.addAccepted(connection, peer, peerBoot);
-    return Session.of(receiver::handleFrame, receiver::handleClose);
+    return InboundSession.of(receiver::handleFrame, receiver::handleClose);
   }
 
   private void handleTick() {

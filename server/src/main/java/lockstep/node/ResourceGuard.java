@@ -71,7 +71,7 @@ final class ResourceGuard {
   }
 
   /** Returns whether caches should shrink, before they cause a shortage. Thread-safe. */
-  boolean isHeapScarce() {
+  boolean isHeapLow() {
     return state.getBytes() > options.limits().maxStateBytes() / 4 * 3;
   }
 

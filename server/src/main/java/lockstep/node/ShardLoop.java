@@ -15,7 +15,7 @@ import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
 import lockstep.gateway.ForwardedClient;
 import lockstep.gateway.ForwardedClients;
-import lockstep.metrics.Activity;
+import lockstep.metrics.ActivityCounters;
 import lockstep.peer.Peer;
 import lockstep.protocol.ServerMessage;
 import lockstep.replica.Leadership;
@@ -47,7 +47,7 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   private final LogWriter logWriter;
   private final LoopMeter meter;
   private final long tickNanos;
-  private final Activity activity = new Activity();
+  private final ActivityCounters activity = new ActivityCounters();
   private final CommitLatencyEstimator commitLatency =
       new CommitLatencyEstimator(activity.getCommitLatencies());
   private final List<ShardHost> hosts = new ArrayList<>();
@@ -283,8 +283,8 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public boolean isHeapScarce() {
-    return node.getControl().getResources().isHeapScarce();
+  public boolean isHeapLow() {
+    return node.getControl().getResources().isHeapLow();
   }
 
   @Override
@@ -303,7 +303,7 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public Activity getActivity() {
+  public ActivityCounters getActivity() {
     return activity;
   }
 

@@ -9,7 +9,7 @@ import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
-import lockstep.metrics.Activity;
+import lockstep.metrics.ActivityCounters;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.protocol.ObjectName;
@@ -24,7 +24,7 @@ final class StatusCollector {
   private final Consumer<NodeStatus> onStatus;
   private final List<ReplicaStatus> replicas = new ArrayList<>();
   private final List<ObjectName> stuckKeys = new ArrayList<>();
-  private Activity.Totals activity = Activity.Totals.ZERO;
+  private ActivityCounters.Totals activity = ActivityCounters.Totals.ZERO;
   private int visitedLoopCount;
 
   private StatusCollector(Node node, Consumer<NodeStatus> onStatus) {

@@ -72,7 +72,7 @@ final class WalCompactor {
     long preferredBytes = Math.max(minWalBytes, 2 * stateBytes);
     long availableBytes = wal.getEndPosition() - wal.getStartPosition() + disk.spareBytes();
     long budgetBytes = Math.min(preferredBytes, Math.max(segmentBytes, availableBytes / 3));
-    wal.setSpaceScarce(budgetBytes < preferredBytes || disk.isShort());
+    wal.setSpaceLow(budgetBytes < preferredBytes || disk.isShort());
     long followerBytes =
         Math.min(
             FOLLOWER_BUDGET_COUNT * budgetBytes, Math.max(segmentBytes, availableBytes / 3 * 2));

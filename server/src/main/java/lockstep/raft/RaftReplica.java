@@ -39,7 +39,7 @@ public final class RaftReplica {
     state = new RaftState(saved, host, timeouts);
     electionTimer = new ElectionTimer(state);
     suffixRelay = new SuffixRelay(state);
-    role = new Follower(state);
+    role = new FollowerRole(state);
   }
 
   public long getReplicaId() {
@@ -68,12 +68,12 @@ public final class RaftReplica {
   }
 
   /** Returns the current term of leadership, or null if this replica does not lead. */
-  public @Nullable Leader getLeader() {
-    return role instanceof Leader leader ? leader : null;
+  public @Nullable LeaderRole getLeader() {
+    return role instanceof LeaderRole leader ? leader : null;
   }
 
   public boolean isCandidate() {
-    return role instanceof Candidate;
+    return role instanceof CandidateRole;
   }
 
   /** Returns why this replica last stood for election, as a clause for the log. */
@@ -139,11 +139,11 @@ public final class RaftReplica {
     } else if (message instanceof LogSuffix suffix) {
       handleLogSuffix(suffix);
     } else if (message instanceof VoteReply reply) {
-      if (role instanceof Candidate candidate) {
+      if (role instanceof CandidateRole candidate) {
         candidate.handleReply(source, reply);
         advanceElection();
       }
-    } else if (role instanceof Leader leader && !isStaleTermNotice(message)) {
+    } else if (role instanceof LeaderRole leader && !isStaleTermNotice(message)) {
       leader.handleReply(source, message);
     }
   }
@@ -155,9 +155,9 @@ public final class RaftReplica {
     if (!wasVoteSynced && state.isVoteSynced()) {
       electionTimer.extendAfterSync();
     }
-    if (role instanceof Leader leader) {
+    if (role instanceof LeaderRole leader) {
       leader.advanceQuorumState();
-    } else if (role instanceof Follower follower) {
+    } else if (role instanceof FollowerRole follower) {
       follower.handleSynced();
     } else {
       advanceElection();
@@ -165,12 +165,12 @@ public final class RaftReplica {
   }
 
   public void handleTick() {
-    if (role instanceof Leader leader) {
+    if (role instanceof LeaderRole leader) {
       leader.handleTick();
       if (!leader.hasActiveQuorum()) {
         stepDown();
       }
-    } else if (role instanceof Follower follower && follower.isLeaderSilent()) {
+    } else if (role instanceof FollowerRole follower && follower.isLeaderSilent()) {
       abandonLeader(follower, "sent no heartbeat");
     } else {
       campaignIfDue();
@@ -179,13 +179,13 @@ public final class RaftReplica {
 
   /** Reports that the leader of the current term has stepped down. */
   public void handleResignation() {
-    if (role instanceof Follower follower && follower.getLeader() != null) {
+    if (role instanceof FollowerRole follower && follower.getLeader() != null) {
       abandonLeader(follower, "resigned");
     }
   }
 
   public void handleNodeFailure(int nodeId) {
-    if (role instanceof Follower follower
+    if (role instanceof FollowerRole follower
         && follower.getLeader() != null
         && follower.getLeader().nodeId() == nodeId) {
       abandonLeader(follower, "is down");
@@ -194,17 +194,17 @@ public final class RaftReplica {
 
   /** Reports a new connection to or from {@code nodeId}; earlier messages may have been lost. */
   public void handleNodeConnected(int nodeId) {
-    if (role instanceof Leader leader) {
+    if (role instanceof LeaderRole leader) {
       leader.handleNodeConnected(nodeId);
     }
   }
 
   /** Gives up leadership or candidacy within the current term. */
   public void stepDown() {
-    if (role instanceof Leader leader) {
+    if (role instanceof LeaderRole leader) {
       leader.stop();
     }
-    role = new Follower(state);
+    role = new FollowerRole(state);
     electionCause = NO_LEADER_CAUSE;
     undecidedVote = null;
     electionTimer.scheduleAfterVote();
@@ -240,11 +240,12 @@ public final class RaftReplica {
   }
 
   private void handleLeaderMessage(ReplicaAddress source, LeaderMessage message) {
-    if (role instanceof Leader) {
+    if (role instanceof LeaderRole) {
       throw new IllegalStateException(
           "replicas " + state.replicaId + " and " + source.replicaId() + " lead term " + getTerm());
     }
-    Follower follower = role instanceof Follower current ? current : new Follower(state);
+    FollowerRole follower =
+        role instanceof FollowerRole current ? current : new FollowerRole(state);
     role = follower;
     undecidedVote = null;
     follower.recordContact(source);
@@ -271,22 +272,22 @@ public final class RaftReplica {
     if (request.term() <= getTerm()) {
       return;
     }
-    boolean isPreVoting = role instanceof Candidate && undecidedVote == null;
+    boolean isPreVoting = role instanceof CandidateRole && undecidedVote == null;
     boolean isPreferred = state.getMembership().precedes(source.replicaId(), state.replicaId);
     if (isPreferred && (isUpToDate || suffixRelay.tryRelay(source, request))) {
       // Two pre-votes that both succeed would split the vote.
-      role = isPreVoting ? new Follower(state) : role;
+      role = isPreVoting ? new FollowerRole(state) : role;
       if (!isUpToDate) {
         electionTimer.scheduleAfterPreVote();
       }
-    } else if (!isUpToDate && (role instanceof Follower || isPreVoting)) {
+    } else if (!isUpToDate && (role instanceof FollowerRole || isPreVoting)) {
       electionTimer.expire();
       campaignIfDue();
     }
   }
 
   private void handleLogSuffix(LogSuffix suffix) {
-    if (role instanceof Candidate && suffixRelay.tryAppend(suffix)) {
+    if (role instanceof CandidateRole && suffixRelay.tryAppend(suffix)) {
       electionTimer.expire();
       campaignIfDue();
     }
@@ -305,13 +306,13 @@ public final class RaftReplica {
 
   /** Returns whether this replica leads, or receives the log of a leader on a live node. */
   public boolean hasLiveLeader() {
-    return role instanceof Leader
-        || (role instanceof Follower follower
+    return role instanceof LeaderRole
+        || (role instanceof FollowerRole follower
             && follower.getLeader() != null
             && host.isNodeAlive(follower.getLeader().nodeId()));
   }
 
-  private void abandonLeader(Follower follower, String cause) {
+  private void abandonLeader(FollowerRole follower, String cause) {
     int leaderNodeId = Objects.requireNonNull(follower.getLeader()).nodeId();
     electionCause = "the leader on node " + leaderNodeId + " " + cause;
     follower.forgetLeader();
@@ -320,7 +321,7 @@ public final class RaftReplica {
     refusedPreVote = null;
     campaignIfDue();
     // The first successor does not support a later one that only detected the failure sooner.
-    if (role instanceof Follower
+    if (role instanceof FollowerRole
         && refused != null
         && host.nanoTime() - refused.nanos() < state.timeouts.failureNanos()) {
       handlePreVote(refused.source(), refused.request());
@@ -332,7 +333,7 @@ public final class RaftReplica {
   }
 
   private void campaignIfDue() {
-    boolean hasLeader = role instanceof Follower follower && follower.getLeader() != null;
+    boolean hasLeader = role instanceof FollowerRole follower && follower.getLeader() != null;
     if (!hasLeader
         && electionTimer.isExpired()
         && state.isVoteSynced()
@@ -353,13 +354,13 @@ public final class RaftReplica {
     }
     return vote.candidate() != null
         ? host.isNodeAlive(vote.candidate().nodeId())
-        : (role instanceof Candidate candidate && candidate.canWin());
+        : (role instanceof CandidateRole candidate && candidate.canWin());
   }
 
   private void startElection(boolean isPreVote) {
-    Candidate openElection =
-        isPreVote && role instanceof Candidate previous ? previous.findOpenElection() : null;
-    role = new Candidate(state, isPreVote, openElection);
+    CandidateRole openElection =
+        isPreVote && role instanceof CandidateRole previous ? previous.findOpenElection() : null;
+    role = new CandidateRole(state, isPreVote, openElection);
     if (isPreVote) {
       electionTimer.scheduleAfterPreVote();
     } else {
@@ -370,10 +371,10 @@ public final class RaftReplica {
   }
 
   private void advanceElection() {
-    if (role instanceof Candidate candidate) {
-      Candidate election = candidate.findOpenElection();
+    if (role instanceof CandidateRole candidate) {
+      CandidateRole election = candidate.findOpenElection();
       if (election != null && election.hasWon()) {
-        role = new Leader(state);
+        role = new LeaderRole(state);
       } else if (candidate.hasWon()) {
         startElection(false);
       }

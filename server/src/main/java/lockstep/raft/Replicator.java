@@ -20,7 +20,7 @@ final class Replicator {
   private final RaftState state;
   private final RaftLog log;
   private final ReplicaAddress target;
-  private final Leader leader;
+  private final LeaderRole leader;
 
   /** The last index and the size of each message that is not yet acknowledged. */
   private final LongArrayFIFOQueue inFlightIndexes = new LongArrayFIFOQueue();
@@ -40,7 +40,7 @@ final class Replicator {
   private long lastReplyNanos;
 
   /** Assumes that the replica has the whole log; a rejection corrects that. */
-  Replicator(RaftState state, ReplicaAddress target, Leader leader) {
+  Replicator(RaftState state, ReplicaAddress target, LeaderRole leader) {
     this.state = state;
     this.log = state.log;
     this.target = target;

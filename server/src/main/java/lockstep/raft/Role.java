@@ -1,4 +1,4 @@
 package lockstep.raft;
 
 /** The state that a replica has only as follower, as candidate or as leader. */
-sealed interface Role permits Follower, Candidate, Leader {}
+sealed interface Role permits FollowerRole, CandidateRole, LeaderRole {}

@@ -5,7 +5,7 @@ import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.cluster.PlacementChange;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
-import lockstep.raft.Leader;
+import lockstep.raft.LeaderRole;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftReplica;
@@ -24,7 +24,7 @@ final class GroupMaintenance {
   private final int shard;
   private final RaftReplica raft;
   private final Leadership leadership;
-  private final Leader leader;
+  private final LeaderRole leader;
   private final ReplicaContext context;
   private final PeerDirectory directory;
   private final RaftTimeouts timeouts;

@@ -14,7 +14,7 @@ import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage.ShardMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
-import lockstep.raft.Leader;
+import lockstep.raft.LeaderRole;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftReplica;
 import lockstep.shard.ClientEndpoint;
@@ -45,7 +45,7 @@ public final class Leadership implements LeaderContext {
 
   private final int shard;
   private final RaftReplica raft;
-  private final Leader leader;
+  private final LeaderRole leader;
   private final ReplicaState state;
   private final ReplicaContext context;
   private final ShardLeader shardLeader;
@@ -61,7 +61,7 @@ public final class Leadership implements LeaderContext {
   private long lastInputNanos;
 
   Leadership(
-      int shard, RaftReplica raft, Leader leader, ReplicaState state, ReplicaContext context) {
+      int shard, RaftReplica raft, LeaderRole leader, ReplicaState state, ReplicaContext context) {
     this.shard = shard;
     this.raft = raft;
     this.leader = leader;
@@ -75,7 +75,7 @@ public final class Leadership implements LeaderContext {
     finishInput();
   }
 
-  Leader getLeader() {
+  LeaderRole getLeader() {
     return leader;
   }
 

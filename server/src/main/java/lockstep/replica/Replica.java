@@ -8,7 +8,7 @@ import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
 import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
-import lockstep.raft.Leader;
+import lockstep.raft.LeaderRole;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
 import lockstep.raft.RaftMessage;
@@ -166,7 +166,7 @@ final class Replica {
 
   /** Returns the position of the first entry that a live follower needs, or Long.MAX_VALUE. */
   long getFollowerPosition() {
-    Leader leader = raft.getLeader();
+    LeaderRole leader = raft.getLeader();
     return leader == null ? Long.MAX_VALUE : findPosition(leader.getFirstNeededIndex());
   }
 
@@ -299,7 +299,7 @@ final class Replica {
   }
 
   ReplicaStatus getStatus() {
-    Leader leader = raft.getLeader();
+    LeaderRole leader = raft.getLeader();
     StateMachine machine = state.acquireMachine();
     List<MemberStatus> members =
         leader == null
@@ -340,7 +340,7 @@ final class Replica {
 
   /** Acts on whatever the last call into Raft changed. */
   private void advance() {
-    Leader leader = raft.getLeader();
+    LeaderRole leader = raft.getLeader();
     if (leadership != null && leadership.getLeader() != leader) {
       stopLeadership();
     }
@@ -354,7 +354,7 @@ final class Replica {
     current.advance();
   }
 
-  private Leadership startLeadership(Leader leader) {
+  private Leadership startLeadership(LeaderRole leader) {
     if (!state.isLoaded()) {
       throw new IllegalStateException("shard " + shard + " was elected without its state");
     }
@@ -417,10 +417,10 @@ final class Replica {
     evictableIndex =
         Math.min(Math.min(raft.getCommitIndex(), state.getAppliedIndex()), log.getSyncedIndex());
     evictedIndex = Math.min(evictedIndex, evictableIndex);
-    Leader leader = raft.getLeader();
+    LeaderRole leader = raft.getLeader();
     if (leader != null
         && log.getCacheBytes() <= context.getServices().logCacheBytes()
-        && !context.isHeapScarce()) {
+        && !context.isHeapLow()) {
       evictedIndex = Math.min(evictedIndex, leader.getReplicatedIndex());
     }
     log.evict(evictedIndex);

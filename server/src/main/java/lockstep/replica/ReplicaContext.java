@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
 import lockstep.cluster.TransferBudget;
-import lockstep.metrics.Activity;
+import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 
@@ -92,12 +92,12 @@ public interface ReplicaContext {
   void executeSlowCall(Runnable task);
 
   /** Returns whether the node is so near its memory limit that caches should shrink. */
-  boolean isHeapScarce();
+  boolean isHeapLow();
 
   /** Returns whether the log has grown so fast, for the remaining heap, that inputs must wait. */
   boolean isGrowthPaused();
 
-  Activity getActivity();
+  ActivityCounters getActivity();
 
   /** Returns the time that the loop has spent on {@code shard}, up to the last tick. */
   long getBusyNanos(int shard);

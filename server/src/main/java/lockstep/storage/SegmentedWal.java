@@ -177,8 +177,8 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
   }
 
   @Override
-  public void setSpaceScarce(boolean isScarce) {
-    segments.setSpaceScarce(isScarce);
+  public void setSpaceLow(boolean isLow) {
+    segments.setSpaceLow(isLow);
     if (segments.hasSurplusFiles()) {
       scheduleMaintenance();
     }

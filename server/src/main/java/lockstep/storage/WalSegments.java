@@ -170,8 +170,8 @@ final class WalSegments implements Closeable {
     return current.size() > 1 && current.get(0).endPosition() <= position;
   }
 
-  void setSpaceScarce(boolean isScarce) {
-    maxFreeFileCount = isScarce ? 1 : MAX_FREE_FILE_COUNT;
+  void setSpaceLow(boolean isLow) {
+    maxFreeFileCount = isLow ? 1 : MAX_FREE_FILE_COUNT;
   }
 
   /** Returns whether {@link #releaseBefore} would delete a file that was kept for reuse. */

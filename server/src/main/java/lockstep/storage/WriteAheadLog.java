@@ -33,8 +33,8 @@ public interface WriteAheadLog {
   /** Frees the segments that hold only records below {@code position}, in the background. */
   void deleteBefore(long position);
 
-  /** While {@code isScarce}, at most one freed segment is kept for reuse. */
-  void setSpaceScarce(boolean isScarce);
+  /** While {@code isLow}, at most one freed segment is kept for reuse. */
+  void setSpaceLow(boolean isLow);
 
   /**
    * Called about every 100 ms. If the last write is not yet covered by a later one, writes an empty

@@ -11,13 +11,13 @@ import org.junit.jupiter.api.Test;
 class ActivityTest {
   @Test
   void countsRefusalsAmongRequests() {
-    Activity activity = new Activity();
+    ActivityCounters activity = new ActivityCounters();
     for (Result result :
         List.of(new Result.Done(), new Result.Failed(FailureKind.LIMIT_EXCEEDED, "too large"))) {
       activity.countOutput(new ServerMessage.Reply(0, 1, 1, 1, result));
     }
 
-    Activity.Totals totals = Activity.Totals.ZERO.add(activity.getTotals());
+    ActivityCounters.Totals totals = ActivityCounters.Totals.ZERO.add(activity.getTotals());
 
     assertThat(totals.requestCount()).isEqualTo(2);
     assertThat(totals.refusalCount()).isEqualTo(1);

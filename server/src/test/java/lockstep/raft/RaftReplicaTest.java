@@ -298,7 +298,7 @@ class RaftReplicaTest {
   @Test
   void delayedRepliesDoNotConfirmALaterReadRound() {
     RaftGroup group = startGroup(3);
-    Leader leader = group.get(0).getLeader();
+    LeaderRole leader = group.get(0).getLeader();
     group.isDropped = envelope -> envelope.target() == 0;
     long firstRound = leader.startReadRound();
     group.settle();
@@ -334,7 +334,7 @@ class RaftReplicaTest {
     group.get(2).handleNodeFailure(0);
     group.get(1).handleNodeFailure(0);
     group.settle();
-    Leader leader = group.get(1).getLeader();
+    LeaderRole leader = group.get(1).getLeader();
     assertThat(leader.canChangeMembership()).isFalse();
 
     group.heal();

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.ErrorType;
@@ -145,7 +145,7 @@ public final class ChannelConsumer implements Closeable {
 
   /** Counts a value until its handler starts, after which {@link HeldDeliveries} does. */
   private void chargeBudget(TakeOutcome.Taken taken, int sign) {
-    long byteCount = MemoryBudget.OVERHEAD_BYTES + (long) taken.countPayloadBytes();
+    long byteCount = ClientMemoryBudget.OVERHEAD_BYTES + (long) taken.countPayloadBytes();
     channel.channels.core.getBudget().deliveries.addUsage(sign * byteCount);
   }
 

@@ -8,9 +8,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
+import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
-import lockstep.client.core.Reservation;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
@@ -33,7 +33,7 @@ final class ChannelWriter {
   }
 
   /** A checked value of {@code encodedBytes}, and the step that puts it in reserved room. */
-  record ReservedPut(int encodedBytes, BiConsumer<Reservation, PutListener> action) {}
+  record ReservedPut(int encodedBytes, BiConsumer<PutReservation, PutListener> action) {}
 
   /** Marks a put that fails during a shortage of disk or heap, where others wait. */
   record RefusalListener(PutListener delegate) implements PutListener {
@@ -90,7 +90,7 @@ final class ChannelWriter {
   /** Throws if the client is closed, or its pending puts have filled their share of the budget. */
   private void requireAdmission(boolean isCallerWaiting) {
     channels.requireOpen(this::describePut);
-    MemoryBudget.Share share = channels.core.getBudget().puts;
+    ClientMemoryBudget.Share share = channels.core.getBudget().puts;
     ClientRuntime.throwIfRefused(
         isCallerWaiting ? share.findRefusalOfWaitingCaller() : share.findRefusal(),
         this::describePut);
@@ -131,7 +131,7 @@ final class ChannelWriter {
   private void putTransformed(
       PutTransducer putTransducer,
       Object value,
-      @Nullable Reservation reservation,
+      @Nullable PutReservation reservation,
       PutListener listener) {
     synchronized (putTransducer) {
       boolean wasComplete = putTransducer.isComplete();
@@ -169,7 +169,7 @@ final class ChannelWriter {
 
   /** Puts {@code outputs} in order, once there is room for one. Without any it does not wait. */
   private void putAll(
-      List<byte[]> outputs, @Nullable Reservation reservation, PutListener listener) {
+      List<byte[]> outputs, @Nullable PutReservation reservation, PutListener listener) {
     List<List<byte[]>> batches = PutBatches.split(outputs);
     ResultHandler handler = createHandler(combineOutcomes(batches.size(), listener));
     if (reservation == null) {

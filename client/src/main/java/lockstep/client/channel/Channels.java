@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.Store;
@@ -54,8 +54,8 @@ public final class Channels {
    * Runs {@code task} after the earlier ones of {@code channel}, charging {@code share} till then.
    */
   void executeInOrder(
-      ObjectName channel, MemoryBudget.Share share, int payloadBytes, Runnable task) {
-    long byteCount = MemoryBudget.OVERHEAD_BYTES + (long) payloadBytes;
+      ObjectName channel, ClientMemoryBudget.Share share, int payloadBytes, Runnable task) {
+    long byteCount = ClientMemoryBudget.OVERHEAD_BYTES + (long) payloadBytes;
     share.addUsage(byteCount);
     orderedExecutor.execute(
         channel,

@@ -3,7 +3,7 @@ package lockstep.client.channel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +25,11 @@ public final class HeldDeliveries {
   private int count;
   private int purgeCount = MIN_PURGE_COUNT;
 
-  private final MemoryBudget.Share memory;
+  private final ClientMemoryBudget.Share memory;
   private long chargedBytes;
   private boolean isClosed;
 
-  HeldDeliveries(MemoryBudget.Share memory) {
+  HeldDeliveries(ClientMemoryBudget.Share memory) {
     this.memory = memory;
   }
 
@@ -51,7 +51,7 @@ public final class HeldDeliveries {
 
   private void addUsage(Delivery<?> delivery, int sign) {
     if (!isClosed) {
-      long byteCount = sign * (MemoryBudget.OVERHEAD_BYTES + delivery.heapBytes);
+      long byteCount = sign * (ClientMemoryBudget.OVERHEAD_BYTES + delivery.heapBytes);
       chargedBytes += byteCount;
       memory.addUsage(byteCount);
     }

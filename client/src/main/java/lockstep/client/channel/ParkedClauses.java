@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
-import lockstep.client.core.Reservation;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.protocol.ObjectName;
@@ -175,7 +175,7 @@ final class ParkedClauses {
 
     void reserve(PutClause clause) {
       CompletableFuture<ReserveOutcome> outcome = new CompletableFuture<>();
-      Reservation.Handler handler = ReserveOutcome.createHandler(outcome::complete);
+      PutReservation.Handler handler = ReserveOutcome.createHandler(outcome::complete);
       core.getBudget().puts.addUsage(clause.getEncodedBytes());
       puts.put(clause, core.reserve(channel, true, ClientCore.NO_TIMEOUT, handler));
       var unused = outcome.thenAcceptAsync(reserved -> resumePut(clause, reserved), executor);

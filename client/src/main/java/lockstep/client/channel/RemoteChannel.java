@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
@@ -175,7 +175,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Throws if the client is closed, or has no memory for a further take. */
   void requireTakeAdmission() {
     channels.requireOpen(this::describeTake);
-    MemoryBudget budget = channels.core.getBudget();
+    ClientMemoryBudget budget = channels.core.getBudget();
     ClientRuntime.throwIfRefused(budget.requests.findRefusal(), this::describeTake);
     ClientRuntime.throwIfRefused(budget.deliveries.findRefusal(), this::describeTake);
   }

@@ -1,13 +1,13 @@
 package lockstep.client.channel;
 
 import java.util.function.Consumer;
+import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
-import lockstep.client.core.Reservation;
 import lockstep.protocol.Result;
 
 /** How an attempt to reserve room in a channel ended. */
 sealed interface ReserveOutcome {
-  record Granted(Reservation reservation) implements ReserveOutcome {}
+  record Granted(PutReservation reservation) implements ReserveOutcome {}
 
   /** The channel is closed or absent. */
   record Closed() implements ReserveOutcome {}
@@ -17,10 +17,10 @@ sealed interface ReserveOutcome {
   record Failed(RequestFailure failure) implements ReserveOutcome {}
 
   /** Returns a handler that passes the outcome to {@code receiver}, on the event loop. */
-  static Reservation.Handler createHandler(Consumer<ReserveOutcome> receiver) {
-    return new Reservation.Handler() {
+  static PutReservation.Handler createHandler(Consumer<ReserveOutcome> receiver) {
+    return new PutReservation.Handler() {
       @Override
-      public void handleGranted(Reservation reservation) {
+      public void handleGranted(PutReservation reservation) {
         receiver.accept(new Granted(reservation));
       }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientCore {
   /** The timeout of an operation that may wait forever. */
-  public static final long NO_TIMEOUT = Scheduler.NEVER;
+  public static final long NO_TIMEOUT = ClientScheduler.NEVER;
 
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -35,12 +35,12 @@ public final class ClientCore {
   private static final long NOMINAL_HEAP_BYTES = 6L << 30;
 
   private final EventLoop loop;
-  private final Scheduler scheduler;
+  private final ClientScheduler scheduler;
   private final CommandQueue commands;
   private final Router router;
 
   /** Commands that wait for the shard count. */
-  private final ArrayDeque<Command> earlyCommands = new ArrayDeque<>();
+  private final ArrayDeque<ClientCommand> earlyCommands = new ArrayDeque<>();
 
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -51,7 +51,7 @@ public final class ClientCore {
 
   /** Creates a client with a memory budget of its own, as a simulation needs. */
   public ClientCore(EventLoop loop, Network network, List<Address> seeds, RandomGenerator random) {
-    this(loop, network, seeds, random, new MemoryBudget(NOMINAL_HEAP_BYTES));
+    this(loop, network, seeds, random, new ClientMemoryBudget(NOMINAL_HEAP_BYTES));
   }
 
   /** Creates a client; {@code random} supplies session nonces, the gateway and jitter. */
@@ -60,9 +60,9 @@ public final class ClientCore {
       Network network,
       List<Address> seeds,
       RandomGenerator random,
-      MemoryBudget budget) {
+      ClientMemoryBudget budget) {
     this.loop = loop;
-    this.scheduler = new Scheduler(loop, this::scanDeadlines);
+    this.scheduler = new ClientScheduler(loop, this::scanDeadlines);
     this.commands = new CommandQueue(scheduler, budget, this::startCommand);
     this.router = new Router(commands, network, seeds, random, this::handleProgress);
   }
@@ -95,7 +95,7 @@ public final class ClientCore {
   /**
    * Runs {@code operation} exactly once. Cancelling it acts as an early timeout. Takes, polls,
    * reservations and watches have their own methods. The caller of a put checks {@link
-   * MemoryBudget#puts}; a put waits while its shard refuses it.
+   * ClientMemoryBudget#puts}; a put waits while its shard refuses it.
    *
    * @param bundle the encoded bundle that the operation's call refers to, if any
    */
@@ -132,7 +132,7 @@ public final class ClientCore {
     return "the encoded " + subject + " has " + byteCount + " bytes; the limit is " + maxBytes;
   }
 
-  public MemoryBudget getBudget() {
+  public ClientMemoryBudget getBudget() {
     return commands.budget;
   }
 
@@ -164,15 +164,16 @@ public final class ClientCore {
 
   /** Reserves room for one value; waits for room only if {@code canPark}. */
   public Cancellable reserve(
-      ObjectName channel, boolean canPark, long timeoutNanos, Reservation.Handler handler) {
-    Reservation reservation = new Reservation(commands, channel, canPark, timeoutNanos, handler);
+      ObjectName channel, boolean canPark, long timeoutNanos, PutReservation.Handler handler) {
+    PutReservation reservation =
+        new PutReservation(commands, channel, canPark, timeoutNanos, handler);
     commands.addBounded(reservation.request, 0);
     return reservation;
   }
 
   /** Watches an atom or a ref. The timeout applies until {@link WatchHandler#handleStart}. */
   public Cancellable watch(ObjectName name, long timeoutNanos, WatchHandler handler) {
-    Watch watch = new Watch(commands, name, timeoutNanos, handler);
+    WatchCursor watch = new WatchCursor(commands, name, timeoutNanos, handler);
     commands.addBounded(watch, 0);
     return watch;
   }
@@ -195,7 +196,7 @@ public final class ClientCore {
     return closed;
   }
 
-  private void startCommand(Command command) {
+  private void startCommand(ClientCommand command) {
     if (isClosing) {
       command.fail(CLOSED);
     } else if (router.getShards().isEmpty()) {
@@ -230,16 +231,16 @@ public final class ClientCore {
       loop.schedule(ConnectionPool.TICK_NANOS, this::handleTick);
       boolean isHeartbeatDue = ++tickCount % ConnectionPool.TICKS_PER_HEARTBEAT == 0;
       if (isHeartbeatDue) {
-        router.forEachSession(Session::releaseIfIdle);
+        router.forEachSession(ClientSession::releaseIfIdle);
       }
       router.pool.handleTick(isHeartbeatDue);
     }
   }
 
   private void scanDeadlines(long now) {
-    List<Command> expired = new ArrayList<>();
+    List<ClientCommand> expired = new ArrayList<>();
     scheduler.removeExpired(earlyCommands, now, expired);
-    for (Command command : expired) {
+    for (ClientCommand command : expired) {
       command.fail(RequestFailure.createUnavailable(describeConnectErrors()));
     }
     router.getShards().forEach(shard -> shard.scanDeadlines(now));

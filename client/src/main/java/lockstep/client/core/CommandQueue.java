@@ -19,10 +19,10 @@ final class CommandQueue {
   private static final long MAX_SERIAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MIN_SERIAL_COUNT = 8;
 
-  final MemoryBudget budget;
-  final Scheduler scheduler;
-  private final Consumer<Command> consumer;
-  private final AtomicReference<@Nullable Command> newest = new AtomicReference<>();
+  final ClientMemoryBudget budget;
+  final ClientScheduler scheduler;
+  private final Consumer<ClientCommand> consumer;
+  private final AtomicReference<@Nullable ClientCommand> newest = new AtomicReference<>();
   private final Runnable drainTask = this::drain;
   private volatile @Nullable RequestFailure shutdownFailure;
   private long releasedRequestBytes;
@@ -35,14 +35,15 @@ final class CommandQueue {
   private long lastStartTime;
   private long serialCount;
 
-  CommandQueue(Scheduler scheduler, MemoryBudget budget, Consumer<Command> consumer) {
+  CommandQueue(
+      ClientScheduler scheduler, ClientMemoryBudget budget, Consumer<ClientCommand> consumer) {
     this.budget = budget;
     this.scheduler = scheduler;
     this.consumer = consumer;
   }
 
   /** Adds {@code command}, or fails it if the budget's share of requests is full. */
-  void addBounded(Command command, int payloadBytes) {
+  void addBounded(ClientCommand command, int payloadBytes) {
     RequestFailure refusal = budget.requests.findRefusal();
     if (refusal == null) {
       addCharged(command, payloadBytes);
@@ -52,7 +53,7 @@ final class CommandQueue {
   }
 
   /** Adds a take or a poll, or fails it if the application holds too many values. */
-  void addTake(Command command) {
+  void addTake(ClientCommand command) {
     RequestFailure refusal = budget.deliveries.findRefusal();
     if (refusal == null) {
       addBounded(command, 0);
@@ -62,26 +63,26 @@ final class CommandQueue {
   }
 
   /** Adds a put. Its caller has checked the budget, because a refusal must not be overtaken. */
-  void addPut(Command command, int payloadBytes) {
+  void addPut(ClientCommand command, int payloadBytes) {
     command.usesPutShare = true;
     addCharged(command, payloadBytes);
   }
 
-  private void addCharged(Command command, int payloadBytes) {
-    command.reservedBytes = MemoryBudget.OVERHEAD_BYTES + payloadBytes;
+  private void addCharged(ClientCommand command, int payloadBytes) {
+    command.reservedBytes = ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes;
     getShare(command).addUsage(command.reservedBytes);
     add(command);
   }
 
-  private MemoryBudget.Share getShare(Command command) {
+  private ClientMemoryBudget.Share getShare(ClientCommand command) {
     return command.usesPutShare ? budget.puts : budget.requests;
   }
 
   /** Fails {@code command}, on the loop, for exceeding the limit that {@code message} describes. */
-  void refuse(Command command, String message) {
+  void refuse(ClientCommand command, String message) {
     RequestFailure failure = RequestFailure.createLimitExceeded(message);
     add(
-        new Command(Scheduler.NEVER) {
+        new ClientCommand(ClientScheduler.NEVER) {
           @Override
           void start(Router router) {
             command.fail(failure);
@@ -94,8 +95,8 @@ final class CommandQueue {
         });
   }
 
-  void add(Command command) {
-    Command previous;
+  void add(ClientCommand command) {
+    ClientCommand previous;
     do {
       previous = newest.get();
       command.next = previous;
@@ -116,7 +117,7 @@ final class CommandQueue {
   }
 
   private void failAll(RequestFailure failure) {
-    for (Command command = newest.getAndSet(null); command != null; command = command.next) {
+    for (ClientCommand command = newest.getAndSet(null); command != null; command = command.next) {
       command.fail(failure);
     }
   }
@@ -124,7 +125,7 @@ final class CommandQueue {
   /** Runs {@code action} after the commands already added, unless the client is closed by then. */
   void addAction(Runnable action) {
     add(
-        new Command(Scheduler.NEVER) {
+        new ClientCommand(ClientScheduler.NEVER) {
           @Override
           void start(Router router) {
             action.run();
@@ -136,7 +137,7 @@ final class CommandQueue {
   }
 
   /** Returns the capacity that {@code command} used. Idempotent. */
-  void release(Command command) {
+  void release(ClientCommand command) {
     int byteCount = command.reservedBytes;
     command.reservedBytes = 0;
     if (shutdownFailure != null) {
@@ -144,9 +145,9 @@ final class CommandQueue {
       getShare(command).addUsage(-byteCount);
       return;
     }
-    if (command.startTime != Scheduler.NEVER) {
+    if (command.startTime != ClientScheduler.NEVER) {
       scheduler.loop.countResult(scheduler.getTime() - command.startTime);
-      command.startTime = Scheduler.NEVER;
+      command.startTime = ClientScheduler.NEVER;
     }
     runningCount -= byteCount > 0 ? 1 : 0;
     waitingTakeCount -= byteCount > 0 && command instanceof Take ? 1 : 0;
@@ -168,17 +169,17 @@ final class CommandQueue {
   }
 
   /** Releases {@code command} and makes the last call to its handler. */
-  void complete(Command command, Runnable handlerCall) {
+  void complete(ClientCommand command, Runnable handlerCall) {
     release(command);
     scheduler.callHandler(handlerCall);
   }
 
   /** Hands all added commands to the consumer. Runs on the loop. */
   void drain() {
-    Command oldest = null;
-    Command command = newest.getAndSet(null);
+    ClientCommand oldest = null;
+    ClientCommand command = newest.getAndSet(null);
     while (command != null) {
-      Command older = command.next;
+      ClientCommand older = command.next;
       command.next = oldest;
       oldest = command;
       command = older;
@@ -188,7 +189,7 @@ final class CommandQueue {
       command = oldest;
       oldest = command.next;
       command.next = null;
-      command.deadline = Scheduler.computeDeadline(now, command.timeoutNanos);
+      command.deadline = ClientScheduler.computeDeadline(now, command.timeoutNanos);
       scheduler.registerDeadline(command.deadline);
       if (command.reservedBytes > 0) {
         detectSerialCaller(now);
@@ -202,7 +203,7 @@ final class CommandQueue {
    * Lets the loop batch requests only while takes wait. The supply of values then limits the
    * client's throughput, and not its round trip.
    */
-  private void countForPacing(Command command, long now) {
+  private void countForPacing(ClientCommand command, long now) {
     if (command instanceof Take) {
       waitingTakeCount++;
     } else if (waitingTakeCount > 0 && command.expectsPromptResult()) {

@@ -95,7 +95,7 @@ final class DeferredWrites {
 
   /** Returns whether {@code result} is a refusal after which {@code request} waits here. */
   @SuppressWarnings("ReferenceEquality")
-  boolean handleResult(Request request, Result result, Scheduler scheduler) {
+  boolean handleResult(Request request, Result result, ClientScheduler scheduler) {
     ChannelWrites writes = findWrites(request);
     if (writes == null) {
       return false;
@@ -133,7 +133,7 @@ final class DeferredWrites {
         && (writes.lastPut == null || !writes.lastPut.isHandlerPending());
   }
 
-  private void deferRefused(ChannelWrites writes, Request request, Scheduler scheduler) {
+  private void deferRefused(ChannelWrites writes, Request request, ClientScheduler scheduler) {
     if (writes.deferred == null) {
       writes.deferred = new TreeMap<>();
       suspendedChannelCount++;
@@ -144,7 +144,7 @@ final class DeferredWrites {
     scheduleRetry(writes, scheduler);
   }
 
-  private static void scheduleRetry(ChannelWrites writes, Scheduler scheduler) {
+  private static void scheduleRetry(ChannelWrites writes, ClientScheduler scheduler) {
     writes.retryTime = scheduler.getTime() + writes.retryDelayNanos;
     scheduler.registerDeadline(writes.retryTime);
   }
@@ -159,7 +159,7 @@ final class DeferredWrites {
   }
 
   /** Moves the writes whose deadline has passed to {@code expired}, and starts the due retries. */
-  void scanDeadlines(Scheduler scheduler, long now, List<Request> expired) {
+  void scanDeadlines(ClientScheduler scheduler, long now, List<Request> expired) {
     if (suspendedChannelCount == 0) {
       return;
     }

@@ -130,7 +130,7 @@ final class ParkingQueue {
   }
 
   /** Moves the requests whose deadline has passed to {@code expired}. */
-  void removeExpired(Scheduler scheduler, long now, List<Request> expired) {
+  void removeExpired(ClientScheduler scheduler, long now, List<Request> expired) {
     queuesByChannel.values().forEach(queue -> scheduler.removeExpired(queue, now, expired));
     queuesByChannel.values().removeIf(ArrayDeque::isEmpty);
     needsScan = true;

@@ -6,7 +6,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 
 /** A take that does not wait. If it times out, a value that it turns out to hold is given back. */
-final class Poll extends Command {
+final class Poll extends ClientCommand {
   private final CommandQueue commands;
   final ObjectName channel;
   private TakeHandler handler;
@@ -30,7 +30,7 @@ final class Poll extends Command {
     submit(router.getShard(channel).getSession());
   }
 
-  private void submit(Session session) {
+  private void submit(ClientSession session) {
     session.takers.polls.add(this);
     session.submitInternal(
         new Operation.Poll(channel),
@@ -53,7 +53,7 @@ final class Poll extends Command {
         });
   }
 
-  private void complete(Session session, Result result) {
+  private void complete(ClientSession session, Result result) {
     if (result instanceof Result.Taken taken) {
       TakerEpoch epoch = session.takers.findEpoch(taken.delivery());
       if (epoch == null) {
@@ -73,7 +73,7 @@ final class Poll extends Command {
   }
 
   /** Lets a later poll have this one's value, which its own would otherwise overtake. */
-  private boolean exchangeWithLaterPoll(Session session) {
+  private boolean exchangeWithLaterPoll(ClientSession session) {
     for (Poll later : session.takers.polls) {
       if (later.channel.equals(channel) && later.isWaiting.getAsBoolean()) {
         TakeHandler withdrawnHandler = handler;
@@ -86,7 +86,7 @@ final class Poll extends Command {
     return false;
   }
 
-  private static void giveBack(Session session, Result result) {
+  private static void giveBack(ClientSession session, Result result) {
     if (result instanceof Result.Taken taken) {
       session.takers.giveBack(taken.delivery());
     }

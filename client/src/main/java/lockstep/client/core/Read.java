@@ -6,7 +6,7 @@ import lockstep.protocol.StoredObject;
 import org.jspecify.annotations.Nullable;
 
 /** A linearizable read. It changes nothing, so it is sent again to each new leader. */
-final class Read extends Command {
+final class Read extends ClientCommand {
   private final CommandQueue commands;
   private final ReadHandler handler;
   final ObjectName name;

@@ -7,7 +7,7 @@ import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link Operation}, from its submission until the shard answers it. */
-final class Request extends Command implements Cancellable {
+final class Request extends ClientCommand implements Cancellable {
   /** Upper estimate of the encoded size of a message without payload or names. */
   private static final int HEADER_BYTES = 48;
 
@@ -23,7 +23,7 @@ final class Request extends Command implements Cancellable {
 
   private @Nullable CompletableFuture<Result> resolution;
 
-  @Nullable Session session;
+  @Nullable ClientSession session;
 
   /** 0 until the request is first sent. */
   long sequence;
@@ -157,11 +157,11 @@ final class Request extends Command implements Cancellable {
 
   private String describeAbandonment() {
     if (!isAbandoned
-        && timeoutNanos != Scheduler.NEVER
+        && timeoutNanos != ClientScheduler.NEVER
         && operation instanceof Operation.Transact) {
       return describeTimeout() + " was possible, because its shard is overloaded";
     }
-    return isAbandoned && timeoutNanos != Scheduler.NEVER
+    return isAbandoned && timeoutNanos != ClientScheduler.NEVER
         ? describeTimeout()
         : "the request was cancelled, or the client was closed";
   }

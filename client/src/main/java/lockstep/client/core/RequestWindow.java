@@ -91,7 +91,7 @@ final class RequestWindow {
   }
 
   /** Returns whether the answered {@code request} is a refused write that will be sent again. */
-  boolean tryDeferRefused(Request request, Result result, Scheduler scheduler) {
+  boolean tryDeferRefused(Request request, Result result, ClientScheduler scheduler) {
     if (!deferredWrites.handleResult(request, result, scheduler)) {
       return false;
     }
@@ -160,7 +160,7 @@ final class RequestWindow {
   }
 
   /** Removes and returns the unsent requests whose deadline has passed. */
-  List<Request> removeExpiredUnsent(Scheduler scheduler, long now) {
+  List<Request> removeExpiredUnsent(ClientScheduler scheduler, long now) {
     List<Request> expired = new ArrayList<>();
     parkingQueue.removeExpired(scheduler, now, expired);
     scheduler.removeExpired(waiting, now, expired);

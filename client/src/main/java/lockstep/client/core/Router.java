@@ -42,9 +42,9 @@ final class Router implements ConnectionPool.Listener {
     return shards;
   }
 
-  void forEachSession(Consumer<Session> action) {
+  void forEachSession(Consumer<ClientSession> action) {
     for (ShardClient shard : shards) {
-      Session session = shard.findSession();
+      ClientSession session = shard.findSession();
       if (session != null) {
         action.accept(session);
       }

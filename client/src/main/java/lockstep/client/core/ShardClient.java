@@ -41,7 +41,7 @@ final class ShardClient {
   /** The connection in use; null while no server reaches the leader, and after a refusal. */
   private @Nullable ServerConnection connection;
 
-  private @Nullable Session session;
+  private @Nullable ClientSession session;
 
   /** Why the leader refused the last attach, until it accepts one. */
   private @Nullable String attachRefusal;
@@ -66,14 +66,14 @@ final class ShardClient {
     this.random = random;
   }
 
-  Session getSession() {
+  ClientSession getSession() {
     if (session == null) {
-      session = new Session(this, commands, random);
+      session = new ClientSession(this, commands, random);
     }
     return session;
   }
 
-  @Nullable Session findSession() {
+  @Nullable ClientSession findSession() {
     return session;
   }
 
@@ -203,7 +203,7 @@ final class ShardClient {
   }
 
   /** Fails {@code command} if the shard is unreachable, and returns whether it is. */
-  boolean tryRefuse(Command command) {
+  boolean tryRefuse(ClientCommand command) {
     if (!isUnreachable()) {
       return false;
     }
@@ -344,7 +344,7 @@ final class ShardClient {
     }
   }
 
-  String describeTimeout(Command command) {
+  String describeTimeout(ClientCommand command) {
     if (attachRefusal != null) {
       return command.describeTimeout() + ": " + attachRefusal;
     }

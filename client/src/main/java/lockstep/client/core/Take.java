@@ -7,14 +7,14 @@ import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /** A take that waits for a value. */
-final class Take extends Command implements Cancellable {
+final class Take extends ClientCommand implements Cancellable {
   private final CommandQueue commands;
   private final TakeHandler handler;
   final ObjectName channel;
   private @Nullable Takers takers;
 
   Take(CommandQueue commands, ObjectName channel, TakeHandler handler) {
-    super(Scheduler.NEVER);
+    super(ClientScheduler.NEVER);
     this.commands = commands;
     this.channel = channel;
     this.handler = handler;

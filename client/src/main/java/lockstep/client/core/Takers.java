@@ -34,9 +34,9 @@ final class Takers {
   /** Takes fail after this long with a full budget, which their own callers may be holding. */
   private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final Session session;
-  private final MemoryBudget.Share memory;
-  private final Scheduler scheduler;
+  private final ClientSession session;
+  private final ClientMemoryBudget.Share memory;
+  private final ClientScheduler scheduler;
   private final Map<ObjectName, Taker> takers = new LinkedHashMap<>();
 
   /** Takers whose demand may differ from their count of takes. */
@@ -51,7 +51,7 @@ final class Takers {
   private long reattachCount;
   private boolean isSendingDemand;
 
-  Takers(Session session, Scheduler scheduler, MemoryBudget.Share memory) {
+  Takers(ClientSession session, ClientScheduler scheduler, ClientMemoryBudget.Share memory) {
     this.memory = memory;
     this.session = session;
     this.scheduler = scheduler;
@@ -156,7 +156,9 @@ final class Takers {
   void giveBack(DeliveredValue delivery) {
     if (!delivery.id().isPromised()) {
       session.submitInternal(
-          new Operation.Nack(delivery.id(), false), Scheduler.NEVER, Session.IGNORING_HANDLER);
+          new Operation.Nack(delivery.id(), false),
+          ClientScheduler.NEVER,
+          ClientSession.IGNORING_HANDLER);
     }
   }
 
@@ -234,7 +236,7 @@ final class Takers {
     boolean isGivingBack;
 
     /** When the takes fail if the budget stays full; NEVER unless they wait for it. */
-    long budgetDeadline = Scheduler.NEVER;
+    long budgetDeadline = ClientScheduler.NEVER;
 
     boolean isRetryScheduled;
     boolean isCancelling;
@@ -283,7 +285,7 @@ final class Takers {
       budgetDeadline = Math.min(budgetDeadline, now + BUDGET_TIMEOUT_NANOS);
       RequestFailure refusal = now < budgetDeadline ? null : memory.findRefusal();
       if (refusal != null) {
-        budgetDeadline = Scheduler.NEVER;
+        budgetDeadline = ClientScheduler.NEVER;
         for (int count = takes.size(); count > 0; count--) {
           takes.remove().fail(refusal);
         }
@@ -310,11 +312,11 @@ final class Takers {
 
     private void addDemand(int count) {
       demand += count;
-      budgetDeadline = Scheduler.NEVER;
+      budgetDeadline = ClientScheduler.NEVER;
       long initialReattachCount = reattachCount;
       session.submitInternal(
           new Operation.AddDemand(channel, epoch.number, count),
-          Scheduler.NEVER,
+          ClientScheduler.NEVER,
           new ResultHandler() {
             @Override
             public void handleResult(Result result) {
@@ -336,7 +338,7 @@ final class Takers {
       isCancelling = true;
       session.submitInternal(
           new Operation.CancelDemand(channel),
-          Scheduler.NEVER,
+          ClientScheduler.NEVER,
           ResultHandler.onCompletion(this::finishCancelling));
     }
 

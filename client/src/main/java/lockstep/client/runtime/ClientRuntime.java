@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientRuntime {
   /** The budget of all clients in this JVM. */
-  public static final MemoryBudget PROCESS_BUDGET =
-      new MemoryBudget(Runtime.getRuntime().maxMemory());
+  public static final ClientMemoryBudget PROCESS_BUDGET =
+      new ClientMemoryBudget(Runtime.getRuntime().maxMemory());
 
   static final String INTERRUPT_MESSAGE = "the calling thread was interrupted";
 

@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingResult<T extends @Nullable Object> {
   private final CompletableFuture<Supplier<T>> completion = new CompletableFuture<>();
   private final Executor callbackExecutor;
-  private final MemoryBudget.Share memory;
+  private final ClientMemoryBudget.Share memory;
 
   /** The size of the encoded result. Written before {@link #completion} completes. */
   private long payloadBytes;
@@ -22,7 +22,7 @@ public final class PendingResult<T extends @Nullable Object> {
   /** Completes this result at once. Only the thread that started the operation uses it. */
   @Nullable Runnable onInterrupt;
 
-  PendingResult(Executor callbackExecutor, MemoryBudget.Share memory) {
+  PendingResult(Executor callbackExecutor, ClientMemoryBudget.Share memory) {
     this.memory = memory;
     this.callbackExecutor = callbackExecutor;
   }

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +18,14 @@ public final class ResultFuture<T extends @Nullable Object> extends CompletableF
   private final CompletableFuture<Runnable> source;
 
   private final Executor executor;
-  private final MemoryBudget.Share memory;
+  private final ClientMemoryBudget.Share memory;
 
-  ResultFuture(Executor executor, MemoryBudget.Share memory) {
+  ResultFuture(Executor executor, ClientMemoryBudget.Share memory) {
     this(new CompletableFuture<>(), executor, memory);
   }
 
   private ResultFuture(
-      CompletableFuture<Runnable> source, Executor executor, MemoryBudget.Share memory) {
+      CompletableFuture<Runnable> source, Executor executor, ClientMemoryBudget.Share memory) {
     this.source = source;
     this.executor = executor;
     this.memory = memory;
@@ -41,7 +41,7 @@ public final class ResultFuture<T extends @Nullable Object> extends CompletableF
    * payloadBytes} that it retains are charged to the budget until then.
    */
   public void scheduleCompletion(Runnable completer, long payloadBytes) {
-    long byteCount = MemoryBudget.OVERHEAD_BYTES + payloadBytes;
+    long byteCount = ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes;
     memory.addUsage(byteCount);
     AtomicReference<@Nullable Runnable> pendingCompleter = new AtomicReference<>(completer);
     Runnable task =

@@ -8,11 +8,11 @@ import lockstep.protocol.StoredObject;
 
 /** Records the calls of every kind of handler. Encoded values are single bytes. */
 final class RecordingHandler
-    implements ResultHandler, ReadHandler, TakeHandler, WatchHandler, Reservation.Handler {
+    implements ResultHandler, ReadHandler, TakeHandler, WatchHandler, PutReservation.Handler {
   final List<Object> events = new ArrayList<>();
   RequestFailure failure;
   TakerEpoch epoch;
-  Reservation reservation;
+  PutReservation reservation;
   boolean failsFast;
 
   @Override
@@ -68,7 +68,7 @@ final class RecordingHandler
   }
 
   @Override
-  public void handleGranted(Reservation granted) {
+  public void handleGranted(PutReservation granted) {
     reservation = granted;
     events.add("granted");
   }

@@ -15,7 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
 
 /**
- * One worker process's {@link Attempt}s, in a sparse memory-mapped file. Thread-safe.
+ * One worker process's {@link DeliveryAttempt}s, in a sparse memory-mapped file. Thread-safe.
  *
  * <p>The records outlive a killed process, and the parent process reads the counts while the worker
  * runs. Each step sets its flag after its fields, so a kill never leaves a partial step.
@@ -146,7 +146,8 @@ public final class AttemptLog {
   }
 
   /** Reads a file of the records that {@link #writeTo} wrote for any number of logs. */
-  public static void readAttempts(Path file, Consumer<Attempt> consumer) throws IOException {
+  public static void readAttempts(Path file, Consumer<DeliveryAttempt> consumer)
+      throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] bytes = new byte[RECORD_BYTES << 12];
       ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
@@ -162,8 +163,8 @@ public final class AttemptLog {
     }
   }
 
-  private static Attempt decodeAttempt(ByteBuffer buffer, int offset, int flags) {
-    return new Attempt(
+  private static DeliveryAttempt decodeAttempt(ByteBuffer buffer, int offset, int flags) {
+    return new DeliveryAttempt(
         buffer.getInt(offset + TASK_ID_OFFSET),
         buffer.getLong(offset + START_OFFSET),
         (flags & ACKNOWLEDGED) != 0,

@@ -56,7 +56,7 @@ public final class DispatchAudit {
     drivers = new DriverAudit(plan.getSettings().mode(), driverTaskCounts, violations);
   }
 
-  public void addAttempt(Attempt attempt) {
+  public void addAttempt(DeliveryAttempt attempt) {
     int id = attempt.taskId();
     if (id < 0 || id >= plan.getTaskCount()) {
       violations.add("a worker received task %d, which was never put", id);

@@ -11,7 +11,8 @@ import lockstep.benchmark.measurement.Measurements;
 final class DispatchLatencies {
   /** An acknowledged task. Each time is on the run clock of the machine that observed it. */
   private interface TaskVisitor {
-    void visit(int producer, long scheduledMicros, int worker, long startMicros, Attempt attempt);
+    void visit(
+        int producer, long scheduledMicros, int worker, long startMicros, DeliveryAttempt attempt);
   }
 
   /** Receives the latency of each acknowledged task. */

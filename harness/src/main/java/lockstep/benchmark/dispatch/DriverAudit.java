@@ -39,7 +39,7 @@ final class DriverAudit {
     }
   }
 
-  void addAttempt(Task task, Attempt attempt) {
+  void addAttempt(Task task, DeliveryAttempt attempt) {
     int driver = task.driver();
     int version = attempt.driverVersion();
     if (!attempt.isAcknowledged()) {

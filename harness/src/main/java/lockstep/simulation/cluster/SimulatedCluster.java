@@ -103,8 +103,7 @@ public final class SimulatedCluster {
   /** Starts the servers, creates the cluster through one of them, and waits until it is healthy. */
   public void createCluster() {
     servers.forEach(SimulatedServer::endOutage);
-    List<NodeStatus> nodes =
-        waitForStatus("all servers answer", ClusterStatus::hasAllNodes).nodes();
+    List<NodeStatus> nodes = waitForStatus("all servers answer", StatusRound::hasAllNodes).nodes();
     ClusterDescriptor descriptor =
         new ClusterDescriptor(
             scheduler.getRandom().nextLong() | 1,
@@ -127,7 +126,7 @@ public final class SimulatedCluster {
       servers.forEach(this::interruptCreation);
       scheduler.runFor(250 * MILLISECOND);
     }
-    waitForStatus("the new cluster is healthy", ClusterStatus::isHealthy);
+    waitForStatus("the new cluster is healthy", StatusRound::isHealthy);
   }
 
   private void interruptCreation(SimulatedServer server) {
@@ -142,10 +141,10 @@ public final class SimulatedCluster {
   }
 
   /** Returns whether every WAL is near its budget, and no abandoned file is left. */
-  public boolean areDisksTrimmed(ClusterStatus status) {
+  public boolean areDisksTrimmed(StatusRound status) {
     for (NodeStatus node : status.nodes()) {
       long stateBytes =
-          new ClusterStatus(profile, List.of(node)).sumStatistic(ShardStatistics::stateBytes);
+          new StatusRound(profile, List.of(node)).sumStatistic(ShardStatistics::stateBytes);
       long maxWalBytes =
           2 * Math.max(profile.minWalBytes(), 2 * stateBytes) + 2L * profile.walSegmentBytes();
       if (node.walBytes() > maxWalBytes
@@ -209,7 +208,7 @@ public final class SimulatedCluster {
   }
 
   /** Asks every server for its status, and calls {@code onStatus} once all have had their time. */
-  public void requestStatus(Consumer<ClusterStatus> onStatus) {
+  public void requestStatus(Consumer<StatusRound> onStatus) {
     List<AdminReply> replies = new ArrayList<>();
     for (SimulatedServer server : servers) {
       admin.sendRequest(
@@ -222,7 +221,7 @@ public final class SimulatedCluster {
             replies.add(reply);
             if (replies.size() == servers.size()) {
               onStatus.accept(
-                  new ClusterStatus(
+                  new StatusRound(
                       profile,
                       replies.stream()
                           .filter(NodeStatus.class::isInstance)
@@ -235,13 +234,13 @@ public final class SimulatedCluster {
   }
 
   /** Runs the simulation until a status satisfies {@code condition}, and returns that status. */
-  public ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition) {
+  public StatusRound waitForStatus(String description, Predicate<StatusRound> condition) {
     long deadline = scheduler.getTime() + progressTimeout;
     for (long interval = 20 * MILLISECOND; ; interval = Math.min(2 * interval, MAX_POLL_INTERVAL)) {
-      List<ClusterStatus> statuses = new ArrayList<>();
+      List<StatusRound> statuses = new ArrayList<>();
       requestStatus(statuses::add);
       scheduler.runUntil(() -> !statuses.isEmpty(), progressTimeout);
-      ClusterStatus status = statuses.get(0);
+      StatusRound status = statuses.get(0);
       if (condition.test(status)) {
         return status;
       }
@@ -253,7 +252,7 @@ public final class SimulatedCluster {
   }
 
   /** Checks that the replicas in {@code status}, which are idle and current, have equal states. */
-  public SequencingChecker compareReplicas(ClusterStatus status) {
+  public SequencingChecker compareReplicas(StatusRound status) {
     List<List<byte[]>> logs = new ArrayList<>();
     for (int shard = 0; shard < profile.shardCount(); shard++) {
       List<CheckedStateMachine.LogPosition> positions = new ArrayList<>();

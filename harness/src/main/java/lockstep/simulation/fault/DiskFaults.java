@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedDisk;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,7 @@ final class DiskFaults {
    */
   void damageDiskBeforeWitnesses() {
     context.endAllFaults();
-    context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
+    context.cluster.waitForStatus("the cluster is healthy", StatusRound::isHealthy);
     SimulatedServer target = context.selectServer();
     SimulatedDisk.Image image = selectImage(target);
     boolean isRollback = scheduler.drawBoolean(0.7);
@@ -197,7 +197,7 @@ final class DiskFaults {
   }
 
   /** Polls until the cluster is healthy twice in a row, and has committed that membership. */
-  private void scheduleRepairPoll(@Nullable ClusterStatus healthyStatus) {
+  private void scheduleRepairPoll(@Nullable StatusRound healthyStatus) {
     long previousPollTime = scheduler.getTime();
     scheduler.schedule(
         REPAIR_POLL_INTERVAL,

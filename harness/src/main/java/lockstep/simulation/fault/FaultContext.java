@@ -9,7 +9,7 @@ import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.workload.SimulatedClient;
-import lockstep.simulation.workload.Workload;
+import lockstep.simulation.workload.SimulatedWorkload;
 
 /** What all faults share: choosing targets and durations, and ending the faults. */
 final class FaultContext {
@@ -18,11 +18,11 @@ final class FaultContext {
 
   final Scheduler scheduler;
   final SimulatedCluster cluster;
-  final Workload workload;
+  final SimulatedWorkload workload;
   private final long maxDuration;
   private final List<Runnable> pendingUndoActions = new ArrayList<>();
 
-  FaultContext(Scheduler scheduler, SimulatedCluster cluster, Workload workload) {
+  FaultContext(Scheduler scheduler, SimulatedCluster cluster, SimulatedWorkload workload) {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.workload = workload;

@@ -11,7 +11,7 @@ import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
-import lockstep.simulation.workload.Workload;
+import lockstep.simulation.workload.SimulatedWorkload;
 
 /**
  * Injects overlapping faults at random. Each seed uses its own subset of the kinds of fault, so
@@ -26,7 +26,10 @@ public final class FaultInjector {
 
   /** Creates an injector for {@code cluster}, which must be healthy. */
   public FaultInjector(
-      Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster, Workload workload) {
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      SimulatedCluster cluster,
+      SimulatedWorkload workload) {
     this.scheduler = scheduler;
     context = new FaultContext(scheduler, cluster, workload);
 
@@ -100,7 +103,7 @@ public final class FaultInjector {
       LinkFailure.runOutage(context, networkFaults);
     }
     if (profile.nodeCount() > profile.replicaCount() && scheduler.drawBoolean(0.25)) {
-      MajorityLoss.runOutage(context);
+      MajorityLossFault.runOutage(context);
     }
     context.endAllFaults();
   }

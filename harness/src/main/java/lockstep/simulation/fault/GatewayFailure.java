@@ -3,8 +3,8 @@ package lockstep.simulation.fault;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
-import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedProcess;
 
@@ -19,7 +19,7 @@ final class GatewayFailure {
   static void runOutage(FaultContext context, NetworkFaults networkFaults) {
     Scheduler scheduler = context.scheduler;
     context.endAllFaults();
-    context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
+    context.cluster.waitForStatus("the cluster is healthy", StatusRound::isHealthy);
     // The checkers excuse a revocation if a client's fault overlaps the delivery.
     scheduler.runFor(FaultContext.RECOVERY_DURATION);
     long duration = scheduler.drawLogUniform(6 * SECOND, 9 * SECOND);

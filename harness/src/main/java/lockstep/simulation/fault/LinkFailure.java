@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lockstep.simulation.cluster.ClusterProfile;
-import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 
 /** Cuts the link between two servers, and checks that every shard and pair of shards works. */
 final class LinkFailure {
@@ -20,7 +20,7 @@ final class LinkFailure {
   /** Runs the simulation with no other fault until the check is complete. */
   static void runOutage(FaultContext context, NetworkFaults networkFaults) {
     context.endAllFaults();
-    context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
+    context.cluster.waitForStatus("the cluster is healthy", StatusRound::isHealthy);
     ClusterProfile profile = context.cluster.getProfile();
     SimulatedServer first = context.selectLeader(context.selectShard());
     SimulatedServer second = context.selectLeader(context.selectShard());

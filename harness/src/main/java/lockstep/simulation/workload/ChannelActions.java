@@ -13,8 +13,8 @@ import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
-import lockstep.client.core.Reservation;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
@@ -150,9 +150,9 @@ final class ChannelActions {
         channel.name(),
         canPark,
         ClientCore.NO_TIMEOUT,
-        new Reservation.Handler() {
+        new PutReservation.Handler() {
           @Override
-          public void handleGranted(Reservation reservation) {
+          public void handleGranted(PutReservation reservation) {
             context.loop.schedule(
                 scheduler.drawLogUniform(MICROSECOND, 100 * MILLISECOND),
                 () -> {

@@ -34,7 +34,7 @@ class DispatchAuditTest {
   private final List<Task> tasks =
       IntStream.range(0, plan.getTaskCount()).mapToObj(plan::createTask).toList();
   private final DispatchModel model = new DispatchModel(plan);
-  private final List<Attempt> attempts = new ArrayList<>();
+  private final List<DeliveryAttempt> attempts = new ArrayList<>();
 
   @Test
   void acceptsCorrectRun() throws Exception {
@@ -122,7 +122,8 @@ class DispatchAuditTest {
   @Test
   void findsBookingOfDriverWhoHeldParcel() throws Exception {
     dispatchAllExcept();
-    Attempt release = attempts.stream().filter(a -> a.driverVersion() == 2).findFirst().get();
+    DeliveryAttempt release =
+        attempts.stream().filter(a -> a.driverVersion() == 2).findFirst().get();
     replaceDriverReport(release, 2);
     assertThat(runAudit()).contains("who held a parcel");
   }
@@ -130,7 +131,8 @@ class DispatchAuditTest {
   @Test
   void findsTwoBookingsOfSameDriverVersion() throws Exception {
     dispatchAllExcept();
-    Attempt booking = attempts.stream().filter(a -> a.driverVersion() == 3).findFirst().get();
+    DeliveryAttempt booking =
+        attempts.stream().filter(a -> a.driverVersion() == 3).findFirst().get();
     replaceDriverReport(booking, 1);
     assertThat(runAudit()).contains("two tasks both produced version 1");
   }
@@ -138,10 +140,10 @@ class DispatchAuditTest {
   @Test
   void boundsCounterByAcknowledgedAndSentSwaps() throws Exception {
     dispatchAllExcept();
-    Attempt counted = attempts.get(1);
+    DeliveryAttempt counted = attempts.get(1);
     attempts.set(
         1,
-        new Attempt(
+        new DeliveryAttempt(
             1,
             0,
             true,
@@ -171,8 +173,8 @@ class DispatchAuditTest {
     }
   }
 
-  private static Attempt createAttempt(Task task, int driverVersion, boolean isBooking) {
-    return new Attempt(
+  private static DeliveryAttempt createAttempt(Task task, int driverVersion, boolean isBooking) {
+    return new DeliveryAttempt(
         task.id(),
         0,
         true,
@@ -185,15 +187,15 @@ class DispatchAuditTest {
         false);
   }
 
-  private static Attempt createUnansweredAttempt(Task task) {
-    return new Attempt(task.id(), 0, false, 0, 0, 0, false, false, false, false);
+  private static DeliveryAttempt createUnansweredAttempt(Task task) {
+    return new DeliveryAttempt(task.id(), 0, false, 0, 0, 0, false, false, false, false);
   }
 
-  private static Attempt createRefusedAttempt(Task task) {
-    return new Attempt(task.id(), 0, false, 0, 0, 0, false, false, false, true);
+  private static DeliveryAttempt createRefusedAttempt(Task task) {
+    return new DeliveryAttempt(task.id(), 0, false, 0, 0, 0, false, false, false, true);
   }
 
-  private void replaceDriverReport(Attempt attempt, int bookedVersion) {
+  private void replaceDriverReport(DeliveryAttempt attempt, int bookedVersion) {
     attempts.set(attempt.taskId(), createAttempt(tasks.get(attempt.taskId()), bookedVersion, true));
   }
 

@@ -31,9 +31,9 @@ import lockstep.protocol.StoredObject;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
-import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
@@ -142,7 +142,7 @@ final class LoadedCluster {
   }
 
   void awaitRedundancy() {
-    cluster.waitForStatus("every replica is a current voter", ClusterStatus::isHealthy);
+    cluster.waitForStatus("every replica is a current voter", StatusRound::isHealthy);
   }
 
   private List<ShardRoute> getRoutes() {

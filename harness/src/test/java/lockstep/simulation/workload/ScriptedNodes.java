@@ -24,9 +24,9 @@ import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.ShardOptions;
 import lockstep.simulation.cluster.ClusterProfile;
-import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Host;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -160,7 +160,7 @@ final class ScriptedNodes {
     assertThat(result).isNotDone();
   }
 
-  ClusterStatus awaitHealthy() {
+  StatusRound awaitHealthy() {
     return cluster.waitForStatus(
         "all replicas are current", status -> status.isHealthy() && status.areReplicasCurrent());
   }

@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import lockstep.benchmark.measurement.Threads;
+import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.Counters;
-import lockstep.peers.run.Peer;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
 
 /** Updates an {@link IAtomicReference} with {@code alterAndGet}. */
-public final class HazelcastPeer implements Peer {
+public final class HazelcastPeer implements ComparedSystem {
   private static final int CLIENT_COUNT = 4;
   private static final int SETUP_THREAD_COUNT = 64;
 

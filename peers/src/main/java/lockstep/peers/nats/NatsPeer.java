@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import lockstep.benchmark.workload.Violations;
-import lockstep.peers.run.Peer;
+import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
 
@@ -36,7 +36,7 @@ import lockstep.peers.run.Servers;
  * A JetStream work queue with three replicas. An operation is a put, a take and a confirmed ack.
  */
 @SuppressWarnings("NullAway.Init") // Initialized by start.
-public final class NatsPeer implements Peer {
+public final class NatsPeer implements ComparedSystem {
   private static final String STREAM = "tasks";
   private static final int MESSAGE_BYTES = 200;
   private static final byte[] ACK = "+ACK".getBytes(US_ASCII);

@@ -17,19 +17,19 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
-import lockstep.benchmark.dispatch.Attempt;
+import lockstep.benchmark.dispatch.DeliveryAttempt;
 import lockstep.benchmark.dispatch.DispatchAudit;
 import lockstep.benchmark.dispatch.DispatchPlan;
 import lockstep.benchmark.dispatch.DispatchSettings;
 import lockstep.benchmark.dispatch.Task;
 import lockstep.benchmark.measurement.Threads;
+import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.DaemonThreads;
-import lockstep.peers.run.Peer;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
 
 /** The dispatch job on a SKIP LOCKED queue, with the tasks and the audit of Lockstep's run. */
-public final class PostgresDispatch implements Peer {
+public final class PostgresDispatch implements ComparedSystem {
   private static final Tuning UNBATCHED = new Tuning(48, 1);
   private static final Tuning BATCHED = new Tuning(10, 256);
   private static final int PRODUCER_CONNECTION_COUNT = 3;
@@ -45,7 +45,7 @@ public final class PostgresDispatch implements Peer {
   private final AtomicInteger nextTaskId = new AtomicInteger();
   private final Map<Integer, CompletableFuture<Boolean>> acknowledgements =
       new ConcurrentHashMap<>();
-  private final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
+  private final Queue<DeliveryAttempt> attempts = new ConcurrentLinkedQueue<>();
 
   /**
    * Has a permit for each committed task that no worker has asked for, so workers need not poll.
@@ -183,13 +183,13 @@ public final class PostgresDispatch implements Peer {
   /** Runs one transaction, and returns the number of tasks that it took. */
   private int dispatchTasks(PreparedStatement statement, int maxCount) throws SQLException {
     statement.setInt(1, maxCount);
-    List<Attempt> batch = new ArrayList<>();
+    List<DeliveryAttempt> batch = new ArrayList<>();
     // The driver returns the rows after the commit.
     try (ResultSet rows = statement.executeQuery()) {
       while (rows.next()) {
         boolean isCounted = rows.getBoolean(4);
         batch.add(
-            new Attempt(
+            new DeliveryAttempt(
                 rows.getInt(1),
                 0,
                 true,
@@ -203,7 +203,7 @@ public final class PostgresDispatch implements Peer {
       }
     }
     attempts.addAll(batch);
-    for (Attempt attempt : batch) {
+    for (DeliveryAttempt attempt : batch) {
       if (attempt.isCounterSwapSent()) {
         counterResults.add(counterIncrements.submit(attempt.taskId()));
       }

@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import lockstep.benchmark.measurement.ZipfDistribution;
 import lockstep.benchmark.workload.Violations;
-import lockstep.peers.run.Peer;
+import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
 
 /** Transfers between account 0, the hub, and a uniformly chosen other account. */
-public final class PostgresTransfers implements Peer {
+public final class PostgresTransfers implements ComparedSystem {
   private static final Tuning UNBATCHED = new Tuning(4, 1);
   private static final Tuning BATCHED = new Tuning(4, 256);
   private static final int ACCOUNT_COUNT = 50_000;

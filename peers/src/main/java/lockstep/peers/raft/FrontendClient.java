@@ -13,15 +13,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.Counters;
 import lockstep.peers.run.DaemonThreads;
-import lockstep.peers.run.Peer;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
 import org.jspecify.annotations.Nullable;
 
 /** The client of {@link Frontend}. After a failure it retries on the next node. */
-public final class FrontendClient implements Peer {
+public final class FrontendClient implements ComparedSystem {
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
   private static final int READ_TIMEOUT_SECONDS = 30;

@@ -24,7 +24,7 @@ public final class BundleManager {
 
   private static final long SWEEP_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
-  /** The idle timeout and the sweep interval while memory is scarce. */
+  /** The idle timeout and the sweep interval while memory is low. */
   private static final long SHORT_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** The bound on unreferenced bundles during a shortage. */
@@ -141,7 +141,7 @@ public final class BundleManager {
         }
       }
     }
-    if (nowNanos - lastSweepNanos > (isMemoryScarce() ? SHORT_IDLE_NANOS : SWEEP_INTERVAL_NANOS)) {
+    if (nowNanos - lastSweepNanos > (isMemoryLow() ? SHORT_IDLE_NANOS : SWEEP_INTERVAL_NANOS)) {
       lastSweepNanos = nowNanos;
       evictBundles(0, 0);
     }
@@ -151,8 +151,8 @@ public final class BundleManager {
     return log.context.getShortages().containsKey(log.state.shard);
   }
 
-  private boolean isMemoryScarce() {
-    return hasShortage() || log.memory.isStateScarce();
+  private boolean isMemoryLow() {
+    return hasShortage() || log.memory.isStateMemoryLow();
   }
 
   /** Evicts the idle bundles, and enough others to leave room for the given additions. */
@@ -164,7 +164,7 @@ public final class BundleManager {
             .sorted(Comparator.comparingLong(id -> nowNanos - getUsage(id).lastUseNanos))
             .toList();
     long maxBytes = hasShortage() ? SHORTAGE_UNREFERENCED_BYTES : MAX_UNREFERENCED_BYTES;
-    long idleNanos = isMemoryScarce() ? SHORT_IDLE_NANOS : IDLE_TIMEOUT.toNanos();
+    long idleNanos = isMemoryLow() ? SHORT_IDLE_NANOS : IDLE_TIMEOUT.toNanos();
     int count = addedCount;
     long byteCount = addedBytes;
     for (BundleId id : recentFirst) {

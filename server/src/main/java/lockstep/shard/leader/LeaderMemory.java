@@ -56,7 +56,7 @@ final class LeaderMemory {
   }
 
   /** Returns whether the state is so near its limit that caches in it should shrink. */
-  boolean isStateScarce() {
+  boolean isStateMemoryLow() {
     return statePool.getFreeBytes() < statePool.getLimitBytes() / 4;
   }
 

@@ -57,7 +57,7 @@ final class ProbeResponder {
   }
 
   /** Answers one waiting probe per unit of new room, and those whose turn has come. */
-  void offerRoom(Channel channel) {
+  void answerWaitingProbes(Channel channel) {
     ProbeQueue queue = queues.isEmpty() ? null : queues.get(channel.getName());
     if (queue == null) {
       return;

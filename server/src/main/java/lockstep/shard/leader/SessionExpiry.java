@@ -12,8 +12,8 @@ import lockstep.shard.state.Command;
 /**
  * Expires silent takers and sessions. Each leader measures silence from the start of its term. That
  * alone would expire nothing on a shard whose leader keeps changing, so the silence is also summed
- * in the log, until the client is heard again. When memory for results is scarce, a session that
- * holds it expires with its taker.
+ * in the log, until the client is heard again. When memory for results is low, a session that holds
+ * it expires with its taker.
  */
 final class SessionExpiry {
   /**

@@ -8,14 +8,14 @@ import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
-import lockstep.shard.leader.Leader;
+import lockstep.shard.leader.LeaderDispatcher;
 import lockstep.shard.link.Link;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.state.StateRecovery;
 import lockstep.wire.WireReader;
 
-/** Applies log entries to a {@link ShardState}, or lends it to a {@link Leader}. */
+/** Applies log entries to a {@link ShardState}, or lends it to a {@link LeaderDispatcher}. */
 record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evaluator)
     implements StateMachine {
   @Override
@@ -47,7 +47,7 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
 
   @Override
   public ShardLeader startLeading(LeaderContext context) {
-    return new Leader(state, context, options, evaluator);
+    return new LeaderDispatcher(state, context, options, evaluator);
   }
 
   @Override

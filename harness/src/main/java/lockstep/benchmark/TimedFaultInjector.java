@@ -13,7 +13,7 @@ import lockstep.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
 
 /** Injects faults and recovers from them at the times that {@link FaultOptions} gives. */
-final class FaultInjector {
+final class TimedFaultInjector {
   private final FaultOptions options;
   private final Workload workload;
   private final FaultTimeline timeline;
@@ -22,7 +22,7 @@ final class FaultInjector {
   private final Set<ProcessHandle> frozenWorkers = new HashSet<>();
 
   /** {@code cluster} is null if the benchmark did not start it. */
-  FaultInjector(
+  TimedFaultInjector(
       FaultOptions options,
       @Nullable LocalCluster cluster,
       Workload workload,

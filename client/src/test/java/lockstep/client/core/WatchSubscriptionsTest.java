@@ -12,7 +12,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
 
-class WatchesTest {
+class WatchSubscriptionsTest {
   private static final ObjectName NAME = ObjectName.of("counter");
   private final ScriptedCluster cluster = ScriptedCluster.connect(1);
   private final ClientCore client = cluster.client;

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
-import lockstep.client.core.MemoryBudget;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.runtime.ClientRuntime;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One watch. The event loop queues its events, and one callback thread at a time calls the
  * application. When the queue or the budget is full, its last event absorbs each further one.
  */
-final class Watch implements WatchHandler {
+final class WatchNotifier implements WatchHandler {
   private static final int MAX_QUEUED_EVENTS = 65_536;
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -27,8 +27,8 @@ final class Watch implements WatchHandler {
   final @Nullable Object key;
 
   private final ClientRuntime runtime;
-  private final MemoryBudget.Share memory;
-  private final Consumer<Watch> endListener;
+  private final ClientMemoryBudget.Share memory;
+  private final Consumer<WatchNotifier> endListener;
   private final PendingResult<Boolean> started;
   private volatile @Nullable Thread callbackThread;
 
@@ -43,16 +43,16 @@ final class Watch implements WatchHandler {
   private record Event(IFn callback, byte[] oldValue, byte[] newValue) {
     /** The old value is the new one of the event before, except at the head of the queue. */
     long countBytes() {
-      return MemoryBudget.OVERHEAD_BYTES + (long) newValue.length;
+      return ClientMemoryBudget.OVERHEAD_BYTES + (long) newValue.length;
     }
   }
 
-  Watch(
+  WatchNotifier(
       ClientRuntime runtime,
       ReferenceHandle<?> target,
       @Nullable Object key,
       IFn callback,
-      Consumer<Watch> endListener) {
+      Consumer<WatchNotifier> endListener) {
     this.runtime = runtime;
     this.memory = runtime.getCore().getBudget().watches;
     this.target = target;

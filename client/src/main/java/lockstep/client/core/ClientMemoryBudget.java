@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The heap that clients may use for work in progress. Each kind of use has its own share, so that
  * puts on a full channel cannot starve the takes and transactions that drain it. Thread-safe.
  */
-public final class MemoryBudget {
+public final class ClientMemoryBudget {
   /** The estimated heap use of an operation or an event, apart from its payload. */
   public static final int OVERHEAD_BYTES = 256;
 
@@ -19,7 +19,7 @@ public final class MemoryBudget {
   public final Share deliveries;
   public final Share watches;
 
-  public MemoryBudget(long heapBytes) {
+  public ClientMemoryBudget(long heapBytes) {
     long shareBytes = heapBytes / SHARES_PER_HEAP;
     puts = new Share(shareBytes, "pending puts", "wait for them to complete, as >!! and >! do");
     requests = new Share(shareBytes, "pending operations and results", "wait for some to complete");

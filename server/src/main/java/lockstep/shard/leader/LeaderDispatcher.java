@@ -23,7 +23,7 @@ import lockstep.shard.state.ShardState;
 import lockstep.wire.FormatVersion;
 
 /** Routes the inputs of one term to the components that handle them. */
-public final class Leader implements ShardLeader {
+public final class LeaderDispatcher implements ShardLeader {
   private final LeaderLog log;
   private final SessionGateway gateway;
   private final SessionExpiry expiry;
@@ -36,7 +36,7 @@ public final class Leader implements ShardLeader {
   private final RequestAdmission admission;
   private boolean isStarted;
 
-  public Leader(
+  public LeaderDispatcher(
       ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
     log = new LeaderLog(state, context);
     gateway = new SessionGateway(log);
@@ -169,7 +169,7 @@ public final class Leader implements ShardLeader {
 
     @Override
     public void onSettled(Channel channel) {
-      probeResponder.offerRoom(channel);
+      probeResponder.answerWaitingProbes(channel);
     }
   }
 }

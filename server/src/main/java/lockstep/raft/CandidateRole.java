@@ -7,7 +7,7 @@ import lockstep.raft.RaftMessage.VoteRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the votes of one election, or of the pre-vote before it. */
-final class Candidate implements Role {
+final class CandidateRole implements Role {
   private final RaftState state;
   private final boolean isPreVote;
   private final long electionTerm;
@@ -15,9 +15,9 @@ final class Candidate implements Role {
   private final Set<Long> refusedBy = new HashSet<>();
 
   /** The election that this pre-vote follows. It continues until the term ends. */
-  private final @Nullable Candidate previousElection;
+  private final @Nullable CandidateRole previousElection;
 
-  Candidate(RaftState state, boolean isPreVote, @Nullable Candidate previousElection) {
+  CandidateRole(RaftState state, boolean isPreVote, @Nullable CandidateRole previousElection) {
     this.previousElection = previousElection;
     this.state = state;
     this.isPreVote = isPreVote;
@@ -36,7 +36,7 @@ final class Candidate implements Role {
   }
 
   /** Returns the election of the current term, if this replica stands in it. */
-  @Nullable Candidate findOpenElection() {
+  @Nullable CandidateRole findOpenElection() {
     return isPreVote ? previousElection : this;
   }
 

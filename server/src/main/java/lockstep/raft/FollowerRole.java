@@ -8,7 +8,7 @@ import lockstep.raft.RaftMessage.SnapshotRequired;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the log of one term's leader (Raft paper, section 5.3). Learners are followers too. */
-final class Follower implements Role {
+final class FollowerRole implements Role {
   private final RaftState state;
   private final RaftLog log;
 
@@ -18,7 +18,7 @@ final class Follower implements Role {
   private long acknowledgedIndex;
   private long readRound;
 
-  Follower(RaftState state) {
+  FollowerRole(RaftState state) {
     this.state = state;
     this.log = state.log;
   }

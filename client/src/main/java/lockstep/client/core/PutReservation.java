@@ -11,7 +11,7 @@ import lockstep.protocol.Result;
  * Room for one value in a channel. Once it is granted, call {@link #put} or {@link #cancel}.
  * Thread-safe.
  */
-public final class Reservation implements Cancellable {
+public final class PutReservation implements Cancellable {
   private final CommandQueue commands;
   private final ObjectName channel;
   final Request request;
@@ -23,7 +23,7 @@ public final class Reservation implements Cancellable {
 
   /** Receives the outcome. Exactly one method is called, once, on the event loop. */
   public interface Handler {
-    void handleGranted(Reservation reservation);
+    void handleGranted(PutReservation reservation);
 
     /** {@code result} is {@code Closed}, {@code WouldBlock} or {@code Failed}. */
     void handleRefused(Result result);
@@ -32,7 +32,7 @@ public final class Reservation implements Cancellable {
     void handleFailure(RequestFailure failure);
   }
 
-  Reservation(
+  PutReservation(
       CommandQueue commands,
       ObjectName channel,
       boolean canPark,
@@ -101,13 +101,13 @@ public final class Reservation implements Cancellable {
 
   private void submit(LongFunction<Operation> putFactory, ResultHandler handler) {
     commands.add(
-        new Command(Scheduler.NEVER) {
+        new ClientCommand(ClientScheduler.NEVER) {
           @Override
           void start(Router router) {
-            Session session = router.getShard(channel).getSession();
+            ClientSession session = router.getShard(channel).getSession();
             long sequence = session.getId() == sessionId ? request.sequence : 0;
             isEnded = true;
-            session.submitInternal(putFactory.apply(sequence), Scheduler.NEVER, handler);
+            session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
           }
 
           @Override
@@ -130,7 +130,7 @@ public final class Reservation implements Cancellable {
   }
 
   private void release() {
-    Session session = request.session;
+    ClientSession session = request.session;
     if (session == null) {
       return;
     }
@@ -139,8 +139,8 @@ public final class Reservation implements Cancellable {
     } else if (sessionId != 0 && sessionId == session.getId()) {
       session.submitInternal(
           new Operation.CancelReservation(channel, request.sequence),
-          Scheduler.NEVER,
-          Session.IGNORING_HANDLER);
+          ClientScheduler.NEVER,
+          ClientSession.IGNORING_HANDLER);
     }
   }
 }

@@ -5,11 +5,11 @@ import lockstep.protocol.ClientMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A call to {@link ClientCore}, on its way from the calling thread to the event loop. */
-abstract class Command {
+abstract class ClientCommand {
   /** The neighbour in the {@link CommandQueue}. */
-  @Nullable Command next;
+  @Nullable ClientCommand next;
 
-  /** What this command uses of the {@link MemoryBudget} until it completes. */
+  /** What this command uses of the {@link ClientMemoryBudget} until it completes. */
   int reservedBytes;
 
   /** Whether that is part of the share of puts, and not of requests. */
@@ -17,13 +17,13 @@ abstract class Command {
 
   final long timeoutNanos;
 
-  /** In the time of {@link Scheduler}; set when the command reaches the loop. */
-  long deadline = Scheduler.NEVER;
+  /** In the time of {@link ClientScheduler}; set when the command reaches the loop. */
+  long deadline = ClientScheduler.NEVER;
 
   /** When the command reached the loop, while it is counted there as a request in flight. */
-  long startTime = Scheduler.NEVER;
+  long startTime = ClientScheduler.NEVER;
 
-  Command(long timeoutNanos) {
+  ClientCommand(long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
   }
 
@@ -40,14 +40,14 @@ abstract class Command {
 
   /** Returns the time left at {@code now}, for {@link ClientMessage.Timed#remainingMillis}. */
   final long computeRemainingMillis(long now) {
-    return deadline == Scheduler.NEVER
+    return deadline == ClientScheduler.NEVER
         ? ClientMessage.Timed.NO_DEADLINE
         : Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadline - now)) + 1;
   }
 
   /** Returns {@code now} for {@link ClientMessage.Timed#sentMillis}, or 0 without a deadline. */
   final long computeSentMillis(long now) {
-    return deadline == Scheduler.NEVER ? 0 : TimeUnit.NANOSECONDS.toMillis(now);
+    return deadline == ClientScheduler.NEVER ? 0 : TimeUnit.NANOSECONDS.toMillis(now);
   }
 
   final String describeTimeout() {

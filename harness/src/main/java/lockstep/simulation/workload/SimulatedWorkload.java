@@ -17,7 +17,7 @@ import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /** The clients of a simulation, and the history that they record. */
-public final class Workload {
+public final class SimulatedWorkload {
   /** The watches of a shard share one buffer, so writes to other keys can evict a key's events. */
   private static final long MIN_WATCH_SKIP_DISTANCE = 64;
 
@@ -34,7 +34,7 @@ public final class Workload {
   private long commonFaultEndTime;
 
   /** Creates a workload whose operations must end within {@code progressTimeout} of healing. */
-  public Workload(
+  public SimulatedWorkload(
       Scheduler scheduler,
       SimulatedNetwork network,
       List<Address> serverAddresses,

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** A system under test, for one run. Its clients end with the process. */
-public interface Peer {
+public interface ComparedSystem {
   /** Starts the servers, connects to them and loads the data. */
   void start() throws Exception;
 

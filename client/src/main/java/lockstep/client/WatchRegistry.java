@@ -12,20 +12,20 @@ import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /** The watches of one client, by object name and key. Thread-safe. */
-final class Watches {
+final class WatchRegistry {
   private final ClientRuntime runtime;
 
-  /** Each value maps keys, with Clojure's equality, to {@link Watch}es. */
+  /** Each value maps keys, with Clojure's equality, to {@link WatchNotifier}s. */
   private final ConcurrentHashMap<ObjectName, IPersistentMap> watchesByName =
       new ConcurrentHashMap<>();
 
-  Watches(ClientRuntime runtime) {
+  WatchRegistry(ClientRuntime runtime) {
     this.runtime = runtime;
   }
 
   /** Adds or replaces a watch. It gets every commit that starts after this returns. */
   void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
-    Watch existing = findWatch(target, key);
+    WatchNotifier existing = findWatch(target, key);
     if (existing != null) {
       awaitEarlierEvents(target, existing);
       if (existing.replaceCallback(callback)) {
@@ -34,12 +34,12 @@ final class Watches {
     }
     ClientRuntime.throwIfRefused(
         runtime.getCore().getBudget().watches.findRefusal(), () -> "adding a watch to " + target);
-    Watch watch = new Watch(runtime, target, key, callback, this::unregisterWatch);
+    WatchNotifier watch = new WatchNotifier(runtime, target, key, callback, this::unregisterWatch);
     watchesByName.compute(
         target.getName(),
         (name, watches) -> {
           IPersistentMap current = watches == null ? PersistentHashMap.EMPTY : watches;
-          if (current.valAt(key) instanceof Watch concurrentlyAdded) {
+          if (current.valAt(key) instanceof WatchNotifier concurrentlyAdded) {
             concurrentlyAdded.stop();
           }
           return current.assoc(key, watch);
@@ -49,7 +49,7 @@ final class Watches {
 
   /** Ends a watch. It still gets the commits that precede this call, unless it removes itself. */
   void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
-    Watch watch = findWatch(target, key);
+    WatchNotifier watch = findWatch(target, key);
     if (watch != null) {
       awaitEarlierEvents(target, watch);
       watch.stop();
@@ -61,17 +61,18 @@ final class Watches {
     IPersistentMap callbacks = PersistentHashMap.EMPTY;
     for (Object element : watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY)) {
       IMapEntry entry = (IMapEntry) element;
-      callbacks = callbacks.assoc(entry.key(), ((Watch) entry.val()).getCallback());
+      callbacks = callbacks.assoc(entry.key(), ((WatchNotifier) entry.val()).getCallback());
     }
     return callbacks;
   }
 
-  private @Nullable Watch findWatch(ReferenceHandle<?> target, @Nullable Object key) {
-    return (Watch) watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY).valAt(key);
+  private @Nullable WatchNotifier findWatch(ReferenceHandle<?> target, @Nullable Object key) {
+    return (WatchNotifier)
+        watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY).valAt(key);
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void unregisterWatch(Watch watch) {
+  private void unregisterWatch(WatchNotifier watch) {
     watchesByName.computeIfPresent(
         watch.target.getName(),
         (name, watches) -> {
@@ -82,7 +83,7 @@ final class Watches {
   }
 
   /** Relies on a shard's leader sending earlier watch events before the reply to a read. */
-  private void awaitEarlierEvents(ReferenceHandle<?> target, Watch watch) {
+  private void awaitEarlierEvents(ReferenceHandle<?> target, WatchNotifier watch) {
     if (watch.isCallbackThread()) {
       return;
     }

@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import lockstep.wire.WireReader;
 
 /** The accepting side of a connection after its handshake. Runs on the connection's loop. */
-interface Session {
+interface InboundSession {
   void handleFrame(WireReader frame);
 
   /** Reports that more of a frame of {@code frameBytes} has arrived, but not its end. */
@@ -17,8 +17,8 @@ interface Session {
     handleClose();
   }
 
-  static Session of(Consumer<WireReader> onFrame, Runnable onClose) {
-    return new Session() {
+  static InboundSession of(Consumer<WireReader> onFrame, Runnable onClose) {
+    return new InboundSession() {
       @Override
       public void handleFrame(WireReader frame) {
         onFrame.accept(frame);

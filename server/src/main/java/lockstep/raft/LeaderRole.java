@@ -10,7 +10,7 @@ import lockstep.raft.RaftMessage.TimeoutNow;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: replication, commitment, ReadIndex, membership change and transfer. */
-public final class Leader implements Role {
+public final class LeaderRole implements Role {
   private static final byte[] NO_PAYLOAD = new byte[0];
 
   private final RaftState state;
@@ -32,7 +32,7 @@ public final class Leader implements Role {
   private long transferReadRound;
   private boolean hasSentTimeoutNow;
 
-  Leader(RaftState state) {
+  LeaderRole(RaftState state) {
     this.state = state;
     this.log = state.log;
     termStartIndex = log.getLastIndex() + 1;

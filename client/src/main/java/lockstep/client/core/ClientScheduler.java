@@ -8,7 +8,7 @@ import lockstep.transport.EventLoop;
 /**
  * The client's view of its event loop: a clock that starts at 0, and one timer for all deadlines.
  */
-final class Scheduler {
+final class ClientScheduler {
   static final long NEVER = Long.MAX_VALUE;
 
   /** Deadlines that are closer together than this are handled by one scan. */
@@ -21,7 +21,7 @@ final class Scheduler {
   private long earliestScanTime;
 
   /** {@code deadlineScan} gets the time, and must register again each deadline that remains. */
-  Scheduler(EventLoop loop, LongConsumer deadlineScan) {
+  ClientScheduler(EventLoop loop, LongConsumer deadlineScan) {
     this.loop = loop;
     this.originNanos = loop.nanoTime();
     this.deadlineScan = deadlineScan;
@@ -54,7 +54,7 @@ final class Scheduler {
   }
 
   /** Moves the commands whose deadline has passed to {@code expired}, and registers the others. */
-  <C extends Command> void removeExpired(
+  <C extends ClientCommand> void removeExpired(
       Collection<C> commands, long now, Collection<? super C> expired) {
     for (C command : commands) {
       if (command.deadline <= now) {

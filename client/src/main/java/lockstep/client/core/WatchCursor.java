@@ -5,17 +5,17 @@ import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription to an atom or a ref, and the last state that its handler has seen. */
-final class Watch extends Command implements Cancellable {
+final class WatchCursor extends ClientCommand implements Cancellable {
   private final CommandQueue commands;
   private final WatchHandler handler;
   final ObjectName name;
-  private @Nullable Watches watches;
+  private @Nullable WatchSubscriptions watches;
   private long version;
 
   /** Null until the watch has started. */
   private byte @Nullable [] value;
 
-  Watch(CommandQueue commands, ObjectName name, long timeoutNanos, WatchHandler handler) {
+  WatchCursor(CommandQueue commands, ObjectName name, long timeoutNanos, WatchHandler handler) {
     super(timeoutNanos);
     this.commands = commands;
     this.name = name;

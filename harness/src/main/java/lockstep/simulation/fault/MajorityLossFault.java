@@ -7,21 +7,21 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lockstep.simulation.cluster.ClusterProfile;
-import lockstep.simulation.cluster.ClusterStatus;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 
 /** Stops enough servers for some shards to lose their majority, and checks the other shards. */
-final class MajorityLoss {
+final class MajorityLossFault {
   private static final long MAX_DURATION = 12 * SECOND;
   private static final long PROBE_TIMEOUT = 8 * SECOND;
 
-  private MajorityLoss() {}
+  private MajorityLossFault() {}
 
   /** Runs the simulation with no other fault until the check is complete. */
   static void runOutage(FaultContext context) {
     context.endAllFaults();
-    ClusterStatus status =
-        context.cluster.waitForStatus("the cluster is healthy", ClusterStatus::isHealthy);
+    StatusRound status =
+        context.cluster.waitForStatus("the cluster is healthy", StatusRound::isHealthy);
     ClusterProfile profile = context.cluster.getProfile();
     long maxDuration = profile.scaleDuration(MAX_DURATION);
     int majority = profile.replicaCount() / 2 + 1;

@@ -22,15 +22,16 @@ import org.jspecify.annotations.Nullable;
  * shard repeats the events that follow a retained result, and with several requests for one object
  * the client could not tell which result they follow.
  */
-final class Watches {
+final class WatchSubscriptions {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final Session session;
-  private final MemoryBudget.Share memory;
-  private final Scheduler scheduler;
+  private final ClientSession session;
+  private final ClientMemoryBudget.Share memory;
+  private final ClientScheduler scheduler;
   private final Map<ObjectName, Subscription> subscriptions = new LinkedHashMap<>();
 
-  Watches(Session session, Scheduler scheduler, MemoryBudget.Share memory) {
+  WatchSubscriptions(
+      ClientSession session, ClientScheduler scheduler, ClientMemoryBudget.Share memory) {
     this.memory = memory;
     this.session = session;
     this.scheduler = scheduler;
@@ -47,10 +48,10 @@ final class Watches {
     return positions;
   }
 
-  void add(Watch watch) {
+  void add(WatchCursor watch) {
     Subscription subscription = subscriptions.computeIfAbsent(watch.name, Subscription::new);
     subscription.unconfirmedWatches.add(watch);
-    if (watch.deadline != Scheduler.NEVER) {
+    if (watch.deadline != ClientScheduler.NEVER) {
       scheduler.loop.schedule(
           Math.max(0, watch.deadline - scheduler.getTime()),
           () -> {
@@ -63,7 +64,7 @@ final class Watches {
   }
 
   /** Returns whether {@code watch} was present. */
-  boolean remove(Watch watch) {
+  boolean remove(WatchCursor watch) {
     Subscription subscription = subscriptions.get(watch.name);
     if (subscription == null
         || !(subscription.confirmedWatches.remove(watch)
@@ -102,13 +103,13 @@ final class Watches {
     final ObjectName name;
 
     /** The watches that receive events. */
-    final Set<Watch> confirmedWatches = new LinkedHashSet<>();
+    final Set<WatchCursor> confirmedWatches = new LinkedHashSet<>();
 
     /** The watches that wait for the object's current state. */
-    final Set<Watch> unconfirmedWatches = new LinkedHashSet<>();
+    final Set<WatchCursor> unconfirmedWatches = new LinkedHashSet<>();
 
     /** The watches that preceded the request in flight; null if there is no such request. */
-    private @Nullable List<Watch> requestingWatches;
+    private @Nullable List<WatchCursor> requestingWatches;
 
     long version;
 
@@ -131,11 +132,11 @@ final class Watches {
       }
       if (!unconfirmedWatches.isEmpty()) {
         requestingWatches = List.copyOf(unconfirmedWatches);
-        session.submitInternal(new Operation.Watch(name), Scheduler.NEVER, this);
+        session.submitInternal(new Operation.Watch(name), ClientScheduler.NEVER, this);
       } else if (confirmedWatches.isEmpty() && value != null) {
         requestingWatches = List.of();
         setValue(null);
-        session.submitInternal(new Operation.Unwatch(name), Scheduler.NEVER, this);
+        session.submitInternal(new Operation.Unwatch(name), ClientScheduler.NEVER, this);
       } else if (confirmedWatches.isEmpty()) {
         subscriptions.remove(name);
       }
@@ -152,10 +153,10 @@ final class Watches {
     void handleEvent(long newVersion, byte @Nullable [] newValue) {
       if (newValue == null) {
         // While events lag, a watch can start on an object that was created after the deletion.
-        List<Watch> endedWatches =
+        List<WatchCursor> endedWatches =
             confirmedWatches.stream().filter(watch -> watch.getVersion() < newVersion).toList();
         endedWatches.forEach(confirmedWatches::remove);
-        endedWatches.forEach(Watch::reportAbsent);
+        endedWatches.forEach(WatchCursor::reportAbsent);
         restart();
       } else if (newVersion > version) {
         version = newVersion;
@@ -173,7 +174,8 @@ final class Watches {
         setValue(watching.value());
       }
       boolean needsRetry = false;
-      for (Watch watch : requestingWatches == null ? List.<Watch>of() : requestingWatches) {
+      for (WatchCursor watch :
+          requestingWatches == null ? List.<WatchCursor>of() : requestingWatches) {
         if (result.isRefusal() && watch.hasStarted()) {
           // Its caller has returned, so the watch waits for the shard to accept it again.
           needsRetry = true;
@@ -189,7 +191,7 @@ final class Watches {
       }
     }
 
-    private void reportResult(Watch watch, Result result) {
+    private void reportResult(WatchCursor watch, Result result) {
       if (result instanceof Result.Watching watching) {
         confirmedWatches.add(watch);
         if (value != null && version > watching.version()) {

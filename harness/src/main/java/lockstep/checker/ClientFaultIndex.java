@@ -9,13 +9,13 @@ import java.util.TreeMap;
 import lockstep.checker.HistoryEvent.ClientFault;
 
 /** Answers in logarithmic time whether a client had a fault in an interval. */
-final class ClientFaults {
+final class ClientFaultIndex {
   /** Per client and start time, the latest end of the faults that have started by then. */
   private final Map<Integer, NavigableMap<Long, Long>> latestEndTimes = new HashMap<>();
 
   private final long firstStartTime;
 
-  ClientFaults(History history) {
+  ClientFaultIndex(History history) {
     List<ClientFault> faults = history.getEvents(ClientFault.class);
     faults.sort(Comparator.comparingLong(ClientFault::startTime));
     firstStartTime = faults.isEmpty() ? Long.MAX_VALUE : faults.get(0).startTime();

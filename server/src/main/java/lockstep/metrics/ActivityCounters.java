@@ -6,7 +6,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 
 /** Counts what the leaders on one event loop have done. Confined to that loop. */
-public final class Activity {
+public final class ActivityCounters {
   /**
    * The counts since the node started.
    *

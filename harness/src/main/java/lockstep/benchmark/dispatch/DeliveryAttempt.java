@@ -10,7 +10,7 @@ package lockstep.benchmark.dispatch;
  * @param hasBookedDriver whether the driver held the task's parcel at {@code driverVersion}
  * @param isRefused whether the handler ended in an operation that was reported as not applied
  */
-public record Attempt(
+public record DeliveryAttempt(
     int taskId,
     long startEpochMicros,
     boolean isAcknowledged,

@@ -15,7 +15,7 @@ import lockstep.protocol.ServerMessage;
  * The client's session on one shard. It sends each request under one sequence number until the
  * shard answers. When the shard expires the session, this object opens another for later requests.
  */
-final class Session {
+final class ClientSession {
   /**
    * How long the handler of a request that timed out waits for a definite answer to the abandon.
    */
@@ -34,10 +34,10 @@ final class Session {
 
   private final ShardClient shard;
   private final CommandQueue commands;
-  private final Scheduler scheduler;
+  private final ClientScheduler scheduler;
   private final RandomGenerator random;
   final Takers takers;
-  final Watches watches;
+  final WatchSubscriptions watches;
 
   /** For each bundle, the request before which it was sent. The two are resent together. */
   private final Map<BundleId, Long> installSequences = new HashMap<>();
@@ -59,14 +59,14 @@ final class Session {
   private boolean isCloseSent;
   private boolean areParkedRequestsAbandoned;
 
-  Session(ShardClient shard, CommandQueue commands, RandomGenerator random) {
+  ClientSession(ShardClient shard, CommandQueue commands, RandomGenerator random) {
     this.shard = shard;
     this.commands = commands;
     this.scheduler = commands.scheduler;
     this.random = random;
     this.nonce = createNonce(random);
     this.takers = new Takers(this, scheduler, commands.budget.deliveries);
-    this.watches = new Watches(this, scheduler, commands.budget.watches);
+    this.watches = new WatchSubscriptions(this, scheduler, commands.budget.watches);
   }
 
   private static ClientMessage.SessionNonce createNonce(RandomGenerator random) {
@@ -77,7 +77,7 @@ final class Session {
     return id;
   }
 
-  String describeTimeout(Command command) {
+  String describeTimeout(ClientCommand command) {
     return shard.describeTimeout(command);
   }
 
@@ -100,7 +100,8 @@ final class Session {
 
   /** Submits an operation that the client itself needs. It does not count as pending memory. */
   void submitInternal(Operation operation, long deadline, ResultHandler handler) {
-    long timeoutNanos = deadline == Scheduler.NEVER ? deadline : deadline - scheduler.getTime();
+    long timeoutNanos =
+        deadline == ClientScheduler.NEVER ? deadline : deadline - scheduler.getTime();
     Request request = new Request(commands, operation, null, timeoutNanos, handler);
     request.deadline = deadline;
     scheduler.registerDeadline(deadline);

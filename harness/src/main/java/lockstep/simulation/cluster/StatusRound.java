@@ -12,7 +12,7 @@ import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.shard.ShardStatistics;
 
 /** The statuses of the nodes that answered one round of requests. */
-public record ClusterStatus(ClusterProfile profile, List<NodeStatus> nodes) {
+public record StatusRound(ClusterProfile profile, List<NodeStatus> nodes) {
   boolean hasAllNodes() {
     return nodes.size() == profile.nodeCount();
   }
@@ -54,7 +54,7 @@ public record ClusterStatus(ClusterProfile profile, List<NodeStatus> nodes) {
   }
 
   /** Returns whether the leaders of {@code earlier} still lead and have committed its entries. */
-  public boolean hasCommitted(ClusterStatus earlier) {
+  public boolean hasCommitted(StatusRound earlier) {
     return IntStream.range(0, profile.shardCount())
         .allMatch(
             shard -> {
