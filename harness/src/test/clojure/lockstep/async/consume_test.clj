@@ -194,11 +194,13 @@
         proceed (promise)
         consumer (lsa/consume channel (fn [_] (deliver started true) @proceed) {:prefetch 9})]
     (await-value started)
-    (let [closing (future (.close consumer))]
+    (let [closed (promise)
+          thread (doto (Thread. ^Runnable #(deliver closed (.close consumer))) .start)]
+      (wait-until #(= Thread$State/WAITING (.getState thread)))
       (is (= 1 (take-value channel)))
-      (is (not (realized? closing)))
+      (is (not (realized? closed)))
       (deliver proceed true)
-      (await-value closing))
+      (await-value closed))
     (lsa/nack! channel 1)
     (a/close! channel)
     (is (= (range 1 10) (take-value (a/into [] (lsa/auto-ack channel)))))))

@@ -157,8 +157,8 @@
 (defn- then-accept [^CompletableFuture future f]
   (.thenAccept future (reify Consumer (accept [_ value] (f value)))))
 
-(defn- count-threads [name]
-  (count (filter #(= name (.getName ^Thread %)) (keys (Thread/getAllStackTraces)))))
+(defn- find-threads [name]
+  (set (filter #(= name (.getName ^Thread %)) (keys (Thread/getAllStackTraces)))))
 
 (deftest callbacks-may-block-on-further-operations
   (let [counter (ls/atom *client* (create-name) 0)
@@ -183,6 +183,7 @@
 
 (deftest blocked-watches-use-a-bounded-number-of-threads
   (let [atoms (mapv await-value (mapv (fn [_] (ls/atom-async *client* (create-name) 0)) (range 400)))
+        other-clients-threads (find-threads "lockstep-watch")
         release (CountDownLatch. 1)
         started-count (atom 0)]
     (run! deref (mapv #(future (run! (fn [handle]
@@ -195,6 +196,6 @@
       (run! await-value (mapv #(ls/swap-async! % inc) atoms))
       (wait-until #(<= 256 @started-count))
       (run! await-value (mapv ls/deref-async atoms))
-      (is (= 256 @started-count (count-threads "lockstep-watch")))
+      (is (= 256 @started-count (count (remove other-clients-threads (find-threads "lockstep-watch")))))
       (finally (.countDown release)))
     (wait-until #(= 400 @started-count))))

@@ -63,12 +63,13 @@
 (deftest parked-go-blocks-hold-no-threads
   (let [channel (open-auto-ack 64)
         results (a/chan 2000)
-        park-count (atom 0)]
+        park-count (atom 0)
+        initial-thread-count (Thread/activeCount)]
     (dotimes [index 2000]
       (a/go (swap! park-count inc) (a/>! results (a/<! channel)))
       (when (zero? (mod (inc index) 50))
         (wait-until #(> @park-count index))))
-    (is (< (Thread/activeCount) 1000))
+    (is (< (- (Thread/activeCount) initial-thread-count) 500))
     (dotimes [index 2000] (a/put! channel index))
     (is (= (range 2000) (sort (take-value (a/into [] (a/take 2000 results))))))))
 

@@ -76,8 +76,9 @@ public final class ChannelConsumer implements Closeable {
   synchronized void stop() {
     if (!isStopping) {
       isStopping = true;
-      List.copyOf(takes).forEach(PendingTake::cancel);
+      // Prefetched values go back first, or another take could get a later one that is under way.
       advance();
+      List.copyOf(takes).forEach(PendingTake::cancel);
     }
   }
 

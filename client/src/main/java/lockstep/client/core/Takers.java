@@ -87,6 +87,13 @@ final class Takers {
 
   /** Keeps takes in order with later operations whose result depends on them. */
   void sendDemandBefore(Operation operation) {
+    if (operation instanceof Operation.Nack nack && !nack.isFailure()) {
+      // A value that is under way would overtake the one that is given back.
+      Taker taker = takers.get(nack.channel());
+      if (taker != null && taker.demand > 0) {
+        taker.startGivingBack();
+      }
+    }
     if (!changedTakers.isEmpty()
         && operation instanceof Operation.ChannelOperation
         && !(operation instanceof Operation.Ack)) {

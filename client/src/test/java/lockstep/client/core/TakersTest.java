@@ -170,6 +170,23 @@ class TakersTest {
   }
 
   @Test
+  void aValueUnderWayDoesNotOvertakeOneThatWasGivenBack() {
+    Cancellable first = client.take(CHANNEL, new RecordingHandler());
+    Cancellable second = client.take(CHANNEL, new RecordingHandler());
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    first.cancel();
+    second.cancel();
+    leader.drain();
+    leader.send(createDelivered(1));
+    client.take(CHANNEL, handler);
+    cluster.advanceMillis(0);
+    leader.send(createDelivered(2));
+    assertThat(handler.events).isEmpty();
+    assertThat(leader.drainOperations()).endsWith(createGiveBack(1), createGiveBack(2));
+  }
+
+  @Test
   void revokesDeliveriesAndRenewsDemandWhenTheTakerExpires() {
     client.take(CHANNEL, handler);
     client.take(CHANNEL, handler);
