@@ -104,6 +104,22 @@
   (check-channel channel)
   (long (.getDeliveryCount (.getDelivery channel value))))
 
+(defn get-stats
+  "Asks the shard for the backlog of channel. Not available inside ls/dosync. Returns a map of:
+    :buffered       values that wait for a taker, or for an earlier value of their :key
+    :delayed        values that were put or given back with a delay
+    :held           values that were taken and are not acknowledged yet
+    :takers         clients that wait on a take or hold a value
+    :oldest-age-ms  the time since the oldest buffered value joined the queue, or 0"
+  [^RemoteChannel channel]
+  (check-channel channel)
+  (let [statistics (.getStatistics channel)]
+    {:buffered (long (.bufferedCount statistics))
+     :delayed (long (.delayedCount statistics))
+     :held (long (.heldCount statistics))
+     :takers (long (.takerCount statistics))
+     :oldest-age-ms (.oldestAgeMillis statistics)}))
+
 (defn delete!
   "Removes channel with all its values. It then behaves as a closed channel until it is created again."
   [^RemoteChannel channel]

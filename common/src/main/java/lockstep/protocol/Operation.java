@@ -208,6 +208,10 @@ public sealed interface Operation {
   @Tag(24)
   record Peek(ObjectName channel) implements ChannelOperation {}
 
+  /** Changes nothing. Result: {@link Result.Statistics}. */
+  @Tag(27)
+  record GetStatistics(ObjectName channel) implements ChannelOperation {}
+
   /** Ends a delivery. Result: {@link Result.Done}, or failure {@code DELIVERY_REVOKED}. */
   sealed interface Settlement extends ChannelOperation {
     DeliveryId delivery();

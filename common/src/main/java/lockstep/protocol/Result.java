@@ -84,6 +84,10 @@ public sealed interface Result {
   @Tag(7)
   record ChannelOpened(ChannelBuffer buffer) implements Result {}
 
+  /** Answers {@link Operation.GetStatistics}. */
+  @Tag(26)
+  record Statistics(ChannelStatistics statistics) implements Result {}
+
   /** The watch starts after {@code version}, at which the object had the encoded {@code value}. */
   @Tag(8)
   record Watching(long version, byte[] value) implements Result {}

@@ -23,6 +23,7 @@ import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
 import lockstep.handle.Store;
 import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
@@ -128,6 +129,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
   public boolean isClosed() {
     LocalTransaction.checkClusterAccess(this);
     return writer.probeClosed();
+  }
+
+  /** Asks the shard for the channel's backlog. Throws {@code NOT_FOUND} if it does not exist. */
+  public ChannelStatistics getStatistics() {
+    Result result = execute(new Operation.GetStatistics(name), "reading the statistics of ");
+    return ((Result.Statistics) result).statistics();
   }
 
   /** Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. */

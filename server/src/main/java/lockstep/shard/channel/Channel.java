@@ -195,6 +195,17 @@ public final class Channel {
     return values.size() + returnedValues.size();
   }
 
+  boolean hasBacklog() {
+    return countValues() > 0 && !isPromise();
+  }
+
+  /** Returns the lowest id of a buffered value, or {@link Long#MAX_VALUE}. */
+  long findOldestId() {
+    return Math.min(
+        values.size() == 0 ? Long.MAX_VALUE : values.getFirst().id(),
+        returnedValues.isEmpty() ? Long.MAX_VALUE : returnedValues.element().id());
+  }
+
   /** Returns whether a poll would get a value. */
   boolean hasValue() {
     return countValues() > 0 || parkedPutCount > 0 || hasDueValue;

@@ -95,6 +95,8 @@ public final class ChannelRequests {
       return null;
     } else if (operation instanceof Operation.CreateChannel) {
       return new Result.ChannelOpened(channel.buffer);
+    } else if (operation instanceof Operation.GetStatistics) {
+      return new Result.Statistics(table.createStatistics(channel));
     }
     throw new IllegalStateException("unknown operation " + operation.getClass().getSimpleName());
   }

@@ -29,7 +29,8 @@ public final class ChannelSnapshots {
       long matchCount,
       int transactionReservationCount) {}
 
-  private record TableImage(int logFormatVersion, long clockMillis) {}
+  private record TableImage(
+      int logFormatVersion, long clockMillis, List<ArrivalTimes.Range> arrivalRanges) {}
 
   private record TakerImage(
       long sessionId,
@@ -67,7 +68,11 @@ public final class ChannelSnapshots {
   public static void capture(ChannelTable table, SnapshotWriter snapshot) {
     snapshot.add(ID_CODEC, table.lastId);
     snapshot.add(
-        TABLE_CODEC, new TableImage(table.getLogFormatVersion(), table.delays.clockMillis));
+        TABLE_CODEC,
+        new TableImage(
+            table.getLogFormatVersion(),
+            table.delays.clockMillis,
+            List.copyOf(table.arrivalTimes.ranges)));
     snapshot.addAll(
         CHANNEL_CODEC,
         table.channels.values().stream().map(ChannelSnapshots::createImage).toList());
@@ -152,6 +157,7 @@ public final class ChannelSnapshots {
       TableImage image = snapshot.read(TABLE_CODEC);
       table.setLogFormatVersion(image.logFormatVersion());
       table.delays.clockMillis = image.clockMillis();
+      table.arrivalTimes.ranges.addAll(image.arrivalRanges());
     }
     for (ChannelImage image : snapshot.readAll(CHANNEL_CODEC)) {
       Channel channel = new Channel(image.name(), image.id(), image.buffer());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import lockstep.evaluation.TransactionInput.PutAccess;
+import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
@@ -20,6 +21,7 @@ public final class ChannelTable {
   static final long FIRST_TAKER_EPOCH = 1;
 
   public final DelaySchedule delays = new DelaySchedule();
+  public final ArrivalTimes arrivalTimes = new ArrivalTimes();
   final SessionTable sessions;
   final ChannelMatcher matcher = new ChannelMatcher(this);
   final Map<ObjectName, Channel> channels = new LinkedHashMap<>();
@@ -81,6 +83,27 @@ public final class ChannelTable {
     while ((channel = delays.pollDueChannel()) != null) {
       matcher.settleChannel(channel);
     }
+  }
+
+  public long getLastId() {
+    return lastId;
+  }
+
+  /** Returns whether a channel has a value whose age its statistics report. */
+  public boolean hasBacklog() {
+    return channels.values().stream().anyMatch(Channel::hasBacklog);
+  }
+
+  /** Returns the statistics of {@code channel}, with its age as of the last logged time. */
+  public ChannelStatistics createStatistics(Channel channel) {
+    return new ChannelStatistics(
+        channel.countValues(),
+        channel.delayedValues.size(),
+        channel.deliveries.getSize(),
+        (int) channel.subscriptions.values().stream().filter(Subscription::isTaking).count(),
+        channel.hasBacklog()
+            ? arrivalTimes.estimateAgeMillis(channel.findOldestId(), delays.clockMillis)
+            : 0);
   }
 
   /** Skips the channel and value ids up to {@code id}. */

@@ -37,6 +37,11 @@ final class Subscription {
     return isIdleHolder;
   }
 
+  /** Returns whether the session waits on a take or holds a value. */
+  boolean isTaking() {
+    return demand > 0 || awaitCount > 0 || noticeCount > 0 || !deliveries.isEmpty();
+  }
+
   boolean hasExpirableState() {
     return demand > 0 || noticeCount > 0 || !deliveries.isEmpty() || !reservations.isEmpty();
   }

@@ -1,6 +1,7 @@
 package lockstep.shard.leader;
 
 import java.util.concurrent.TimeUnit;
+import lockstep.shard.channel.ArrivalTimes;
 import lockstep.shard.channel.DelaySchedule;
 import lockstep.shard.state.Command;
 
@@ -13,15 +14,27 @@ final class DelayTimer {
   /** The longest time between logged readings while a delay is running. */
   private static final long MAX_STEP_MILLIS = 1000;
 
+  /** The same while values are buffered, so that a failover does not reset their age. */
+  private static final long BACKLOG_STEP_MILLIS = 10_000;
+
   private final LeaderLog log;
   private final DelaySchedule schedule;
   private final long startMillis;
   private final long startNanos;
+  private final ArrivalTimes arrivalTimes;
+
+  /** The last value id that {@link #arrivalTimes} covers. */
+  private long lastArrivalId;
+
+  private long lastBacklogCheckMillis;
 
   DelayTimer(LeaderLog log) {
     this.log = log;
     schedule = log.state.channels.delays;
-    startMillis = schedule.getClockMillis();
+    arrivalTimes = log.state.channels.arrivalTimes;
+    lastArrivalId = arrivalTimes.isEmpty() ? 0 : log.state.channels.getLastId();
+    startMillis = Math.max(schedule.getClockMillis(), arrivalTimes.getLastStartMillis());
+    lastBacklogCheckMillis = startMillis;
     startNanos = log.context.nanoTime();
   }
 
@@ -33,7 +46,26 @@ final class DelayTimer {
     }
   }
 
+  /** Logs the arrival time of new values, unless the last one logged is recent enough. */
+  void recordArrivals() {
+    long lastId = log.state.channels.getLastId();
+    if (lastId > lastArrivalId) {
+      long nowMillis = getNowMillis();
+      if (arrivalTimes.isEmpty()
+          || nowMillis - arrivalTimes.getLastStartMillis() >= ArrivalTimes.RESOLUTION_MILLIS) {
+        log.appendCommand(new Command.RecordArrival(lastArrivalId + 1, nowMillis));
+      }
+      lastArrivalId = lastId;
+    }
+  }
+
   void handleTick() {
+    if (getNowMillis() - lastBacklogCheckMillis >= BACKLOG_STEP_MILLIS) {
+      lastBacklogCheckMillis = getNowMillis();
+      if (log.state.channels.hasBacklog()) {
+        advanceClock();
+      }
+    }
     if (schedule.hasRunningDelay()) {
       // The first steps are short, so that delays also end while the leader keeps changing.
       long loggedMillis = schedule.getClockMillis();

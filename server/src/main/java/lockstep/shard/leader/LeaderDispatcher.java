@@ -140,6 +140,7 @@ public final class LeaderDispatcher implements ShardLeader {
 
   @Override
   public byte[] takeEntry() {
+    delayTimer.recordArrivals();
     return log.takeEntry();
   }
 

@@ -376,6 +376,9 @@ final class RequestAdmission {
     } else if (operation instanceof Operation.ChannelOperation channelOperation) {
       if (operation instanceof Operation.DelayedNack || operation instanceof Operation.Postpone) {
         delayTimer.advanceClock();
+      } else if (operation instanceof Operation.GetStatistics) {
+        delayTimer.advanceClock();
+        delayTimer.recordArrivals();
       }
       log.appendCommand(new Command.UseChannel(session.getId(), sequence, channelOperation));
     } else if (operation instanceof Operation.Watch watch) {

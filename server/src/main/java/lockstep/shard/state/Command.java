@@ -182,6 +182,15 @@ public sealed interface Command {
     }
   }
 
+  /** States that the channel values from {@code firstId} on arrived at {@code clockMillis}. */
+  @Tag(52)
+  record RecordArrival(long firstId, long clockMillis) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.arrivalTimes.startRange(firstId, clockMillis);
+    }
+  }
+
   /** States that later commands follow the rules of format {@code version}. A log starts at 1. */
   @Tag(51)
   record SetFormatVersion(int version) implements Command {

@@ -1,0 +1,57 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ChannelStatistics;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ChannelStatisticsTest {
+  private final ShardFixture fixture = new ShardFixture(1);
+  private final TestClient client = fixture.connect(0);
+  private final ObjectName channel = fixture.createName("tasks", 0);
+
+  @BeforeEach
+  void createChannel() {
+    client.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 8)));
+  }
+
+  private ChannelStatistics getStatistics() {
+    return ((Result.Statistics) client.call(new Operation.GetStatistics(channel))).statistics();
+  }
+
+  @Test
+  void countsValuesByState() {
+    assertThat(getStatistics()).isEqualTo(new ChannelStatistics(0, 0, 0, 0, 0));
+    List.of("a", "b", "c", "d", "e", "f").forEach(value -> client.put(channel, value));
+    client.demand(channel, 3);
+    client.call(new Operation.DelayedNack(client.deliveries.get(0).id(), 1000));
+    assertThat(getStatistics()).isEqualTo(new ChannelStatistics(3, 1, 2, 1, 0));
+  }
+
+  @Test
+  void reportsAgeOfOldestBufferedValueAcrossFailover() {
+    fixture.advanceTime(Duration.ofSeconds(3));
+    client.put(channel, "old");
+    assertThat(getStatistics().oldestAgeMillis()).isZero();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    client.put(channel, "new");
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(getStatistics().oldestAgeMillis()).isEqualTo(3000);
+    client.demand(channel, 1);
+    assertThat(getStatistics().oldestAgeMillis()).isEqualTo(1000);
+
+    fixture.advanceTime(Duration.ofSeconds(60));
+    fixture.checkReplicas();
+    fixture.failOver(0);
+    client.reconnect();
+    assertThat(getStatistics().oldestAgeMillis()).isBetween(51_000L, 61_000L);
+  }
+}
