@@ -17,7 +17,7 @@ every source passed: a run that lands on the coordinator's own shard ends the se
 | A stored array modified in place; `set!` of the caller's binding | applied once |
 | A `Random`, `AtomicLong` or `Matcher` in a Var; a write to an array in a Var | refused |
 | `StringBuilder.append`, `Objects/hash` and `Objects/toString` of a plain object | **varied; fixed** |
-| `format`, `ArrayList`, `Optional` or `HashSet` over plain objects, arrays, patterns or exceptions; a Var of `with-local-vars` | varies; left. The last run is still a valid run, and names built from them end in `limit-exceeded`. A fix must instrument the JDK's collections |
+| `format`, `ArrayList`, `Optional` or `HashSet` over plain objects, arrays, patterns or exceptions; a Var of `with-local-vars` | **varied; now refused if the call must run again, and such a Var repeats.** Instrumenting `HashMap` would slow the whole server, and refusing always would break updates that run once |
 | `find-keyword` | sees the keywords that an earlier run interned; left, since it depends on the process in Clojure too |
 
 ## How a body reaches the cluster from the client
@@ -25,7 +25,7 @@ every source passed: a run that lands on the coordinator's own shard ends the se
 | Input | Result |
 |---|---|
 | A local body with `swap!`, `swap-async!`, `future`, `pmap`, `go`, `thread`, `send`, `put!`, `offer!`, `alts!!`, `lsa/put!`, `close!`, `delete!`, `alter-meta!`, a nested transaction, or a caught refusal | no effect |
-| A local body starts a bare `Thread` | the write stays; left. An inheritable thread-local would also mark the pool threads that the body happens to start |
+| A local body starts a bare `Thread` | **the write stayed; now refused.** An inheritable thread-local also marks the pool threads that the body happens to start, so the mark ends with the body and is ignored below a frame of a JDK pool |
 | A captured `(map deref refs)` or `(delay @ref)` | **read outside the transaction, 0 instead of 1; now refused.** Refusing all access would break `(map #(ls/ref ...) ids)` |
 | A captured lazy sequence that alters a ref, is infinite, or throws in a part that is not used | throws; left |
 | A captured lazy sequence that swaps an atom | the write stays, as in Clojure |
@@ -44,7 +44,7 @@ every source passed: a run that lands on the coordinator's own shard ends the se
 | A pattern with embedded flags, or a JDK exception with fields, on JDK 25 | **four lines of warnings about `Unsafe`; fixed** with the serialization handles of JDK 24 |
 | Views and unmodifiable Java collections; the order of a `HashSet` after an insertion; `compare-and-set!` after a change of metadata | differ as documented |
 | `(Boolean. false)` becomes `false`; a `Date` that occurs twice becomes two; `range` is no longer chunked; `(.comparator s)` cannot be called as a function | differ; left |
-| An `ex-info` that holds `(filter neg? (range))` | `limit-exceeded`; left, because the call did pass its limit and nothing changed |
+| An `ex-info` that holds `(filter neg? (range))` | **`limit-exceeded`; fixed.** The exception is encoded again in a metered run that realizes nothing |
 
 ## Calls that stall a server
 
@@ -56,7 +56,9 @@ every source passed: a run that lands on the coordinator's own shard ends the se
 | A chain of 100,000 causes; data nested 100,000 levels; an endless `toString` in exception data | the exception arrives |
 
 Both stalls are loops that call no method. The abort inserts its check at method entries, and retransformation does not
-change a running frame, so each such loop of the JDK needs its own guard. Others may exist.
+change a running frame, so each such loop of the JDK needs its own guard. Others may exist, so a server now
+reports a call that it cannot abort to its peers, which refuse it, and exits if the call does not end. `Thread.stop` was rejected
+because JDK 20 removed it, and a check in every JDK loop because the server's own strings and maps would pay for it.
 
 ## Order of asynchronous calls
 

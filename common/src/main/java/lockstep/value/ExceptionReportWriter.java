@@ -34,7 +34,7 @@ final class ExceptionReportWriter extends ValueWriter {
       Keyword.intern("lockstep", "omitted-entry-count");
 
   /** Finds out whether a part can be written. */
-  private static final class LenientWriter extends ValueWriter {
+  private final class LenientWriter extends ValueWriter {
     private int realizationCount;
 
     LenientWriter(ValueOutput output, CodeResolver codeResolver) {
@@ -50,7 +50,7 @@ final class ExceptionReportWriter extends ValueWriter {
     @Nullable ISeq realizeSequence(ISeq sequence) {
       if (sequence instanceof LazySeq lazy
           && !lazy.isRealized()
-          && ++realizationCount > MAX_REALIZATION_COUNT) {
+          && ++realizationCount > maxRealizationCount) {
         throw new ValueLimitException("a lazy sequence is too long or infinite");
       }
       return sequence.seq();
@@ -59,6 +59,7 @@ final class ExceptionReportWriter extends ValueWriter {
 
   private final UnaryOperator<StackTraceElement[]> frameFilter;
   private final Set<Throwable> exceptions = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final int maxRealizationCount;
   private int remainingBytes = MAX_PART_BYTES;
   private int reservedLargeObjectCount = MAX_EXCEPTION_COUNT + 1;
   private boolean isInPart;
@@ -67,9 +68,11 @@ final class ExceptionReportWriter extends ValueWriter {
   ExceptionReportWriter(
       ValueOutput output,
       CodeResolver codeResolver,
-      UnaryOperator<StackTraceElement[]> frameFilter) {
+      UnaryOperator<StackTraceElement[]> frameFilter,
+      boolean realizesSequences) {
     super(output, codeResolver);
     this.frameFilter = frameFilter;
+    this.maxRealizationCount = realizesSequences ? MAX_REALIZATION_COUNT : 0;
   }
 
   private static String describeObject(Object value) {

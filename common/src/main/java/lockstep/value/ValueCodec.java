@@ -53,11 +53,16 @@ public final class ValueCodec {
   /**
    * Encodes a thrown {@code exception}; see {@link ExceptionReportWriter}. The decoded stack trace
    * has the frames that {@code frameFilter} returns, then those of the decoding thread.
+   *
+   * @param realizesSequences false to omit the parts that hold an unrealized lazy sequence
    */
   public byte[] encodeException(
-      Throwable exception, UnaryOperator<StackTraceElement[]> frameFilter) {
+      Throwable exception,
+      UnaryOperator<StackTraceElement[]> frameFilter,
+      boolean realizesSequences) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      new ExceptionReportWriter(output, codeResolver, frameFilter).writeValue(exception);
+      new ExceptionReportWriter(output, codeResolver, frameFilter, realizesSequences)
+          .writeValue(exception);
       return output.toByteArray();
     }
   }

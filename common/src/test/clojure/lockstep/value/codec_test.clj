@@ -201,7 +201,7 @@
     (is (Arrays/equals encoded (.encode server-codec decoded)))))
 
 (deftest exception-reports-always-encode
-  (let [report #(.decode client-codec (.encodeException client-codec % (UnaryOperator/identity)))
+  (let [report #(.decode client-codec (.encodeException client-codec % (UnaryOperator/identity) true))
         cyclic (Exception. "first")]
     (is (= {:n 1 :f "#object[clojure.core$inc]"} (ex-data (report (ex-info "m" {:n 1 :f inc})))))
     (is (= {:n 1 :all "#omitted[clojure.lang.Iterate: it is too large or infinite]"}

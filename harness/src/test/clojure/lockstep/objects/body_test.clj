@@ -28,6 +28,7 @@
              :delete #(ls/delete! counter)
              :nested #(ls/dosync (alter stock inc))
              :future #(try @(future (swap! counter inc)) (catch ExecutionException _))
+             :thread #(doto (Thread. (fn [] (try (swap! counter inc) (catch Exception _)))) .start .join)
              :caught #(try (swap! counter inc) (catch Exception _))
              :watch #(add-watch counter :key vector)
              :put #(lsa/put! channel :third)
@@ -45,6 +46,18 @@
     (is (= [0 0 nil :second nil true]
            [@counter @stock (lsa/ack! channel taken) (a/poll! channel) (a/poll! channel)
             (a/>!! channel :last)]))))
+
+(deftest a-pool-thread-that-a-local-body-started-serves-other-callers
+  (let [counter (create-atom 0)
+        pool (java.util.concurrent.Executors/newSingleThreadExecutor)
+        [started finished] [(promise) (promise)]
+        _ (alter-meta! #'holder assoc :operation #(do (.execute pool (fn [] (deliver started true))) @finished))
+        transaction (future (ls/dosync ((:operation (meta #'holder)))))]
+    (try
+      @started
+      (is (= 1 @(.submit pool ^Callable #(swap! counter inc))))
+      (finally (deliver finished :committed) (.shutdown pool)))
+    (is (= :committed @transaction))))
 
 (deftest a-body-with-local-refs-runs-locally
   (let [local (ref 0)

@@ -43,6 +43,8 @@
    :pr-str #(pr-str (atom 0) (atom 0))
    :java-set-order #(mapv deref (java.util.HashSet. ^java.util.List (mapv atom (range 30))))
    :format #(format "%s %s" (Token. 1) (fn [] (rand)))
+   :local-var #(with-local-vars [variable 0] (hash variable))
+   :linked-set #(mapv hash (java.util.LinkedHashSet. [(Object.) (long-array 1)]))
    :set-order #(mapv deref (set (map atom (range 30))))})
 
 (def clock-sources
@@ -72,6 +74,22 @@
       (let [prefix (generate-name)
             name (ls/dosync (create-named-atoms! prefix source))]
         (is (= 599 @(ls/atom client name)))))))
+
+(deftest an-identity-hash-inside-the-jdk-is-refused-only-if-the-call-runs-again
+  (let [handle (create-atom nil)]
+    (doseq [[label source]
+            {:set #(count (java.util.HashSet. [(long-array 1) (Object.)]))
+             :add #(count (doto (java.util.HashSet.) (.add #"pattern")))
+             :put #(count (doto (java.util.HashMap.) (.put (ArrayList. [(Object.)]) 1)))
+             :factory #(count (java.util.Set/of (Object.) (Object.)))
+             :hash #(.hashCode (ArrayList. [(ex-info "" {})]))
+             :str #(str (java.util.Optional/of (Object.)))
+             :format #(format "%s" (long-array 1))}
+            :let [prefix (generate-name)]]
+      (testing label
+        (is (some? (swap! handle (fn [_] (source)))))
+        (is (thrown-with-msg? clojure.lang.ExceptionInfo #"must run again.*identity hash"
+                              (ls/dosync (create-named-atoms! prefix source))))))))
 
 (deftest separate-calls-draw-different-numbers
   (let [handle (create-atom nil)]

@@ -43,6 +43,7 @@ final class ControlPlane implements PeerEvents {
   private final FailureDetector failureDetector;
   private final ProgressReporter progressReporter;
   private final ResourceGuard resources;
+  private final StallGuard stallGuard;
   private final WalCompactor compactor;
   private final Balancer balancer;
   private final SyncDelayMeter syncDelay;
@@ -82,6 +83,9 @@ final class ControlPlane implements PeerEvents {
             services.timeouts(),
             this::getProgress);
     resources = new ResourceGuard(options, environment.freeDiskBytes(), node, services);
+    stallGuard =
+        new StallGuard(
+            environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);
     compactor = new WalCompactor(services.wal(), node, options);
     transferBudget = new TransferBudget(loop.nanoTime());
     syncDelay = new SyncDelayMeter(services.wal(), loop::nanoTime);
@@ -101,6 +105,7 @@ final class ControlPlane implements PeerEvents {
       progressReporter.handleTick();
       refreshReachability(tick);
       resources.handleTick();
+      stallGuard.handleTick(loop.nanoTime());
       compactor.handleTick(resources.getDiskSpace());
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {
@@ -203,6 +208,8 @@ final class ControlPlane implements PeerEvents {
       balancer.handleLoad(sourceNodeId, report.load());
     } else if (message instanceof ControlMessage.ChangePlacement placement) {
       balancer.handleChange(sourceNodeId, placement.change());
+    } else if (message instanceof ControlMessage.CallStalled stalled) {
+      stallGuard.refuseCall(stalled.call(), loop.nanoTime());
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import lockstep.evaluation.StalledCalls;
 import lockstep.memory.MemoryBudget;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.Disk;
@@ -35,6 +36,7 @@ public record NodeEnvironment(
     MemoryBudget memory,
     RandomGenerator random,
     StateMachineFactory stateMachineFactory,
+    StalledCalls stalledCalls,
     Supervisor supervisor) {
 
   /**

@@ -6,6 +6,7 @@ import lockstep.cluster.NodeLoad;
 import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
+import lockstep.evaluation.StalledCalls;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
@@ -78,6 +79,10 @@ public sealed interface ControlMessage {
   /** The planner asks the leader of a shard for {@code change}. */
   @Tag(5)
   record ChangePlacement(PlacementChange change) implements ControlMessage {}
+
+  /** The sender cannot abort {@code call}, so the receiver must not run it. */
+  @Tag(30)
+  record CallStalled(StalledCalls.CallDigest call) implements ControlMessage {}
 
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
+import lockstep.evaluation.StalledCalls;
 import lockstep.evaluation.TransactionInput;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
@@ -18,6 +19,7 @@ public final class SandboxEvaluator implements Evaluator {
   /** Named as text, since only the isolated class loader may load it. */
   private static final String ISOLATED_EVALUATOR = "lockstep.sandbox.runtime.IsolatedEvaluator";
 
+  private final StalledCalls stalledCalls = new StalledCalls();
   private final CompletableFuture<Evaluator> isolatedEvaluator;
 
   /** Creates an evaluator that verifies and loads bundles on {@code backgroundExecutor}. */
@@ -30,6 +32,10 @@ public final class SandboxEvaluator implements Evaluator {
   /** Starts to load this JVM's isolated runtime on a background thread, unless it has begun. */
   public static CompletableFuture<?> startInitialization() {
     return IsolatedRuntime.EVALUATOR_CLASS.copy();
+  }
+
+  public StalledCalls getStalledCalls() {
+    return stalledCalls;
   }
 
   @Override
@@ -47,14 +53,16 @@ public final class SandboxEvaluator implements Evaluator {
     return isolatedEvaluator.join().evaluate(call, input);
   }
 
-  private static Evaluator createIsolatedEvaluator(
+  private Evaluator createIsolatedEvaluator(
       Class<?> type, SandboxLimits limits, MemoryBudget memory, Executor backgroundExecutor) {
     Budget budget =
         new Budget(limits.maxSteps(), limits.maxCpuMillis(), limits.maxAllocatedBytes());
     try {
       return (Evaluator)
-          type.getConstructor(Budget.class, int.class, MemoryBudget.class, Executor.class)
-              .newInstance(budget, limits.maxLoadedBundles(), memory, backgroundExecutor);
+          type.getConstructor(
+                  Budget.class, int.class, MemoryBudget.class, Executor.class, StalledCalls.class)
+              .newInstance(
+                  budget, limits.maxLoadedBundles(), memory, backgroundExecutor, stalledCalls);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot create " + type.getName(), e);
     }

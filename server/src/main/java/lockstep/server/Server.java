@@ -213,6 +213,7 @@ public final class Server implements Closeable {
               memory,
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),
+              evaluator.getStalledCalls(),
               this);
       try {
         node = Node.start(configuration.nodeOptions(), environment);

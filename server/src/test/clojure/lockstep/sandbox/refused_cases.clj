@@ -70,7 +70,7 @@
    #"stopped at" (let [pending (delay (spin))] (try @pending (catch Throwable _ :caught)))
    #"stopped at" (binding [*depth* 1] (locking :shared (spin)))
    #"stopped at" (dosync (alter (ref 0) (fn [_] (spin))))
-   #"stopped at" (throw (ex-info "lazy data" {:data (filter neg? (range))}))
+   #"stopped at" (throw (ex-info "eager data" {:data (first (filter neg? (range)))}))
    #"stack.*refused-cases/recurse" (recurse 0)
    #"stack" (try (recurse 0) (catch StackOverflowError _ :caught))
    #"stack" ((fn retry [] (try (retry) (finally (retry)))))

@@ -3,14 +3,19 @@ package lockstep.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.TimeUnit;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.Meter;
 import lockstep.sandbox.guard.SandboxError;
+import lockstep.sandbox.guard.StallListener;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class MeterTest {
   private static final Budget ONE_STEP = new Budget(1, Long.MAX_VALUE, Long.MAX_VALUE);
+
+  private volatile boolean isStalled;
 
   private static void stepForever() {
     while (true) {
@@ -57,6 +62,31 @@ class MeterTest {
       meter.endRun();
     }
     assertThat(SlowlyInitialized.VALUE).isEqualTo("initialized");
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void loopWithoutAStepIsReportedAsStalledUntilItEnds() {
+    Meter meter = Meter.getCurrent();
+    meter.setStallListener(
+        new StallListener() {
+          @Override
+          public void onStall(long cpuMillis) {
+            isStalled = true;
+          }
+
+          @Override
+          public void onStallEnd() {
+            isStalled = false;
+          }
+        });
+    meter.startRun(new Budget(Long.MAX_VALUE, 1, Long.MAX_VALUE));
+    while (!isStalled) {
+      Thread.onSpinWait();
+    }
+    meter.endRun();
+
+    assertThat(isStalled).isFalse();
   }
 
   @Test

@@ -10,16 +10,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clojure.java.api.Clojure;
 import clojure.lang.ExceptionInfo;
+import clojure.lang.IFn;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.StalledCalls;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.CapturedCall;
 import lockstep.handle.UpdateFunction;
@@ -153,6 +156,35 @@ class SandboxEvaluatorTest {
     assertThat(failure.kind()).isEqualTo(FailureKind.THROWN);
     ExceptionInfo exception = (ExceptionInfo) SandboxFixture.CODEC.decode(failure.exception());
     assertThat(exception.getData()).isEqualTo(Clojure.read("{:id 7}"));
+  }
+
+  @Test
+  void exceptionWithASequenceThatNeverYieldsReachesTheCaller() {
+    SandboxFixture limited = new SandboxFixture(new SandboxLimits(1_000_000, 60_000, 1 << 28, 8));
+    Result.Failed failure =
+        getFailure(
+            limited.run(compile("#(throw (ex-info \"bad\" {:ids (filter neg? (range)) :id 7}))")));
+
+    assertThat(failure.kind()).isEqualTo(FailureKind.THROWN);
+    ExceptionInfo exception = (ExceptionInfo) SandboxFixture.CODEC.decode(failure.exception());
+    assertThat(exception.getData())
+        .isEqualTo(
+            Clojure.read(
+                "{:id 7 :ids \"#omitted[clojure.lang.LazySeq: it is too large or infinite]\"}"));
+  }
+
+  @Test
+  void refusesOnlyTheCallThatHasStalledAServer() {
+    Object increment = compile("(fn [amount] (fn [n] (+ n amount)))");
+    CapturedCall stalled = encodeSwap(((IFn) increment).invoke(1L));
+    sandbox
+        .evaluator
+        .getStalledCalls()
+        .setRefusedCalls(Set.of(StalledCalls.CallDigest.compute(stalled.call())));
+
+    assertThat(getFailure(sandbox.evaluate(stalled, 1L)).message()).contains("could not abort");
+    assertThat(getResult(sandbox.evaluate(encodeSwap(((IFn) increment).invoke(2L)), 1L)))
+        .isEqualTo(3L);
   }
 
   @Test

@@ -5,6 +5,8 @@ import clojure.lang.LockingTransaction;
 import clojure.lang.RT;
 import clojure.lang.Util;
 import clojure.lang.Var;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +19,21 @@ public final class LocalTransaction {
   /** A Var, so that it is conveyed to the futures and {@code go} blocks that the body starts. */
   private static final Var CURRENT = Var.create(null).setDynamic();
 
+  /** Reaches the plain threads that the body starts, which get no dynamic bindings. */
+  private static final ThreadLocal<@Nullable LocalTransaction> INHERITED =
+      new InheritableThreadLocal<>();
+
+  /** Lets a process without local transactions skip {@link #INHERITED}. */
+  private static final AtomicInteger RUNNING_COUNT = new AtomicInteger();
+
+  private static final Pattern POOL_CLASS_NAME =
+      Pattern.compile("java\\.util\\.(TimerThread|concurrent\\.(ThreadPoolExecutor|ForkJoinPool))");
+
   private final Thread thread = Thread.currentThread();
   private final String reason;
   private volatile @Nullable LockstepException refusal;
   private volatile boolean isCommitted;
+  private volatile boolean hasEnded;
 
   private LocalTransaction(String reason) {
     this.reason = reason;
@@ -30,6 +43,9 @@ public final class LocalTransaction {
   public static @Nullable Object run(IFn body, String reason) {
     LocalTransaction transaction = new LocalTransaction(reason);
     Var.pushThreadBindings(RT.map(CURRENT, transaction));
+    LocalTransaction enclosing = INHERITED.get();
+    INHERITED.set(transaction);
+    RUNNING_COUNT.incrementAndGet();
     try {
       Object result = LockingTransaction.runInTransaction(() -> transaction.invokeBody(body));
       transaction.isCommitted = true;
@@ -37,6 +53,9 @@ public final class LocalTransaction {
     } catch (Exception e) {
       throw Util.sneakyThrow(e);
     } finally {
+      transaction.hasEnded = true;
+      RUNNING_COUNT.decrementAndGet();
+      INHERITED.set(enclosing);
       Var.popThreadBindings();
     }
   }
@@ -53,7 +72,9 @@ public final class LocalTransaction {
 
   /** Throws if the caller, which is about to use {@code target}, is part of a local body. */
   public static void checkClusterAccess(Object target) {
-    if (CURRENT.deref() instanceof LocalTransaction transaction && transaction.includesCaller()) {
+    LocalTransaction transaction =
+        CURRENT.deref() instanceof LocalTransaction bound ? bound : findInheritedTransaction();
+    if (transaction != null && transaction.includesCaller()) {
       LockstepException exception =
           new LockstepException(
               ErrorType.FUNCTION_REJECTED,
@@ -62,6 +83,22 @@ public final class LocalTransaction {
       transaction.refusal = exception;
       throw exception;
     }
+  }
+
+  /**
+   * Returns the running transaction whose body started this thread. A thread of a pool does not
+   * count, because it also runs the tasks of unrelated callers.
+   */
+  private static @Nullable LocalTransaction findInheritedTransaction() {
+    LocalTransaction transaction = RUNNING_COUNT.get() == 0 ? null : INHERITED.get();
+    return transaction == null || transaction.hasEnded || isPoolThread() ? null : transaction;
+  }
+
+  private static boolean isPoolThread() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(frame -> POOL_CLASS_NAME.matcher(frame.getClassName()).matches()));
   }
 
   /** The watches of local refs run after the commit, but before {@link #run} returns. */

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import lockstep.checker.ViolationException;
+import lockstep.evaluation.StalledCalls;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
 import lockstep.node.NodeOptions;
@@ -213,6 +214,7 @@ public final class SimulatedServer {
                 : new CheckedFactory(
                     new ShardStateMachineFactory(
                         profile.shardOptions(), new ProgramEvaluator(scheduler, background))),
+            new StalledCalls(),
             supervisor);
     try {
       node = Node.start(options, environment);

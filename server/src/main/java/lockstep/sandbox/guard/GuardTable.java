@@ -32,7 +32,12 @@ public final class GuardTable {
 
   static {
     for (Class<?> guards :
-        List.of(CollectionGuards.class, NumberGuards.class, StringGuards.class, VarGuards.class)) {
+        List.of(
+            CollectionGuards.class,
+            IdentityGuards.class,
+            NumberGuards.class,
+            StringGuards.class,
+            VarGuards.class)) {
       for (Method guard : guards.getMethods()) {
         addPrecheck(guard);
       }

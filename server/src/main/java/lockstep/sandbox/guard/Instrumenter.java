@@ -235,6 +235,14 @@ public final class Instrumenter extends ClassVisitor {
       redirectCall(call, REFLECTION_GUARD, getOperands(call));
       return;
     }
+    if (IdentityGuards.isTableFactory(call.owner, call.name)) {
+      String guards = Type.getInternalName(IdentityGuards.class);
+      method.instructions.insert(
+          call,
+          new MethodInsnNode(
+              Opcodes.INVOKESTATIC, guards, "checkCreatedTable", "(Ljava/lang/Object;)V"));
+      method.instructions.insert(call, new InsnNode(Opcodes.DUP));
+    }
     if (isObjectMethodCall(call)) {
       call.owner = "java/lang/Object";
       call.itf = false;

@@ -39,6 +39,11 @@ public final class Meter {
   /** The thread's own name, while a JDK abort has replaced it. Guarded by this. */
   private @Nullable String threadName;
 
+  private @Nullable StallListener stallListener;
+
+  /** Whether {@link #stallListener} has been told of a stall. Guarded by this. */
+  private boolean isStalled;
+
   private Meter() {}
 
   private static Meter register() {
@@ -63,6 +68,11 @@ public final class Meter {
     Watchdog.wakeIfIdle();
   }
 
+  /** Sets the listener of the next run. */
+  public void setStallListener(StallListener listener) {
+    stallListener = listener;
+  }
+
   /** Raises the limits of the current run, which is about to decode {@code byteCount} bytes. */
   public void addInputBytes(int byteCount) {
     inputBytes = Math.min(inputBytes + byteCount, Limits.MAX_VALUE_BYTES);
@@ -83,6 +93,7 @@ public final class Meter {
       runNumber.setRelease(runNumber.getPlain() + 1);
     }
     environment.reset(null);
+    stallListener = null;
     SandboxError firstViolation = violation;
     violation = null;
     return firstViolation;
@@ -91,6 +102,10 @@ public final class Meter {
   /** Ends the run under the lock, so that a JDK abort cannot reach the code that follows it. */
   private synchronized void endOverrun() {
     runNumber.setRelease(runNumber.getPlain() + 1);
+    if (isStalled && stallListener != null) {
+      stallListener.onStallEnd();
+    }
+    isStalled = false;
     if (threadName != null) {
       thread.setName(threadName);
       threadName = null;
@@ -98,6 +113,19 @@ public final class Meter {
         violation = new SandboxError(FailureKind.LIMIT_EXCEEDED, overrun.message());
       }
     }
+  }
+
+  /** Tells the listener if run {@code stalledRunNumber}, which has an overrun, continues. */
+  synchronized void reportStall(long stalledRunNumber, long cpuMillis) {
+    if (getRunNumber() == stalledRunNumber && stallListener != null) {
+      isStalled = true;
+      stallListener.onStall(cpuMillis);
+    }
+  }
+
+  /** Returns whether the current run has broken a rule or exceeded a limit. */
+  public boolean hasViolation() {
+    return violation != null || overrun.runNumber() == runNumber.getPlain();
   }
 
   /** Sets the flag of {@link JdkMethodAborter} if that run, which has an overrun, continues. */

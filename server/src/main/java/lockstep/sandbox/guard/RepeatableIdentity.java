@@ -16,7 +16,9 @@ public final class RepeatableIdentity {
 
   @Replacement(owners = "java.lang.System", method = "identityHashCode")
   public static int getIdentityHash(@Nullable Object object) {
-    if (object == null || isSharedByRuns(object)) {
+    if (object == null) {
+      return 0;
+    } else if (isSharedByRuns(object) && !RunEnvironment.getCurrent().isLocalVar(object)) {
       return System.identityHashCode(object);
     }
     return HASHES.computeIfAbsent(object, () -> RunEnvironment.getCurrent().generateIdentityHash());
@@ -63,7 +65,28 @@ public final class RepeatableIdentity {
 
   @Replacement(owners = OBJECT, method = "hashCode")
   public static int getHash(Object object) {
-    return INHERITS_HASH_CODE.get(object.getClass()) ? getIdentityHash(object) : object.hashCode();
+    if (INHERITS_HASH_CODE.get(object.getClass())) {
+      return getIdentityHash(object);
+    }
+    int hash = object.hashCode();
+    if (isInJdk(object)) {
+      IdentityGuards.checkHashed(object);
+    }
+    return hash;
+  }
+
+  private static boolean isInJdk(Object object) {
+    return object.getClass().getClassLoader() == null;
+  }
+
+  /** Returns whether the JDK gets another hash for {@code object} in each run. */
+  static boolean hasIdentityHash(Object object) {
+    return INHERITS_HASH_CODE.get(object.getClass())
+        && (!isSharedByRuns(object) || RunEnvironment.getCurrent().isLocalVar(object));
+  }
+
+  static boolean printsIdentityHash(Object object) {
+    return INHERITS_TO_STRING.get(object.getClass()) && hasIdentityHash(object);
   }
 
   @Replacement(owners = OBJECT, method = "toString")
@@ -71,9 +94,14 @@ public final class RepeatableIdentity {
     if (object instanceof String text) {
       return text;
     }
-    return INHERITS_TO_STRING.get(object.getClass())
-        ? object.getClass().getName() + "@" + Integer.toHexString(getHash(object))
-        : object.toString();
+    if (INHERITS_TO_STRING.get(object.getClass())) {
+      return object.getClass().getName() + "@" + Integer.toHexString(getHash(object));
+    }
+    String text = object.toString();
+    if (isInJdk(object)) {
+      IdentityGuards.checkPrinted(object);
+    }
+    return text;
   }
 
   /** Whether a class inherits a method from {@link Object}. */

@@ -1,5 +1,8 @@
 package lockstep.sandbox.guard;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.UUID;
 import lockstep.protocol.CallSeeds;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,8 @@ public final class RunEnvironment {
   private @Nullable SeededRandom numbers;
   private @Nullable SeededRandom identityHashes;
   private long clockReadingCount;
+  private @Nullable String unrepeatableOperation;
+  private @Nullable Set<Object> localVars;
 
   RunEnvironment() {}
 
@@ -41,6 +46,8 @@ public final class RunEnvironment {
     payload = callPayload;
     callState = null;
     clockReadingCount = 0;
+    unrepeatableOperation = null;
+    localVars = null;
     setClientSeed(null);
   }
 
@@ -58,6 +65,26 @@ public final class RunEnvironment {
 
   public void adoptClockSamples(long[] samples) {
     getCallState().clock().adoptSamples(samples);
+  }
+
+  /** Returns why a further run could differ from this one, with the fix, or null. */
+  public @Nullable String getUnrepeatableOperation() {
+    return unrepeatableOperation;
+  }
+
+  void recordUnrepeatableOperation(String description) {
+    unrepeatableOperation = description;
+  }
+
+  void addLocalVar(Object variable) {
+    if (localVars == null) {
+      localVars = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    localVars.add(variable);
+  }
+
+  boolean isLocalVar(Object object) {
+    return localVars != null && localVars.contains(object);
   }
 
   /** Returns nanoseconds since the epoch. */

@@ -4,6 +4,14 @@ package lockstep.sandbox.guard;
 public final class VarGuards {
   private VarGuards() {}
 
+  /** Only {@code with-local-vars} may make this call. Its Vars need a repeatable hash. */
+  @Precheck(owners = "clojure.lang.Var", methods = "setDynamic")
+  public static void recordLocalVar(Object variable) {
+    if (Meter.getCurrent().isRunning()) {
+      RunEnvironment.getCurrent().addLocalVar(variable);
+    }
+  }
+
   @Precheck(
       owners = {"clojure.lang.IRef", "clojure.lang.IReference"},
       methods = {"addWatch", "alterMeta", "removeWatch", "resetMeta", "setValidator"})

@@ -33,6 +33,12 @@ final class Watchdog {
    */
   private static final long STEP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /**
+   * Time after which a run that ignores its overrun counts as stalled. The peers must hear of it
+   * before they replace the leader, so this is not CPU time.
+   */
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private static final JdkMethodAborter JDK_ABORTER = new JdkMethodAborter();
 
   /** The first JDK abort takes long, and other runs must be sampled meanwhile. */
@@ -134,6 +140,8 @@ final class Watchdog {
     private long allocatedBytes;
     private long overrunNumber;
     private long overrunCpuNanos;
+    private long overrunNanos;
+    private long lastAbortCpuNanos;
 
     Observation(Meter meter) {
       this.meter = meter;
@@ -174,9 +182,14 @@ final class Watchdog {
       meter.reportOverrun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, settingName)));
       if (overrunNumber != runNumber) {
         overrunNumber = runNumber;
+        overrunNanos = System.nanoTime();
         overrunCpuNanos = cpuNanos;
-      } else if (cpuNanos - overrunCpuNanos > STEP_TIMEOUT_NANOS) {
-        overrunCpuNanos = cpuNanos;
+        lastAbortCpuNanos = cpuNanos;
+      } else if (cpuNanos - lastAbortCpuNanos > STEP_TIMEOUT_NANOS) {
+        lastAbortCpuNanos = cpuNanos;
+        if (System.nanoTime() - overrunNanos > STALL_TIMEOUT_NANOS) {
+          meter.reportStall(runNumber, TimeUnit.NANOSECONDS.toMillis(cpuNanos - overrunCpuNanos));
+        }
         startJdkAbort(meter, runNumber);
       }
     }

@@ -78,8 +78,14 @@ final class Failures {
     return null;
   }
 
+  static boolean isExceededLimit(Throwable thrown) {
+    Result.Failed refusal = describeRefusal(thrown);
+    return refusal != null && refusal.kind() == FailureKind.LIMIT_EXCEEDED;
+  }
+
   /** Describes anything that a run throws. May run shipped code, so the caller meters it. */
-  static Result.Failed describeFailure(Throwable thrown, ValueCodec codec) {
+  static Result.Failed describeFailure(
+      Throwable thrown, ValueCodec codec, boolean realizesSequences) {
     Result.Failed refusal = describeRefusal(thrown);
     if (refusal != null) {
       return refusal;
@@ -89,7 +95,7 @@ final class Failures {
     return new Result.Failed(
         FailureKind.THROWN,
         thrown.getClass().getName() + (message == null ? "" : ": " + truncateMessage(message)),
-        codec.encodeException(thrown, Failures::selectFunctionFrames));
+        codec.encodeException(thrown, Failures::selectFunctionFrames, realizesSequences));
   }
 
   /** Returns the frames from the top to the outermost function, without the server's own. */

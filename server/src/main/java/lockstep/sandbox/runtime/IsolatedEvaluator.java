@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
+import lockstep.evaluation.StalledCalls;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
 import lockstep.function.LinkedBundle;
@@ -25,6 +26,7 @@ import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.Meter;
 import lockstep.sandbox.guard.SandboxError;
+import lockstep.sandbox.guard.StallListener;
 import lockstep.sandbox.transaction.BundleNotLoadedException;
 import lockstep.sandbox.transaction.CallRuntime;
 import lockstep.sandbox.transaction.TransactionRunner;
@@ -52,12 +54,18 @@ public final class IsolatedEvaluator implements Evaluator {
   private final BundleCache cache;
   private final LinkedBundle emptyBundle;
   private final DecodedValueCache valueCache;
+  private final StalledCalls stalledCalls;
 
   /** The callbacks that wait for each load in progress. Guarded by itself. */
   private final Map<BundleId, List<Runnable>> pendingLoads = new HashMap<>();
 
   public IsolatedEvaluator(
-      Budget budget, int maxLoadedBundles, MemoryBudget memory, Executor backgroundExecutor) {
+      Budget budget,
+      int maxLoadedBundles,
+      MemoryBudget memory,
+      Executor backgroundExecutor,
+      StalledCalls stalledCalls) {
+    this.stalledCalls = stalledCalls;
     this.callBudget = budget;
     this.loadBudget =
         new Budget(
@@ -81,7 +89,7 @@ public final class IsolatedEvaluator implements Evaluator {
     Budget unlimited = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory(), 0);
     WarmUp.run(
-        new IsolatedEvaluator(unlimited, 1, memory, Runnable::run),
+        new IsolatedEvaluator(unlimited, 1, memory, Runnable::run, new StalledCalls()),
         new BundleLinker(CLOJURE, 1, memory));
   }
 
@@ -134,6 +142,11 @@ public final class IsolatedEvaluator implements Evaluator {
 
   @Override
   public Evaluation evaluate(Call call, TransactionInput input) {
+    if (stalledCalls.isRefused(call)) {
+      return createFailure(
+          FailureKind.LIMIT_EXCEEDED,
+          "The call is refused because it has just exceeded a limit inside one JDK method, where a server could not abort it. Pass less data to that method.");
+    }
     Meter meter = Meter.getCurrent();
     Run run;
     BundleId id = call.bundleId();
@@ -152,6 +165,7 @@ public final class IsolatedEvaluator implements Evaluator {
 
     Evaluation evaluation = null;
     Throwable thrown = null;
+    meter.setStallListener(run);
     meter.startRun(callBudget);
     meter.getEnvironment().reset(call.payload());
     try {
@@ -159,14 +173,23 @@ public final class IsolatedEvaluator implements Evaluator {
     } catch (Throwable e) {
       thrown = e;
     }
+    String unrepeatableOperation = meter.getEnvironment().getUnrepeatableOperation();
     thrown = endRun(meter, thrown);
-
+    if (run.exception != null && thrown != null && Failures.isExceededLimit(thrown)) {
+      evaluation = run.describeExceptionWithoutLazyData(run.exception);
+      thrown = evaluation == null ? thrown : null;
+    }
     if (run.unloadModifiedBundles()) {
-      return new Evaluation.Failed(
-          new Result.Failed(
-              FailureKind.FUNCTION_REJECTED,
-              "Modifying an array or other object that a Var holds is refused because other"
-                  + " calls share it. Modify a copy, such as the result of aclone."));
+      return createFailure(
+          FailureKind.FUNCTION_REJECTED,
+          "Modifying an array or other object that a Var holds is refused because other"
+              + " calls share it. Modify a copy, such as the result of aclone.");
+    }
+    if (unrepeatableOperation != null && evaluation instanceof Evaluation.NeedsKeys) {
+      return createFailure(
+          FailureKind.FUNCTION_REJECTED,
+          "The function is refused because it must run again for a further key, and that run could differ: "
+              + unrepeatableOperation);
     }
     // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
     if (evaluation instanceof Evaluation.NeedsKeys
@@ -175,14 +198,17 @@ public final class IsolatedEvaluator implements Evaluator {
     } else if (thrown != null) {
       return new Evaluation.Failed(Failures.describeUnexpected("Reporting the outcome", thrown));
     } else if (run.capturedData.isModified()) {
-      return new Evaluation.Failed(
-          new Result.Failed(
-              FailureKind.FUNCTION_REJECTED,
-              "Modifying a captured array or Java collection, or one passed as an argument, is"
-                  + " refused because the server has only a copy. Create the object inside the"
-                  + " function, or modify a copy, and return it."));
+      return createFailure(
+          FailureKind.FUNCTION_REJECTED,
+          "Modifying a captured array or Java collection, or one passed as an argument, is"
+              + " refused because the server has only a copy. Create the object inside the"
+              + " function, or modify a copy, and return it.");
     }
     return requireNonNull(evaluation);
+  }
+
+  private static Evaluation createFailure(FailureKind kind, String message) {
+    return new Evaluation.Failed(new Result.Failed(kind, message));
   }
 
   /**
@@ -208,13 +234,18 @@ public final class IsolatedEvaluator implements Evaluator {
   }
 
   /** The bundles of one run: the call's own, and those of the validators that it decodes. */
-  private final class Run implements CallRuntime {
+  private final class Run implements CallRuntime, StallListener {
     private final Call call;
     private final Meter meter;
     private final BundleCache.@Nullable Entry ownEntry;
     private final LinkedBundle ownBundle;
     private @Nullable List<BundleCache.Entry> validatorEntries;
     private MutableData capturedData = MutableData.NONE;
+
+    private StalledCalls.@Nullable CallDigest digest;
+
+    /** What the function threw while it was within its limits. */
+    private @Nullable Throwable exception;
 
     Run(Call call, Meter meter, BundleCache.@Nullable Entry ownEntry, LinkedBundle ownBundle) {
       this.call = call;
@@ -324,7 +355,39 @@ public final class IsolatedEvaluator implements Evaluator {
 
     @Override
     public Result.Failed describeFailure(Throwable thrown) {
-      return Failures.describeFailure(thrown, ownBundle.getValueCodec());
+      exception = meter.hasViolation() ? null : thrown;
+      return Failures.describeFailure(
+          thrown, ownBundle.getValueCodec(), /* realizesSequences= */ true);
+    }
+
+    /** Describes {@code thrown} in a metered run of its own. Returns null if that fails too. */
+    @Nullable Evaluation describeExceptionWithoutLazyData(Throwable thrown) {
+      Evaluation evaluation = null;
+      Throwable encodingFailure = null;
+      meter.setStallListener(this);
+      meter.startRun(callBudget);
+      try {
+        evaluation =
+            new Evaluation.Failed(
+                Failures.describeFailure(
+                    thrown, ownBundle.getValueCodec(), /* realizesSequences= */ false));
+      } catch (Throwable e) {
+        encodingFailure = e;
+      }
+      return endRun(meter, encodingFailure) == null ? evaluation : null;
+    }
+
+    @Override
+    public void onStall(long cpuMillis) {
+      if (digest == null) {
+        digest = StalledCalls.CallDigest.compute(call);
+      }
+      stalledCalls.reportStall(this, new StalledCalls.Stall(digest, cpuMillis));
+    }
+
+    @Override
+    public void onStallEnd() {
+      stalledCalls.endStall(this);
     }
 
     /** Returns whether a bundle's mutable constants changed. Its next call loads it afresh. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import lockstep.function.verifier.MemberAllowlist;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.GuardTable;
+import lockstep.sandbox.guard.IdentityGuards;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
@@ -45,7 +46,11 @@ public final class ReflectionGuard {
         return replacement.invoke(null, operands);
       }
     }
-    return method.invoke(target, arguments);
+    Object result = method.invoke(target, arguments);
+    if (IdentityGuards.isTableFactory(Type.getInternalName(type), method.getName())) {
+      IdentityGuards.checkCreatedTable(result);
+    }
+    return result;
   }
 
   public static Object newInstance(Constructor<?> constructor, Object[] arguments)
