@@ -111,7 +111,7 @@ final class PlantedBugs {
               send(request);
               if (request.operation instanceof Operation.Transact && !request.isAbandoned) {
                 window.add(new Request(
-                    commands, request.operation, request.bundle, Scheduler.NEVER, IGNORING_HANDLER));
+                    commands, request.operation, request.bundle, ClientScheduler.NEVER, IGNORING_HANDLER));
               }
             }"""),
         new PlantedBug(
