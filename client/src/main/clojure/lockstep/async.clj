@@ -10,22 +10,17 @@
             [lockstep.core.arguments :refer [check-argument check-client-and-name]]
             [lockstep.core.printing])
   (:import [clojure.lang Var]
-           [java.time Duration]
            [java.util.concurrent CompletionStage]
            [java.util.function Consumer]
            [lockstep.client LockstepClient]
-           [lockstep.client.channel ChannelConsumer ConsumerOptions DeliveryHandler RemoteChannel]
-           [lockstep.handle ChannelHandle Store]))
+           [lockstep.client.channel ChannelConsumer ConsumerOptions DeliveryHandler FailureListener
+            RemoteChannel]
+           [lockstep.handle ChannelHandle PutOptions Store]))
 
 (set! *warn-on-reflection* true)
 
 (defn- check-channel [channel]
   (check-argument (instance? ChannelHandle channel) "a channel from lsa/chan" channel))
-
-(defn- convert-delay ^Duration [delay-ms]
-  (check-argument (and (number? delay-ms) (<= 0 delay-ms Long/MAX_VALUE))
-                  "a delay of 0 or more milliseconds" delay-ms)
-  (Duration/ofMillis (long (Math/ceil (double delay-ms)))))
 
 (defn- open-remote-channel
   "LockstepClient/openChannel calls this, so that code that calls chan does not reach it and can ship."
@@ -88,15 +83,43 @@
   (check-argument (every? #{:delay-ms} (keys options)) "no option other than :delay-ms" options)
   (if (nil? delay-ms)
     (.reject channel value)
-    (.reject channel value (convert-delay delay-ms))))
+    (.reject channel value (PutOptions/convertDelay delay-ms))))
 
 (defn put!
   "Inside ls/dosync, puts value when the transaction commits. Elsewhere it puts at once, blocking
   while the buffer is full. Returns true, or false if the channel is closed. Unlike >!!, it throws
-  :lockstep/limit-exceeded if a server is short of disk or heap."
+  :lockstep/limit-exceeded if a server is short of disk or heap.
+
+  Options:
+    :delay-ms  the value joins the end of the queue after at least that long (at most 365 days)
+    :key       values with an equal key are held one at a time, by all takers together, in the
+               order in which they joined the queue. A key is a string, keyword, integer or UUID,
+               or a collection of those"
+  ([^ChannelHandle channel value]
+   (check-channel channel)
+   (.putInTransaction channel value))
+  ([^ChannelHandle channel value & {:as options}]
+   (check-channel channel)
+   (check-argument (or (nil? options) (map? options)) "a map of options" options)
+   (.putInTransaction channel value (PutOptions/fromMap options))))
+
+(defn held?
+  "Returns whether this client still holds the delivery that ack! would finish. It asks the shard.
+  Inside ls/dosync, true also means that no other taker gets the value before the commit, so the
+  transaction's effects are fenced."
   [^ChannelHandle channel value]
   (check-channel channel)
-  (.putInTransaction channel value))
+  (.isHeld channel value))
+
+(defn get-failure
+  "Returns why consume gave up on the held dead letter value, or nil for any other value: a map of
+  :error (the last exception), :attempts, and :channel (the name of the channel that it came from)."
+  [^RemoteChannel channel value]
+  (check-channel channel)
+  (when-let [failure (.getFailure (.getDelivery channel value))]
+    {:error (.error failure)
+     :attempts (long (.attemptCount failure))
+     :channel (.channelName failure)}))
 
 (defn delivery-count
   "Returns how many times the held value has been delivered, starting at 1."
@@ -153,18 +176,27 @@
      (wrap-handler #(when-not (a/>!! channel %)
                       (throw (IllegalStateException. "the dead-letter channel is closed")))))))
 
+(defn- set-failure-listener [^ConsumerOptions options f]
+  (check-argument (ifn? f) "a function as :on-failure" f)
+  (.withFailureListener options (reify FailureListener
+                                  (handleFailure [_ value error attempt]
+                                    (f value error (long attempt))))))
+
 (defn- set-option [^ConsumerOptions options option value]
   (case option
     :concurrency (.withConcurrency options (int value))
     :prefetch (.withPrefetch options (int value))
     :max-attempts (.withMaxAttempts options (int value))
     :dead-letter (set-dead-letter options value)
-    :retry-delay-ms (.withRetryDelay options (convert-delay value))
+    :retry-delay-ms (.withRetryDelay options (PutOptions/convertDelay value))
+    :timeout-ms (.withTimeout options (PutOptions/convertDelay value))
+    :on-failure (set-failure-listener options value)
     :on-error (.withErrorListener options (reify Consumer (accept [_ error] (value error))))
     :thread-factory (.withThreadFactory options value)
     (throw (IllegalArgumentException.
             (str "unknown option " option " of consume; expected :concurrency, :prefetch,"
-                 " :max-attempts, :dead-letter, :retry-delay-ms, :on-error or :thread-factory")))))
+                 " :max-attempts, :dead-letter, :retry-delay-ms, :timeout-ms, :on-failure,"
+                 " :on-error or :thread-factory")))))
 
 (defn consume
   "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
@@ -181,7 +213,11 @@
     :max-attempts    attempts after which a failing value goes to :dead-letter, or is discarded
                      if there is none (default unlimited, or 5 with :dead-letter)
     :dead-letter     a channel; the move to a channel of the same client is atomic. While it is
-                     full, such values stay in channel, and the others are handled
+                     full, such values stay in channel, and the others are handled. get-failure
+                     tells why a value is there
+    :timeout-ms      a handler that runs longer has failed: its value is given back, and its ack!
+                     is refused. It is not interrupted (default unlimited)
+    :on-failure      called with the value, the exception and the attempt number of each failure
     :retry-delay-ms  the first delay (default 100); it grows to 30 s
     :on-error        called with each exception of handler or of the consumer itself (default: the
                      uncaught exception handler)

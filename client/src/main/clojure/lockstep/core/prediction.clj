@@ -138,8 +138,10 @@
 (defn- record-channel-use! [scope [head channel value]]
   (when-let [channel-predictor (find-predictor scope channel)]
     (case (resolve-name scope head)
-      lockstep.async/ack! (when-let [value-predictor (find-predictor scope value)]
-                            (record-finding! scope :acks [channel-predictor value-predictor]))
+      (lockstep.async/ack! lockstep.async/held?)
+      (when-let [value-predictor (find-predictor scope value)]
+        (record-finding! scope :acks [channel-predictor value-predictor]))
+
       ;; A reservation waits while the channel is full, so only a certain put is predicted.
       lockstep.async/put! (when-not (:conditional? scope)
                             (record-finding! scope :puts channel-predictor))

@@ -5,8 +5,10 @@ import clojure.lang.Keyword;
 import clojure.lang.LockingTransaction;
 import clojure.lang.Var;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.HeldDeliveries;
@@ -174,6 +176,26 @@ final class TransactionRequest implements ResultHandler {
     return isComplete;
   }
 
+  /** Claims a delivery or a placeholder for each channel and value whose holding is checked. */
+  private void claimCheckedValues(List<?> pairs) {
+    Set<List<?>> claimedPairs = new HashSet<>();
+    deliveries.forEach(
+        claimed -> claimedPairs.add(List.of(claimed.getChannel(), claimed.getValue())));
+    for (int index = 0; index + 1 < pairs.size(); index += 2) {
+      if (pairs.get(index) instanceof RemoteChannel<?> channel
+          && claimedPairs.add(List.of(channel, pairs.get(index + 1)))) {
+        addDelivery(heldDeliveries.claimOrCreatePlaceholder(channel, pairs.get(index + 1)));
+      }
+    }
+  }
+
+  /** Claims the unmatched values of a run's report; returns whether another run can differ. */
+  private boolean claimReportedValues(List<?> acknowledgements, List<?> checks) {
+    boolean isComplete = claimAcknowledgedValues(acknowledgements, /* isPrediction= */ false);
+    claimCheckedValues(checks);
+    return isComplete || !checks.isEmpty();
+  }
+
   /** Claims the deliveries whose values the body captures, directly or in a short list. */
   private void claimCapturedValues(CapturedCall call) {
     for (Handle handle : call.handles()) {
@@ -339,10 +361,9 @@ final class TransactionRequest implements ResultHandler {
         && failure.kind() == FailureKind.DELIVERY_REVOKED
         && failure.exception() != null
         && submissionNumber < MAX_SUBMISSIONS
-        && runtime.decodeValue(failure.exception()) instanceof List<?> pairsAndClockSamples
-        && claimAcknowledgedValues(
-            (List<?>) pairsAndClockSamples.get(0), /* isPrediction= */ false)) {
-      Body nextBody = body.withClockSamples(pairsAndClockSamples.get(1));
+        && runtime.decodeValue(failure.exception()) instanceof List<?> report
+        && claimReportedValues((List<?>) report.get(0), (List<?>) report.get(2))) {
+      Body nextBody = body.withClockSamples(report.get(1));
       TransactionRequest next =
           new TransactionRequest(client, nextBody, prediction, deliveries, submissionNumber + 1);
       next.captured = captured;
@@ -363,20 +384,31 @@ final class TransactionRequest implements ResultHandler {
     }
     List<?> resultAndIndexes = (List<?>) Objects.requireNonNull(returned);
     for (Object index : (List<?>) resultAndIndexes.get(1)) {
-      heldDeliveries.markAcknowledged(deliveries.get(((Number) index).intValue()));
+      endDelivery(((Number) index).intValue());
     }
     return resultAndIndexes.get(0);
   }
 
-  private void releaseDeliveries(List<?> acknowledgedIndexes) {
-    boolean[] isAcknowledged = new boolean[deliveries.size()];
-    for (Object index : acknowledgedIndexes) {
-      isAcknowledged[((Number) index).intValue()] = true;
+  /**
+   * Takes the index of an acknowledged delivery or the complement for a revoked one; returns the
+   * index.
+   */
+  private int endDelivery(int reportedIndex) {
+    if (reportedIndex < 0) {
+      heldDeliveries.markRevoked(deliveries.get(~reportedIndex));
+      return ~reportedIndex;
     }
-    for (int index = 0; index < isAcknowledged.length; index++) {
-      if (isAcknowledged[index]) {
-        heldDeliveries.markAcknowledged(deliveries.get(index));
-      } else {
+    heldDeliveries.markAcknowledged(deliveries.get(reportedIndex));
+    return reportedIndex;
+  }
+
+  private void releaseDeliveries(List<?> reportedIndexes) {
+    boolean[] hasEnded = new boolean[deliveries.size()];
+    for (Object index : reportedIndexes) {
+      hasEnded[endDelivery(((Number) index).intValue())] = true;
+    }
+    for (int index = 0; index < hasEnded.length; index++) {
+      if (!hasEnded[index]) {
         heldDeliveries.unclaim(deliveries.get(index));
       }
     }

@@ -12,7 +12,17 @@ public interface ChannelHandle extends Handle {
    * Puts {@code value} when the running transaction commits, or outside a transaction at once,
    * waiting while the buffer is full. Returns false if the channel is closed.
    */
-  boolean putInTransaction(Object value);
+  default boolean putInTransaction(Object value) {
+    return putInTransaction(value, PutOptions.DEFAULTS);
+  }
+
+  boolean putInTransaction(Object value, PutOptions options);
+
+  /**
+   * Returns whether the client still holds the delivery that {@link #acknowledge} would finish. In
+   * a transaction, true means that no other taker gets the value before the commit.
+   */
+  boolean isHeld(@Nullable Object value);
 
   /** Removes the channel with its values. A shipped function cannot do this. */
   void delete();

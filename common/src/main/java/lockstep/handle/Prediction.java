@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys atoms and refs; other elements are ignored
  * @param putChannels the channels that the body puts on; other elements are ignored
- * @param acknowledgements alternating channels and the values that the body acknowledges on them
+ * @param acknowledgements alternating channels and the values that the body acknowledges or checks
+ *     on them
  */
 public record Prediction(List<?> keys, List<?> putChannels, List<?> acknowledgements) {
   public static final Prediction EMPTY = new Prediction(List.of(), List.of(), List.of());

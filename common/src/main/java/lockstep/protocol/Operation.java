@@ -3,6 +3,7 @@ package lockstep.protocol;
 import java.time.Duration;
 import java.util.List;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a sequenced request asks of a shard. Each takes effect exactly once and has one {@link
@@ -30,6 +31,8 @@ public sealed interface Operation {
       return put.value().length;
     } else if (this instanceof Offer offer) {
       return offer.value().length;
+    } else if (this instanceof DelayedNack nack && nack.failure() != null) {
+      return nack.failure().length;
     }
     return this instanceof PutReserved put ? put.value().length : 0;
   }
@@ -212,7 +215,9 @@ public sealed interface Operation {
   @Tag(27)
   record GetStatistics(ObjectName channel) implements ChannelOperation {}
 
-  /** Ends a delivery. Result: {@link Result.Done}, or failure {@code DELIVERY_REVOKED}. */
+  /**
+   * Ends or checks a delivery. Result: {@link Result.Done}, or failure {@code DELIVERY_REVOKED}.
+   */
   sealed interface Settlement extends ChannelOperation {
     DeliveryId delivery();
 
@@ -221,6 +226,10 @@ public sealed interface Operation {
       return delivery().channel();
     }
   }
+
+  /** Changes nothing, and succeeds if the session still holds the delivery. */
+  @Tag(28)
+  record CheckDelivery(DeliveryId delivery) implements Settlement {}
 
   /** Removes the value from its channel. */
   @Tag(22)
@@ -234,13 +243,22 @@ public sealed interface Operation {
   @Tag(23)
   record Nack(DeliveryId delivery, boolean isFailure) implements Settlement {}
 
-  /** Returns a value that has failed. No taker gets it for at least {@code delayMillis}. */
+  /**
+   * Returns a value that has failed. No taker gets it for at least {@code delayMillis}.
+   *
+   * @param failure the new {@link Envelope#failure} of the value, or null to keep it
+   */
   @Tag(25)
-  record DelayedNack(DeliveryId delivery, long delayMillis) implements Settlement {
+  record DelayedNack(DeliveryId delivery, long delayMillis, byte @Nullable [] failure)
+      implements Settlement {
     private static final Duration MAX_DELAY = Duration.ofDays(365);
 
     public DelayedNack {
       var unused = convertToMillis(Duration.ofMillis(delayMillis));
+    }
+
+    public DelayedNack(DeliveryId delivery, long delayMillis) {
+      this(delivery, delayMillis, null);
     }
 
     public DelayedNack(DeliveryId delivery, Duration delay) {

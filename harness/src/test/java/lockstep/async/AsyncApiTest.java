@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the Clojure tests of channels, each namespace on its own cluster. */
 class AsyncApiTest {
   @ParameterizedTest
-  @ValueSource(strings = {"port", "alts", "failure", "consume", "outage", "differential"})
+  @ValueSource(strings = {"port", "alts", "failure", "consume", "queue", "outage", "differential"})
   void passesClojureTests(String subject) {
     ClojureTests.runNamespace("lockstep.async." + subject + "-test");
   }

@@ -8,15 +8,22 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.Delivery;
+import lockstep.client.channel.DeliveryFailure;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
+import lockstep.handle.PutOptions;
+import lockstep.handle.TransactionBody;
+import lockstep.handle.Transactions;
 import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ChannelStatistics;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +58,56 @@ class JavaChannelTest {
     channel.take().nackAsync(Duration.ofMillis(1)).get();
     assertThat(channel.take().getValue()).isEqualTo("soon");
     assertThat(channel.poll()).isNull();
+  }
+
+  @Test
+  void putsWithOptionsInAndOutsideTransactions() throws Exception {
+    RemoteChannel<String> channel = client.getChannels().openChannel("options", BUFFER);
+    ChannelHandle handle = channel;
+    PutOptions captured = PutOptions.DEFAULTS.withKey(List.of("driver", 7));
+    channel.put("first", captured);
+    channel.putAsync("tomorrow", captured.withDelay(Duration.ofDays(1))).get();
+    Transactions.run(
+        (TransactionBody<Boolean>)
+            () ->
+                handle.putInTransaction("second", captured)
+                    && handle.putInTransaction(
+                        "third", PutOptions.DEFAULTS.withKey(List.of("driver", 7L))),
+        null);
+    for (String expected : List.of("first", "second", "third")) {
+      Delivery<String> delivery = channel.take();
+      assertThat(delivery.getValue()).isEqualTo(expected);
+      assertThat(channel.poll()).isNull();
+      assertThat(delivery.isHeld()).isTrue();
+      delivery.ack();
+      assertThat(delivery.isHeld()).isFalse();
+    }
+    assertThat(channel.getStatistics()).isEqualTo(new ChannelStatistics(0, 1, 0, 0, 0));
+  }
+
+  @Test
+  void movesValueOfHungHandlerToDeadLetters() throws Exception {
+    RemoteChannel<String> channel = client.getChannels().openChannel("hung", BUFFER);
+    RemoteChannel<String> deadLetters = client.getChannels().openChannel("hung-dead", BUFFER);
+    CompletableFuture<Delivery<String>> handled = new CompletableFuture<>();
+    channel.put("task");
+    ChannelConsumer consumer =
+        channel.consume(
+            delivery -> {
+              handled.complete(delivery);
+              return new CompletableFuture<>();
+            },
+            ConsumerOptions.DEFAULTS
+                .withTimeout(Duration.ofMillis(1))
+                .withMaxAttempts(1)
+                .withDeadLetterChannel(deadLetters)
+                .withFailureListener((value, error, attempt) -> {}));
+    DeliveryFailure failure = deadLetters.take().getFailure();
+    consumer.close();
+    assertThat(failure.channelName()).isEqualTo("hung");
+    assertThat(failure.attemptCount()).isEqualTo(1);
+    assertThat(failure.error()).isInstanceOf(TimeoutException.class);
+    assertThatThrownBy(handled.get()::ack).hasMessageContaining("its handler timed out");
   }
 
   @Test

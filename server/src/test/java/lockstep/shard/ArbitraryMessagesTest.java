@@ -7,6 +7,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,6 +24,7 @@ import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -202,7 +204,8 @@ class ArbitraryMessagesTest {
             random.nextBoolean()
                 ? new Operation.DeleteChannel(name)
                 : new Operation.CloseChannel(name, random.nextBoolean());
-        case 5, 6 -> new Operation.Put(name, VALUE);
+        case 5 -> new Operation.Put(name, VALUE);
+        case 6 -> new Operation.Put(name, generateWrappedValue());
         case 7 -> new Operation.Offer(choose(names), VALUE);
         case 8 -> new Operation.Reserve(name, random.nextBoolean());
         case 9 -> new Operation.PutReserved(name, generateNumber(), VALUE);
@@ -224,6 +227,13 @@ class ArbitraryMessagesTest {
                 : new Operation.Nack(generateDelivery(), random.nextBoolean());
         default -> generateTransaction();
       };
+    }
+
+    /** Returns a value with a delay or an ordering key, whose envelope may be cut short. */
+    private byte[] generateWrappedValue() {
+      byte[] key = random.nextInt(4) == 0 ? null : new byte[random.nextInt(2)];
+      byte[] bytes = new Envelope(random.nextInt(2) * 200L, key, null).wrapValue(VALUE);
+      return random.nextInt(8) == 0 ? Arrays.copyOf(bytes, random.nextInt(6)) : bytes;
     }
 
     /** Builds any value of a protocol type from its declaration, so no message is left out. */

@@ -16,6 +16,7 @@ import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -182,6 +183,11 @@ final class TestClient {
     return send(new Operation.Put(channel, value.getBytes(UTF_8)));
   }
 
+  long put(ObjectName channel, String value, long delayMillis, String key) {
+    Envelope envelope = new Envelope(delayMillis, key == null ? null : key.getBytes(UTF_8), null);
+    return send(new Operation.Put(channel, envelope.wrapValue(value.getBytes(UTF_8))));
+  }
+
   void demand(ObjectName channel, int count) {
     assertThat(call(new Operation.AddDemand(channel, takerEpoch, count)))
         .isEqualTo(new Result.Done());
@@ -216,7 +222,9 @@ final class TestClient {
   }
 
   List<String> getDeliveredValues() {
-    return deliveries.stream().map(delivery -> new String(delivery.value(), UTF_8)).toList();
+    return deliveries.stream()
+        .map(delivery -> new String(Envelope.unwrapValue(delivery.value()), UTF_8))
+        .toList();
   }
 
   <T extends ServerMessage> List<T> findMessages(Class<T> type) {

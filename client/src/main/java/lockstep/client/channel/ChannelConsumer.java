@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * closed, or when the channel is closed and drained. Thread-safe.
  */
 public final class ChannelConsumer implements Closeable {
+  /** Further handlers that have timed out and still run count against the concurrency. */
+  private static final int MAX_UNCOUNTED_OVERDUE_HANDLERS = 256;
+
   private final RemoteChannel<?> channel;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
@@ -34,6 +37,7 @@ public final class ChannelConsumer implements Closeable {
   private final Set<PendingTake> takes = new LinkedHashSet<>();
   private final ArrayDeque<TakeOutcome.Taken> prefetched = new ArrayDeque<>();
   private int runningCount;
+  private int overdueCount;
 
   /** Acks and nacks in flight, and dead-letter moves that have released their slots. */
   private int settlingCount;
@@ -84,9 +88,12 @@ public final class ChannelConsumer implements Closeable {
 
   /** Starts handlers and takes up to the limits, or ends the consumer. */
   private void advance() {
-    while (!prefetched.isEmpty() && (isStopping || runningCount < options.concurrency())) {
+    int concurrency =
+        options.concurrency() - Math.max(overdueCount - MAX_UNCOUNTED_OVERDUE_HANDLERS, 0);
+    boolean givesBack = isStopping || concurrency <= 0;
+    while (!prefetched.isEmpty() && (givesBack || runningCount < concurrency)) {
       TakeOutcome.Taken taken = prefetched.remove();
-      if (isStopping) {
+      if (givesBack) {
         chargeBudget(taken, -1);
         settle(new Operation.Nack(taken.delivered().id(), false), this::handleSettled);
       } else {
@@ -98,7 +105,7 @@ public final class ChannelConsumer implements Closeable {
             });
       }
     }
-    int capacity = options.concurrency() + options.prefetch();
+    int capacity = concurrency <= 0 ? 0 : concurrency + options.prefetch();
     int expectedTakeCount = capacity - prefetched.size() - runningCount;
     // Each refill is a logged request, so it waits until half of the demand has been used. A small
     // one waits for all of it, which limits a backlogged consumer to one refill per round trip.
@@ -110,7 +117,7 @@ public final class ChannelConsumer implements Closeable {
       take.request = channel.startTake(outcome -> handleTake(take, outcome));
     }
     boolean isIdle = takes.isEmpty() && runningCount + settlingCount == 0;
-    if (isIdle) {
+    if (isIdle && (isStopping || concurrency > 0)) {
       end();
     } else if (isStopping && runningCount == 0 && !isEndScheduled) {
       isEndScheduled = true;
@@ -197,14 +204,27 @@ public final class ChannelConsumer implements Closeable {
     }
 
     @Override
-    public void finish(DeliveryProcessor.Verdict verdict) {
+    public void addOverdueHandlers(int delta) {
+      synchronized (ChannelConsumer.this) {
+        overdueCount += delta;
+        advance();
+      }
+    }
+
+    @Override
+    public void finish(DeliveryProcessor.Verdict verdict, byte @Nullable [] failure) {
       DeliveryId id = taken.delivered().id();
       synchronized (ChannelConsumer.this) {
         if (verdict == DeliveryProcessor.Verdict.ACKNOWLEDGE) {
           settle(new Operation.Ack(id), this::handleAcknowledged);
         } else if (verdict == DeliveryProcessor.Verdict.RETRY) {
           Duration delay = options.computeRetryDelay(taken.delivered().deliveryCount());
-          settle(new Operation.DelayedNack(id, delay), ChannelConsumer.this::handleSettled);
+          long delayMillis = Operation.DelayedNack.convertToMillis(delay);
+          settle(
+              failure == null
+                  ? new Operation.DelayedNack(id, delayMillis)
+                  : new Operation.DelayedNack(id, delayMillis, failure),
+              ChannelConsumer.this::handleSettled);
         } else if (verdict == DeliveryProcessor.Verdict.POSTPONE) {
           long delayMillis = processor.outageBackoff.getDelayMillis();
           settle(new Operation.Postpone(id, delayMillis), ChannelConsumer.this::handleSettled);

@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.handle.PutOptions;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,7 @@ public final class ChannelPort {
     }
     writer.put(
         value,
+        PutOptions.DEFAULTS,
         isCallerParked,
         callback == null
             ? writer::reportIfDropped
@@ -131,7 +133,7 @@ public final class ChannelPort {
       throws InterruptedException {
     LocalTransaction.checkClusterAccess(channel);
     CompletableFuture<Supplier<Boolean>> outcome = new CompletableFuture<>();
-    channel.writer.put(value, /* isCallerWaiting= */ true, outcome::complete);
+    channel.writer.put(value, PutOptions.DEFAULTS, /* isCallerWaiting= */ true, outcome::complete);
     try {
       return outcome.get().get();
     } catch (InterruptedException e) {

@@ -18,6 +18,7 @@ import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
+import lockstep.handle.PutOptions;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -72,9 +73,12 @@ final class ChannelWriter {
     }
   }
 
-  private byte[] encode(Object value) {
+  private byte[] encode(Object value, PutOptions options) {
     requireValue(value);
     byte[] encoded = runtime.encodeValue(value, this::describePut);
+    if (!options.isDefault()) {
+      encoded = options.wrapValue(encoded, key -> runtime.encodeValue(key, this::describePut));
+    }
     if (encoded.length > Limits.MAX_VALUE_BYTES) {
       throw new LockstepException(
           ErrorType.LIMIT_EXCEEDED,
@@ -97,14 +101,14 @@ final class ChannelWriter {
   }
 
   /** {@code isCallerWaiting} tells whether the caller starts nothing else until this has ended. */
-  void put(Object value, boolean isCallerWaiting, PutListener listener) {
+  void put(Object value, PutOptions options, boolean isCallerWaiting, PutListener listener) {
     requireValue(value);
     requireAdmission(isCallerWaiting);
     channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
-      submit(new Operation.Put(name, encode(value)), createHandler(listener));
+      submit(new Operation.Put(name, encode(value, options)), createHandler(listener));
     } else {
-      putTransformed(transducer, value, null, listener);
+      putTransformed(transducer, value, options, null, listener);
     }
   }
 
@@ -120,9 +124,10 @@ final class ChannelWriter {
     if (putTransducer != null) {
       return new ReservedPut(
           0,
-          (reservation, listener) -> putTransformed(putTransducer, value, reservation, listener));
+          (reservation, listener) ->
+              putTransformed(putTransducer, value, PutOptions.DEFAULTS, reservation, listener));
     }
-    byte[] encoded = encode(value);
+    byte[] encoded = encode(value, PutOptions.DEFAULTS);
     return new ReservedPut(
         encoded.length,
         (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
@@ -131,6 +136,7 @@ final class ChannelWriter {
   private void putTransformed(
       PutTransducer putTransducer,
       Object value,
+      PutOptions options,
       @Nullable PutReservation reservation,
       PutListener listener) {
     synchronized (putTransducer) {
@@ -139,7 +145,7 @@ final class ChannelWriter {
         if (wasComplete) {
           putAll(List.of(), null, outcome -> listener.handleOutcome(() -> requireClosed(outcome)));
         } else {
-          putAll(encodeAll(putTransducer.transform(value)), reservation, listener);
+          putAll(encodeAll(putTransducer.transform(value), options), reservation, listener);
         }
       } finally {
         if (reservation != null) {
@@ -153,8 +159,8 @@ final class ChannelWriter {
     }
   }
 
-  private List<byte[]> encodeAll(List<Object> outputs) {
-    return outputs.stream().map(this::encode).toList();
+  private List<byte[]> encodeAll(List<Object> outputs, PutOptions options) {
+    return outputs.stream().map(output -> encode(output, options)).toList();
   }
 
   private boolean requireClosed(Supplier<Boolean> isOpen) {
@@ -255,7 +261,9 @@ final class ChannelWriter {
   @Nullable Boolean offer(Object value) {
     channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
-      Result result = execute(new Operation.Offer(name, encode(value)), this::describePut).await();
+      Result result =
+          execute(new Operation.Offer(name, encode(value, PutOptions.DEFAULTS)), this::describePut)
+              .await();
       return result instanceof Result.WouldBlock ? null : isAccepted(result);
     }
     ReservedPut reservedPut = prepareReservedPut(value);
@@ -325,7 +333,7 @@ final class ChannelWriter {
       return submitClose(false);
     }
     synchronized (transducer) {
-      List<byte[]> outputs = encodeAll(transducer.complete());
+      List<byte[]> outputs = encodeAll(transducer.complete(), PutOptions.DEFAULTS);
       if (!outputs.isEmpty()) {
         putAll(outputs, null, this::reportIfDropped);
       }

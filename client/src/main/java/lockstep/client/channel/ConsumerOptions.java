@@ -1,11 +1,13 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.Handles;
+import lockstep.handle.PutOptions;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  *     delivery
  * @param errorListener gets each exception of a handler, and each failure of the consumer itself
  * @param threadFactory creates the threads of the handlers, which are made daemon threads
+ * @param timeout the time after which a running handler has failed, or null for no limit
+ * @param failureListener gets each failed attempt, which the default {@code errorListener} then
+ *     does not
  */
 public record ConsumerOptions(
     int concurrency,
@@ -29,7 +34,9 @@ public record ConsumerOptions(
     @Nullable DeliveryHandler<Object> deadLetter,
     Duration retryDelay,
     Consumer<Throwable> errorListener,
-    ThreadFactory threadFactory) {
+    ThreadFactory threadFactory,
+    @Nullable Duration timeout,
+    @Nullable FailureListener failureListener) {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
 
   /** One value at a time, unlimited attempts, and errors to the uncaught exception handler. */
@@ -41,16 +48,20 @@ public record ConsumerOptions(
           null,
           Duration.ofMillis(100),
           UncaughtErrors::reportError,
-          task -> new Thread(task, "lockstep-consumer"));
+          task -> new Thread(task, "lockstep-consumer"),
+          null,
+          null);
 
   private record DeadLetterChannel(RemoteChannel<?> channel) implements DeliveryHandler<Object> {
     @Override
     public @Nullable CompletionStage<?> handle(Delivery<Object> delivery) {
+      PutOptions options =
+          new PutOptions(Duration.ZERO, null, Objects.requireNonNull(delivery.failure));
       // A transaction uses one client. Otherwise the consumer acknowledges after the put.
       boolean isAccepted =
           channel.channels.equals(delivery.getChannel().channels)
-              ? DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel)
-              : channel.put(Handles.castValue(delivery.getValue()));
+              ? DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel, options)
+              : channel.put(Handles.castValue(delivery.getValue()), options);
       if (!isAccepted) {
         throw new IllegalStateException(
             "dead-letter "
@@ -67,6 +78,9 @@ public record ConsumerOptions(
     requireAtLeast("prefetch", prefetch, 0);
     requireAtLeast("max-attempts", maxAttempts, 1);
     var unused = Operation.DelayedNack.convertToMillis(retryDelay);
+    if (timeout != null) {
+      requireAtLeast("timeout-ms", Operation.DelayedNack.convertToMillis(timeout), 1);
+    }
     if ((long) concurrency + prefetch > Limits.MAX_HELD_DELIVERIES / 2) {
       throw new IllegalArgumentException(
           "concurrency plus prefetch must be at most " + Limits.MAX_HELD_DELIVERIES / 2);
@@ -82,22 +96,54 @@ public record ConsumerOptions(
 
   public ConsumerOptions withConcurrency(int count) {
     return new ConsumerOptions(
-        count, prefetch, maxAttempts, deadLetter, retryDelay, errorListener, threadFactory);
+        count,
+        prefetch,
+        maxAttempts,
+        deadLetter,
+        retryDelay,
+        errorListener,
+        threadFactory,
+        timeout,
+        failureListener);
   }
 
   public ConsumerOptions withPrefetch(int count) {
     return new ConsumerOptions(
-        concurrency, count, maxAttempts, deadLetter, retryDelay, errorListener, threadFactory);
+        concurrency,
+        count,
+        maxAttempts,
+        deadLetter,
+        retryDelay,
+        errorListener,
+        threadFactory,
+        timeout,
+        failureListener);
   }
 
   public ConsumerOptions withMaxAttempts(int count) {
     return new ConsumerOptions(
-        concurrency, prefetch, count, deadLetter, retryDelay, errorListener, threadFactory);
+        concurrency,
+        prefetch,
+        count,
+        deadLetter,
+        retryDelay,
+        errorListener,
+        threadFactory,
+        timeout,
+        failureListener);
   }
 
   public ConsumerOptions withDeadLetterHandler(DeliveryHandler<Object> handler) {
     return new ConsumerOptions(
-        concurrency, prefetch, maxAttempts, handler, retryDelay, errorListener, threadFactory);
+        concurrency,
+        prefetch,
+        maxAttempts,
+        handler,
+        retryDelay,
+        errorListener,
+        threadFactory,
+        timeout,
+        failureListener);
   }
 
   /**
@@ -119,17 +165,71 @@ public record ConsumerOptions(
 
   public ConsumerOptions withRetryDelay(Duration delay) {
     return new ConsumerOptions(
-        concurrency, prefetch, maxAttempts, deadLetter, delay, errorListener, threadFactory);
+        concurrency,
+        prefetch,
+        maxAttempts,
+        deadLetter,
+        delay,
+        errorListener,
+        threadFactory,
+        timeout,
+        failureListener);
   }
 
   public ConsumerOptions withErrorListener(Consumer<Throwable> listener) {
     return new ConsumerOptions(
-        concurrency, prefetch, maxAttempts, deadLetter, retryDelay, listener, threadFactory);
+        concurrency,
+        prefetch,
+        maxAttempts,
+        deadLetter,
+        retryDelay,
+        listener,
+        threadFactory,
+        timeout,
+        failureListener);
   }
 
   public ConsumerOptions withThreadFactory(ThreadFactory factory) {
     return new ConsumerOptions(
-        concurrency, prefetch, maxAttempts, deadLetter, retryDelay, errorListener, factory);
+        concurrency,
+        prefetch,
+        maxAttempts,
+        deadLetter,
+        retryDelay,
+        errorListener,
+        factory,
+        timeout,
+        failureListener);
+  }
+
+  /**
+   * Gives back a value whose handler has run for {@code limit}, and refuses that handler's
+   * acknowledgement. The handler is not interrupted.
+   */
+  public ConsumerOptions withTimeout(Duration limit) {
+    return new ConsumerOptions(
+        concurrency,
+        prefetch,
+        maxAttempts,
+        deadLetter,
+        retryDelay,
+        errorListener,
+        threadFactory,
+        limit,
+        failureListener);
+  }
+
+  public ConsumerOptions withFailureListener(FailureListener listener) {
+    return new ConsumerOptions(
+        concurrency,
+        prefetch,
+        maxAttempts,
+        deadLetter,
+        retryDelay,
+        errorListener,
+        threadFactory,
+        timeout,
+        listener);
   }
 
   /** Returns the delay after delivery number {@code deliveryCount} has failed. */

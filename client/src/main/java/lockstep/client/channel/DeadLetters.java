@@ -1,6 +1,7 @@
 package lockstep.client.channel;
 
 import lockstep.handle.ChannelHandle;
+import lockstep.handle.PutOptions;
 import lockstep.handle.TransactionBody;
 import lockstep.handle.Transactions;
 
@@ -12,10 +13,11 @@ final class DeadLetters {
    * Acknowledges {@code value} on {@code source} and puts it on {@code target}, or does neither.
    * Returns false if {@code target} is closed.
    */
-  static boolean move(ChannelHandle source, Object value, ChannelHandle target) {
+  static boolean move(
+      ChannelHandle source, Object value, ChannelHandle target, PutOptions options) {
     TransactionBody<Object> body =
         () -> {
-          if (!target.putInTransaction(value)) {
+          if (!target.putInTransaction(value, options)) {
             return false;
           }
           source.acknowledge(value);

@@ -8,8 +8,12 @@ import lockstep.client.core.TakerEpoch;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
+import lockstep.handle.ErrorType;
+import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +26,16 @@ public final class Delivery<T> {
   private final RemoteChannel<T> channel;
   private final DeliveryId id;
   private final int deliveryCount;
-  private final TakerEpoch epoch;
   private final T value;
+
+  /** Null for a placeholder. */
+  private final @Nullable TakerEpoch epoch;
+
+  /** The encoded {@link DeliveryFailure}, if a consumer has given up on the value. */
+  volatile byte @Nullable [] failure;
+
+  /** Whether its handler exceeded the consumer's timeout, and may no longer settle it. */
+  volatile boolean isTimedOut;
 
   /** Acknowledgements and transactions in progress; guarded by {@link HeldDeliveries}. */
   int claimCount;
@@ -47,7 +59,7 @@ public final class Delivery<T> {
   Delivery(
       RemoteChannel<T> channel,
       DeliveredValue delivered,
-      TakerEpoch epoch,
+      @Nullable TakerEpoch epoch,
       T value,
       long heapBytes) {
     this.channel = channel;
@@ -56,6 +68,27 @@ public final class Delivery<T> {
     this.heapBytes = heapBytes;
     this.epoch = epoch;
     this.value = value;
+    byte[] storedFailure = Envelope.parse(delivered.value()).failure();
+    if (storedFailure != null) {
+      failure = storedFailure;
+    }
+  }
+
+  /**
+   * Returns a delivery that every shard reports as revoked, to stand for a value that the client
+   * does not hold. {@code number} distinguishes those of one transaction.
+   */
+  static <T> Delivery<T> createPlaceholder(RemoteChannel<T> channel, Object value, long number) {
+    DeliveryId id = new DeliveryId(channel.getName(), -number, 1);
+    Delivery<T> placeholder =
+        new Delivery<>(
+            channel, new DeliveredValue(id, 0, 1, new byte[0]), null, Handles.castValue(value), 0);
+    placeholder.isSettled = true;
+    return placeholder;
+  }
+
+  boolean isPlaceholder() {
+    return id.valueId() < 0;
   }
 
   public RemoteChannel<T> getChannel() {
@@ -75,9 +108,40 @@ public final class Delivery<T> {
     return deliveryCount;
   }
 
-  /** Returns whether the client has learned that it was considered failed while holding this. */
+  /** Returns why a consumer gave up on this value if it is a dead letter, and otherwise null. */
+  public @Nullable DeliveryFailure getFailure() {
+    byte[] encoded = failure;
+    return encoded == null ? null : DeliveryFailure.decode(encoded, channel.channels.runtime);
+  }
+
+  /**
+   * Returns whether the client has learned that it was considered failed while holding this, or the
+   * handler has timed out. Unlike {@link #isHeld}, it does not ask the shard.
+   */
   public boolean isRevoked() {
-    return epoch.hasEnded();
+    return epoch == null || epoch.hasEnded() || isTimedOut;
+  }
+
+  /** Asks the shard whether this client still holds the value. */
+  public boolean isHeld() {
+    LocalTransaction.checkClusterAccess(channel);
+    if (isSettled || isRevoked()) {
+      return false;
+    }
+    try {
+      Operation check = new Operation.CheckDelivery(id);
+      return channel
+          .channels
+          .runtime
+          .submit(check, null, () -> "checking " + this, result -> true)
+          .await();
+    } catch (LockstepException e) {
+      if (e.getType() == ErrorType.DELIVERY_REVOKED || e.getType() == ErrorType.NOT_FOUND) {
+        channel.channels.getHeldDeliveries().markRevoked(this);
+        return false;
+      }
+      throw e;
+    }
   }
 
   /**
@@ -122,6 +186,15 @@ public final class Delivery<T> {
     ClientRuntime runtime = channel.channels.runtime;
     HeldDeliveries held = channel.channels.getHeldDeliveries();
     PendingResult<@Nullable Void> pending = runtime.createPendingResult();
+    if (isTimedOut) {
+      pending.complete(
+          () -> {
+            throw new LockstepException(
+                ErrorType.DELIVERY_REVOKED,
+                this + " was given back, because its handler timed out; do not process it further");
+          });
+      return pending;
+    }
     ResultHandler handler =
         new ResultHandler() {
           @Override

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import clojure.lang.Util;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A revoked delivery stays until it is acknowledged, so that the late acknowledgement is refused
  * instead of matching a redelivery. Revoked ones are dropped whenever the count has doubled or the
- * budget has filled.
+ * budget has filled. Their value objects then stand for a placeholder.
  */
 public final class HeldDeliveries {
   private static final int MIN_PURGE_COUNT = 65_536;
@@ -22,11 +23,14 @@ public final class HeldDeliveries {
   static final ThreadLocal<@Nullable Delivery<?>> CURRENT = new ThreadLocal<>();
 
   private final Map<ObjectName, DeliveryIndex> deliveriesByChannel = new HashMap<>();
+  private final RevokedValues revokedValues = new RevokedValues();
+  private long placeholderCount;
   private int count;
   private int purgeCount = MIN_PURGE_COUNT;
 
   private final ClientMemoryBudget.Share memory;
   private long chargedBytes;
+  private boolean hasRevokedValue;
   private boolean isClosed;
 
   HeldDeliveries(ClientMemoryBudget.Share memory) {
@@ -95,17 +99,42 @@ public final class HeldDeliveries {
   /** Like {@link #claim}, but never compares values. */
   public synchronized @Nullable Delivery<?> claimIdentical(
       ObjectName channel, @Nullable Object value) {
+    return addClaimIfPresent(findIdentical(channel, value));
+  }
+
+  /** Like {@link #claim}, but returns a revoked placeholder if the client holds no such value. */
+  public synchronized Delivery<?> claimOrCreatePlaceholder(RemoteChannel<?> channel, Object value) {
+    Delivery<?> delivery = claim(channel.getName(), value);
+    return delivery != null ? delivery : createPlaceholder(channel, value);
+  }
+
+  private Delivery<?> createPlaceholder(RemoteChannel<?> channel, Object value) {
+    return Delivery.createPlaceholder(channel, value, ++placeholderCount);
+  }
+
+  /** On the thread of a handler whose delivery was revoked, an equal value stands for that one. */
+  private @Nullable Delivery<?> findIdentical(ObjectName channel, @Nullable Object value) {
+    if (value == null) {
+      return null;
+    }
+    Delivery<?> current = hasRevokedValue ? CURRENT.get() : null;
+    if (current != null
+        && current.isSettled
+        && current.isRevoked()
+        && current.getId().channel().equals(channel)
+        && Util.equiv(current.getValue(), value)) {
+      return createPlaceholder(current.getChannel(), value);
+    }
     DeliveryIndex index = deliveriesByChannel.get(channel);
-    return index == null ? null : addClaimIfPresent(index.findIdentical(value));
+    Delivery<?> identical = index == null ? null : index.findIdentical(value);
+    RemoteChannel<?> source = identical == null ? revokedValues.findChannel(channel, value) : null;
+    return source == null ? identical : createPlaceholder(source, value);
   }
 
   synchronized @Nullable Delivery<?> find(ObjectName channel, @Nullable Object value) {
-    DeliveryIndex index = deliveriesByChannel.get(channel);
-    if (index == null) {
-      return null;
-    }
-    Delivery<?> identical = index.findIdentical(value);
-    return identical != null ? identical : index.findEqual(value);
+    Delivery<?> identical = findIdentical(channel, value);
+    DeliveryIndex index = identical == null ? deliveriesByChannel.get(channel) : null;
+    return index == null ? identical : index.findEqual(value);
   }
 
   private void addClaims(Delivery<?> delivery, int claimCount) {
@@ -136,6 +165,23 @@ public final class HeldDeliveries {
 
   /** Forgets {@code delivery}, which the shard no longer counts as held. Idempotent. */
   public synchronized void markAcknowledged(Delivery<?> delivery) {
+    if (delivery.isRevoked()) {
+      markRevoked(delivery);
+    } else {
+      removeDelivery(delivery);
+    }
+  }
+
+  /** Forgets {@code delivery}, and keeps its value object from matching a redelivery. */
+  public synchronized void markRevoked(Delivery<?> delivery) {
+    if (!delivery.isPlaceholder()) {
+      hasRevokedValue = true;
+      revokedValues.addValue(delivery);
+      removeDelivery(delivery);
+    }
+  }
+
+  private void removeDelivery(Delivery<?> delivery) {
     delivery.isSettled = true;
     ObjectName channel = delivery.getId().channel();
     DeliveryIndex index = deliveriesByChannel.get(channel);

@@ -21,11 +21,13 @@ import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
+import lockstep.handle.PutOptions;
 import lockstep.handle.Store;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -139,18 +141,28 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. */
   public boolean put(T value) {
-    return startPut(value, /* isCallerWaiting= */ true).await();
+    return put(value, PutOptions.DEFAULTS);
+  }
+
+  /** Like {@link #put(Object)}, with a delay or an ordering key. */
+  public boolean put(T value, PutOptions options) {
+    return startPut(value, options, /* isCallerWaiting= */ true).await();
   }
 
   /** Like {@link #put}. Puts from one thread reach the channel in order. */
   public CompletableFuture<Boolean> putAsync(T value) {
-    return startPut(value, /* isCallerWaiting= */ false).toFuture();
+    return putAsync(value, PutOptions.DEFAULTS);
   }
 
-  private PendingResult<Boolean> startPut(Object value, boolean isCallerWaiting) {
+  public CompletableFuture<Boolean> putAsync(T value, PutOptions options) {
+    return startPut(value, options, /* isCallerWaiting= */ false).toFuture();
+  }
+
+  private PendingResult<Boolean> startPut(
+      Object value, PutOptions options, boolean isCallerWaiting) {
     LocalTransaction.checkClusterAccess(this);
     PendingResult<Boolean> pending = channels.runtime.createPendingResult();
-    writer.put(value, isCallerWaiting, pending::complete);
+    writer.put(value, options, isCallerWaiting, pending::complete);
     return pending;
   }
 
@@ -161,11 +173,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   @Override
-  public boolean putInTransaction(Object value) {
+  public boolean putInTransaction(Object value, PutOptions options) {
     LocalTransaction.checkClusterAccess(this);
     PendingResult<Boolean> pending = channels.runtime.createPendingResult();
     writer.put(
-        value, /* isCallerWaiting= */ true, new ChannelWriter.RefusalListener(pending::complete));
+        value,
+        options,
+        /* isCallerWaiting= */ true,
+        new ChannelWriter.RefusalListener(pending::complete));
     return pending.await();
   }
 
@@ -275,7 +290,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
   Delivery<T> decode(TakeOutcome.Taken taken) {
     DeliveredValue delivered = taken.delivered();
     AllocationMeter meter = new AllocationMeter(delivered.value().length);
-    T value = Handles.castValue(channels.runtime.decodeValue(delivered.value()));
+    T value =
+        Handles.castValue(channels.runtime.decodeValue(Envelope.unwrapValue(delivered.value())));
     Delivery<T> delivery =
         new Delivery<>(this, delivered, taken.epoch(), value, meter.estimateDecodedBytes());
     if (delivered.id().isPromised()) {
@@ -328,7 +344,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
       @Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
     LocalTransaction.checkClusterAccess(this);
     Delivery<?> delivery = channels.getHeldDeliveries().claim(name, value);
-    if (delivery != null) {
+    if (delivery != null && !delivery.isPlaceholder()) {
       return delivery.settle(operationFactory.apply(delivery.getId()));
     }
     PendingResult<@Nullable Void> pending = channels.runtime.createPendingResult();
@@ -342,10 +358,17 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return pending;
   }
 
+  @Override
+  public boolean isHeld(@Nullable Object value) {
+    LocalTransaction.checkClusterAccess(this);
+    Delivery<?> delivery = channels.getHeldDeliveries().find(name, value);
+    return delivery != null && delivery.isHeld();
+  }
+
   /** Returns the delivery that {@link #acknowledge} would select. */
   public Delivery<?> getDelivery(@Nullable Object value) {
     Delivery<?> delivery = channels.getHeldDeliveries().find(name, value);
-    if (delivery == null) {
+    if (delivery == null || delivery.isSettled) {
       throw createNotHeldException();
     }
     return delivery;

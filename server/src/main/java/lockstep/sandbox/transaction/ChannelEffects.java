@@ -14,6 +14,7 @@ import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
+import lockstep.handle.PutOptions;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
@@ -36,6 +37,12 @@ final class ChannelEffects {
   /** Alternating channels and values of the acknowledgements that matched no delivery. */
   private final List<@Nullable Object> unmatchedAcknowledgements = new ArrayList<>();
 
+  /** The same for the calls of {@link #isHeld}. */
+  private PersistentVector unmatchedChecks = PersistentVector.EMPTY;
+
+  /** The complements of the indexes of the deliveries that {@link #isHeld} found revoked. */
+  private PersistentVector refusedIndexes = PersistentVector.EMPTY;
+
   private @Nullable ChannelHandle revokedChannel;
 
   /** {@code deliveryValues} has the value of each of the input's deliveries. */
@@ -46,13 +53,7 @@ final class ChannelEffects {
   }
 
   void acknowledge(ChannelHandle channel, @Nullable Object value) {
-    int index = findDelivery(channel, value, ObjectState::isSame);
-    if (index < 0) {
-      index = findDelivery(channel, value, Util::equiv);
-    }
-    if (index < 0) {
-      index = findDelivery(channel, value, this::hasSameEncoding);
-    }
+    int index = findDelivery(channel, value, acknowledgedIndexes);
     if (index < 0) {
       unmatchedAcknowledgements.add(channel);
       unmatchedAcknowledgements.add(value);
@@ -65,15 +66,48 @@ final class ChannelEffects {
     }
   }
 
+  /** Returns {@link #refusedIndexes}, and the indexes of the acknowledged deliveries. */
+  PersistentVector listEndedDeliveries() {
+    PersistentVector indexes = refusedIndexes;
+    for (Integer index : acknowledgedDeliveries) {
+      indexes = indexes.cons(index);
+    }
+    return indexes;
+  }
+
+  boolean isHeld(ChannelHandle channel, @Nullable Object value) {
+    int index = findDelivery(channel, value, acknowledgedIndexes);
+    if (index >= 0) {
+      if (input.isDeliveryRevoked(index) && !refusedIndexes.contains(~index)) {
+        refusedIndexes = refusedIndexes.cons(~index);
+      }
+      return !input.isDeliveryRevoked(index);
+    } else if (value == null || findDelivery(channel, value, new BitSet()) >= 0) {
+      return false;
+    }
+    // The run will have no effect. It continues on the likelier branch, to find further values.
+    unmatchedChecks = unmatchedChecks.cons(channel).cons(value);
+    return true;
+  }
+
+  private int findDelivery(ChannelHandle channel, @Nullable Object value, BitSet skippedIndexes) {
+    int index = findDelivery(channel, value, skippedIndexes, ObjectState::isSame);
+    if (index < 0) {
+      index = findDelivery(channel, value, skippedIndexes, Util::equiv);
+    }
+    return index < 0 ? findDelivery(channel, value, skippedIndexes, this::hasSameEncoding) : index;
+  }
+
   private int findDelivery(
       ChannelHandle channel,
       @Nullable Object value,
+      BitSet skippedIndexes,
       BiPredicate<@Nullable Object, @Nullable Object> isMatch) {
     List<DeliveryId> deliveries = input.getDeliveries();
     int count = Math.min(deliveries.size(), deliveryValues.length);
-    for (int index = acknowledgedIndexes.nextClearBit(0);
+    for (int index = skippedIndexes.nextClearBit(0);
         index < count;
-        index = acknowledgedIndexes.nextClearBit(index + 1)) {
+        index = skippedIndexes.nextClearBit(index + 1)) {
       if (isMatch.test(deliveryValues[index], value)
           && deliveries.get(index).channel().equals(channel.getName())) {
         return index;
@@ -87,7 +121,7 @@ final class ChannelEffects {
     return Arrays.equals(runtime.encodeValue(first), runtime.encodeValue(second));
   }
 
-  boolean put(ChannelHandle channel, @Nullable Object value) {
+  boolean put(ChannelHandle channel, @Nullable Object value, PutOptions options) {
     if (value == null) {
       throw new IllegalArgumentException("Can't put nil on channel");
     }
@@ -111,7 +145,11 @@ final class ChannelEffects {
                   + channel
                   + "; split it into smaller transactions");
         }
-        puts.add(new Evaluation.Put(channel.getName(), runtime.encodeValue(value)));
+        byte[] encoded = runtime.encodeValue(value);
+        if (!options.isDefault()) {
+          encoded = options.wrapValue(encoded, runtime::encodeValue);
+        }
+        puts.add(new Evaluation.Put(channel.getName(), encoded));
       }
     }
     return true;
@@ -119,26 +157,29 @@ final class ChannelEffects {
 
   /**
    * Returns the failure of a run that acknowledged a delivery that it does not hold, whether or not
-   * it caught the exception. Unmatched acknowledgements are returned to the client, which looks for
-   * their deliveries and submits the transaction again with the clock samples of this run.
+   * it caught the exception. Unmatched acknowledgements and checks are returned to the client,
+   * which looks for their deliveries and submits the transaction again with the clock samples of
+   * this run.
    */
   Result.@Nullable Failed findFailure() {
-    if (revokedChannel != null) {
+    if (revokedChannel != null && unmatchedChecks.isEmpty()) {
       return new Result.Failed(FailureKind.DELIVERY_REVOKED, describeRevoked(revokedChannel));
     }
-    if (unmatchedAcknowledgements.isEmpty()) {
+    if (unmatchedAcknowledgements.isEmpty() && unmatchedChecks.isEmpty()) {
       return null;
     }
     return new Result.Failed(
         FailureKind.DELIVERY_REVOKED,
         "the transaction had no effect: this client holds no delivery of the value that it"
-            + " acknowledges on "
-            + unmatchedAcknowledgements.get(0)
+            + (unmatchedAcknowledgements.isEmpty()
+                ? " checks on " + unmatchedChecks.get(0)
+                : " acknowledges on " + unmatchedAcknowledgements.get(0))
             + "; acknowledge each value once, as it was taken",
         runtime.encodeValue(
             Tuple.create(
                 PersistentVector.create(unmatchedAcknowledgements),
-                RunEnvironment.getCurrent().getClockSamples())));
+                RunEnvironment.getCurrent().getClockSamples(),
+                unmatchedChecks)));
   }
 
   private static String describeRevoked(ChannelHandle channel) {

@@ -4,7 +4,6 @@ import clojure.lang.ArraySeq;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
-import clojure.lang.PersistentVector;
 import clojure.lang.RT;
 import clojure.lang.Tuple;
 import clojure.lang.Util;
@@ -113,7 +112,7 @@ final class Transaction {
     validateRefs();
     return deliveryValues.length == 0
         ? result
-        : Tuple.create(result, PersistentVector.create(effects.acknowledgedDeliveries));
+        : Tuple.create(result, effects.listEndedDeliveries());
   }
 
   /** As in Clojure, the validators of refs run at the commit, inside the transaction. */

@@ -10,6 +10,7 @@ import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
 import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
+import lockstep.handle.PutOptions;
 import lockstep.handle.RefHandle;
 import lockstep.handle.ReferenceHandle;
 import lockstep.handle.Store;
@@ -155,8 +156,13 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     }
 
     @Override
-    public boolean putInTransaction(Object value) {
-      return store.getTransaction().getChannelEffects("lsa/put!").put(this, value);
+    public boolean putInTransaction(Object value, PutOptions options) {
+      return store.getTransaction().getChannelEffects("lsa/put!").put(this, value, options);
+    }
+
+    @Override
+    public boolean isHeld(@Nullable Object value) {
+      return store.getTransaction().getChannelEffects("lsa/held?").isHeld(this, value);
     }
 
     @Override

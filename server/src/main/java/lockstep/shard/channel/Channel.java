@@ -10,6 +10,7 @@ import java.util.function.LongFunction;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.collection.IdTable;
 import lockstep.shard.snapshot.ChunkedQueue;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one channel, and the requests and takers that wait on it. */
 public final class Channel {
-  /** Delayed values beyond this count take up room in the buffer, so that producers wait. */
+  /**
+   * Delayed and blocked values beyond this count take up room in the buffer, so that producers
+   * wait. A buffer that never makes them wait drops such values instead.
+   */
   static final int MAX_UNCOUNTED_DELAYED_VALUES = 1 << 20;
 
   final ObjectName name;
@@ -28,13 +32,25 @@ public final class Channel {
   final ChannelBuffer buffer;
   final ChunkedQueue<BufferedValue> values = new ChunkedQueue<>();
 
-  /** Values that a taker gave back. They precede {@link #values}, and are never dropped. */
+  /**
+   * Values that a taker gave back, or that their ordering key no longer blocks. They merge with
+   * {@link #values} by id, and are never dropped.
+   */
   final PriorityQueue<BufferedValue> returnedValues =
       new PriorityQueue<>(1, Comparator.comparingLong(BufferedValue::id));
 
-  /** Changed only by {@link DelaySchedule}, like the next two fields. They are never dropped. */
+  final OrderingKeyTable orderingKeys = new OrderingKeyTable();
+
+  /**
+   * Values that were given back with a delay, and are never dropped. Only {@link DelaySchedule}
+   * changes this and the next four fields.
+   */
   final PriorityQueue<DelayedValue> delayedValues = new PriorityQueue<>(1, DelayedValue.ORDER);
 
+  /** Values that were put with a delay, and have not joined the queue. */
+  final PriorityQueue<DelayedValue> delayedPuts = new PriorityQueue<>(1, DelayedValue.ORDER);
+
+  int unstartedPutCount;
   boolean hasDueValue;
   long scheduledMillis = DelaySchedule.UNSCHEDULED;
 
@@ -103,8 +119,8 @@ public final class Channel {
     return new ChannelSummary(
         buffer,
         isClosed,
-        countValues(),
-        delayedValues.size(),
+        countBufferedValues(),
+        countDelayedValues(),
         parkedWrites.size(),
         deliveries.getSize(),
         byteCount,
@@ -122,7 +138,7 @@ public final class Channel {
 
   /** Returns the count of buffered, delayed and held values. */
   public long countAllValues() {
-    return (long) countValues() + delayedValues.size() + deliveries.getSize();
+    return (long) countValues() + countWithheldValues() + deliveries.getSize();
   }
 
   public int getParkedWriteCount() {
@@ -173,7 +189,7 @@ public final class Channel {
   private long countUsedRoom() {
     return (long) countValues()
         + sessionReservationCount
-        + Math.max(delayedValues.size() - MAX_UNCOUNTED_DELAYED_VALUES, 0);
+        + Math.max(countWithheldValues() - MAX_UNCOUNTED_DELAYED_VALUES, 0);
   }
 
   /** Due values alternate with the others, so that neither kind starves. */
@@ -190,23 +206,45 @@ public final class Channel {
         || buffer.kind() == ChannelBuffer.Kind.UNBUFFERED;
   }
 
-  /** Returns the count of buffered values, without the delayed ones. */
+  int countBufferedValues() {
+    return countValues() + orderingKeys.getBlockedCount();
+  }
+
+  int countDelayedValues() {
+    return delayedValues.size() + delayedPuts.size() + unstartedPutCount;
+  }
+
+  private int countWithheldValues() {
+    return countDelayedValues() + orderingKeys.getBlockedCount();
+  }
+
+  /** Returns the count of buffered values that no ordering key blocks. */
   int countValues() {
     return values.size() + returnedValues.size();
   }
 
   boolean hasBacklog() {
-    return countValues() > 0 && !isPromise();
+    return countBufferedValues() > 0 && !isPromise();
   }
 
   /** Returns the lowest id of a buffered value, or {@link Long#MAX_VALUE}. */
   long findOldestId() {
     return Math.min(
-        values.size() == 0 ? Long.MAX_VALUE : values.getFirst().id(),
+        Math.min(getFirstId(), orderingKeys.getOldestId()),
         returnedValues.isEmpty() ? Long.MAX_VALUE : returnedValues.element().id());
   }
 
-  /** Returns whether a poll would get a value. */
+  private long getFirstId() {
+    return values.size() == 0 ? Long.MAX_VALUE : values.getFirst().id();
+  }
+
+  boolean isReturnedValueNext() {
+    BufferedValue first = returnedValues.peek();
+    // A value that was never delivered has only been unblocked, and alternates like a new one.
+    return first != null && first.id() < getFirstId() && (first.attempt() > 0 || !isDueValueNext());
+  }
+
+  /** Returns whether a poll would get a value, provided that no parked put is withheld. */
   boolean hasValue() {
     return countValues() > 0 || parkedPutCount > 0 || hasDueValue;
   }
@@ -215,7 +253,7 @@ public final class Channel {
   boolean isExhausted() {
     return isClosed
         && countValues() == 0
-        && delayedValues.isEmpty()
+        && countWithheldValues() == 0
         && parkedWrites.isEmpty()
         && sessionReservationCount == 0
         && transactionReservationCount == 0
@@ -233,21 +271,50 @@ public final class Channel {
   }
 
   /** Adds a new value, or drops one as the buffer kind demands. */
-  void appendValue(long valueId, byte[] value) {
+  void appendValue(long valueId, byte[] value, byte @Nullable [] orderingKey) {
+    if (orderingKey != null && !isPromise() && orderingKeys.containsKey(orderingKey)) {
+      if (canWithholdValue()) {
+        orderingKeys.blockValue(orderingKey, new BufferedValue(valueId, 0, 0, value));
+        byteCount += value.length;
+      }
+      return;
+    }
     if (!isBlocking() && values.size() >= buffer.size()) {
       if (buffer.kind() != ChannelBuffer.Kind.SLIDING) {
         return;
       }
-      byteCount -= values.removeFirst().value().length;
+      byte[] dropped = values.removeFirst().value();
+      byteCount -= dropped.length;
+      unblockSuccessor(dropped);
     }
     values.addLast(new BufferedValue(valueId, 0, 0, value));
     byteCount += value.length;
+    if (orderingKey != null) {
+      orderingKeys.addKey(orderingKey);
+    }
+  }
+
+  /** Returns false if a further delayed or blocked value must be dropped. */
+  boolean canWithholdValue() {
+    return isBlocking()
+        || countWithheldValues() + returnedValues.size() < MAX_UNCOUNTED_DELAYED_VALUES;
+  }
+
+  private void unblockSuccessor(byte[] removedValue) {
+    byte[] orderingKey = Envelope.parse(removedValue).orderingKey();
+    BufferedValue successor = orderingKey == null ? null : orderingKeys.unblockValue(orderingKey);
+    if (successor != null) {
+      returnedValues.add(successor);
+    }
   }
 
   /** Ends {@code held} and discards its value. */
   void acknowledgeDelivery(HeldDelivery held) {
     removeDelivery(held);
     byteCount -= held.valueBytes;
+    if (!orderingKeys.isEmpty()) {
+      unblockSuccessor(held.delivery.value());
+    }
   }
 
   /** Ends {@code held} and puts its value back in its original position. */
@@ -261,15 +328,20 @@ public final class Channel {
 
   /** Ends {@code held}, and withholds its value for {@code delayMillis}. */
   void delayDelivery(
-      HeldDelivery held, DelaySchedule schedule, long delayMillis, boolean isFailure) {
+      HeldDelivery held,
+      DelaySchedule schedule,
+      long delayMillis,
+      boolean isFailure,
+      byte @Nullable [] failure) {
     removeDelivery(held);
-    // The clock's reading was rounded down.
-    long dueMillis = schedule.clockMillis + delayMillis + 1;
+    long dueMillis = schedule.computeDueMillis(delayMillis);
     DeliveredValue delivery = held.delivery;
     int failureCount = delivery.deliveryCount() - (isFailure ? 0 : 1);
+    byte[] value =
+        failure == null ? delivery.value() : Envelope.replaceFailure(delivery.value(), failure);
+    byteCount += value.length - held.valueBytes;
     schedule.addValue(
-        this,
-        new DelayedValue(dueMillis, held.getId(), held.attempt, failureCount, delivery.value()));
+        this, new DelayedValue(dueMillis, held.getId(), held.attempt, failureCount, value));
   }
 
   private void removeDelivery(HeldDelivery held) {

@@ -13,6 +13,9 @@ public interface ChannelListener {
 
   default void onTakerExpired(long sessionId, long takerEpoch) {}
 
+  /** Reports that {@link DelaySchedule#needsReading} holds. */
+  default void onClockNeeded() {}
+
   /** Reports that {@code channel} may have more or less room, or was closed or deleted. */
   default void onSettled(Channel channel) {}
 }

@@ -7,6 +7,7 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Matches values to demand, and parked requests to room and values. */
 final class ChannelMatcher {
@@ -121,9 +122,12 @@ final class ChannelMatcher {
     table.listener.onDelivered(taker.sessionId, number, delivery);
   }
 
-  /** Hands the next value to {@code taker}. Requires {@link Channel#hasValue}. */
-  DeliveredValue pollValue(Channel channel, Taker taker) {
-    if (channel.countValues() == 0 && !channel.isDueValueNext()) {
+  /** Hands the next value to {@code taker}. Returns null if every value is withheld. */
+  @Nullable DeliveredValue pollValue(Channel channel, Taker taker) {
+    while (channel.countValues() == 0 && !channel.isDueValueNext()) {
+      if (channel.parkedPutCount == 0) {
+        return null;
+      }
       admitParkedWrite(
           channel,
           channel.parkedWrites.stream()
@@ -150,7 +154,7 @@ final class ChannelMatcher {
   }
 
   private BufferedValue removeNextValue(Channel channel) {
-    if (!channel.returnedValues.isEmpty()) {
+    if (channel.isReturnedValueNext()) {
       return channel.returnedValues.remove();
     }
     return channel.values.size() == 0 || channel.isDueValueNext()

@@ -1,5 +1,6 @@
 package lockstep.shard.channel;
 
+import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
@@ -213,9 +214,13 @@ public final class ChannelRequests {
   private Result pollValue(Channel channel, Session session) {
     if (channel.hasValue()) {
       Taker taker = table.getTaker(session.getId());
-      return taker.outstandingCount >= Limits.MAX_HELD_DELIVERIES
-          ? createHeldLimitFailure(channel)
-          : new Result.Taken(table.matcher.pollValue(channel, taker));
+      if (taker.outstandingCount >= Limits.MAX_HELD_DELIVERIES) {
+        return createHeldLimitFailure(channel);
+      }
+      DeliveredValue delivery = table.matcher.pollValue(channel, taker);
+      if (delivery != null) {
+        return new Result.Taken(delivery);
+      }
     }
     return describeEmptyChannel(channel, session);
   }
@@ -246,10 +251,12 @@ public final class ChannelRequests {
     if (settlement instanceof Operation.Nack nack) {
       channel.returnDelivery(held, nack.isFailure());
     } else if (settlement instanceof Operation.DelayedNack nack) {
-      channel.delayDelivery(held, table.delays, nack.delayMillis(), /* isFailure= */ true);
+      channel.delayDelivery(
+          held, table.delays, nack.delayMillis(), /* isFailure= */ true, nack.failure());
     } else if (settlement instanceof Operation.Postpone postpone) {
-      channel.delayDelivery(held, table.delays, postpone.delayMillis(), /* isFailure= */ false);
-    } else {
+      channel.delayDelivery(
+          held, table.delays, postpone.delayMillis(), /* isFailure= */ false, null);
+    } else if (settlement instanceof Operation.Ack) {
       channel.acknowledgeDelivery(held);
     }
     return DONE;

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.shard.session.Session;
@@ -31,6 +33,8 @@ public final class ChannelSnapshots {
 
   private record TableImage(
       int logFormatVersion, long clockMillis, List<ArrivalTimes.Range> arrivalRanges) {}
+
+  private record UnstartedPutImage(ObjectName channel, long id, byte[] value) {}
 
   private record TakerImage(
       long sessionId,
@@ -58,6 +62,7 @@ public final class ChannelSnapshots {
   private static final Codec<BufferedValue> VALUE_CODEC = Codec.of(BufferedValue.class);
   private static final Codec<TableImage> TABLE_CODEC = Codec.of(TableImage.class);
   private static final Codec<DelayedValue> DELAYED_CODEC = Codec.of(DelayedValue.class);
+  private static final Codec<UnstartedPutImage> UNSTARTED_CODEC = Codec.of(UnstartedPutImage.class);
   private static final Codec<DemandImage> DEMAND_CODEC = Codec.of(DemandImage.class);
   private static final Codec<NoticeImage> NOTICE_CODEC = Codec.of(NoticeImage.class);
   private static final Codec<DeliveryImage> DELIVERY_CODEC = Codec.of(DeliveryImage.class);
@@ -81,6 +86,11 @@ public final class ChannelSnapshots {
     for (Channel channel : table.channels.values()) {
       captureContent(channel, snapshot);
     }
+    snapshot.addAll(
+        UNSTARTED_CODEC,
+        table.delays.unstartedPuts.stream()
+            .map(put -> new UnstartedPutImage(put.channel().name, put.id(), put.value()))
+            .toList());
   }
 
   private static ChannelImage createImage(Channel channel) {
@@ -113,9 +123,11 @@ public final class ChannelSnapshots {
     snapshot.addLazily(
         VALUE_CODEC,
         () -> returnedValues.stream().sorted(Comparator.comparingLong(BufferedValue::id)).toList());
-    List<DelayedValue> delayedValues = new ArrayList<>(channel.delayedValues);
-    snapshot.addLazily(
-        DELAYED_CODEC, () -> delayedValues.stream().sorted(DelayedValue.ORDER).toList());
+    for (Collection<DelayedValue> heap : List.of(channel.delayedValues, channel.delayedPuts)) {
+      List<DelayedValue> delayedValues = new ArrayList<>(heap);
+      snapshot.addLazily(
+          DELAYED_CODEC, () -> delayedValues.stream().sorted(DelayedValue.ORDER).toList());
+    }
     snapshot.addAll(
         NOTICE_CODEC,
         channel.subscriptions.values().stream()
@@ -148,6 +160,7 @@ public final class ChannelSnapshots {
       }
     }
     snapshot.addAll(REQUEST_CODEC, requests);
+    snapshot.addLazily(VALUE_CODEC, channel.orderingKeys.captureValues());
   }
 
   /** Fills the empty {@code table}, whose sessions have been restored. */
@@ -179,6 +192,22 @@ public final class ChannelSnapshots {
     for (Channel channel : table.channels.values()) {
       restoreContent(table, channel, snapshot);
     }
+    if (snapshot.getFormatVersion() > 1) {
+      for (UnstartedPutImage put : snapshot.readAll(UNSTARTED_CODEC)) {
+        Channel channel = requireNonNull(table.channels.get(put.channel()));
+        table.delays.addUnstartedPut(channel, put.id(), put.value());
+      }
+    }
+    table.channels.values().forEach(channel -> channel.wasDrained = channel.isDrained());
+  }
+
+  /** Counts a value that has joined the queue, and that no ordering key blocks. */
+  private static void countUnblockedValue(Channel channel, byte[] value) {
+    channel.byteCount += value.length;
+    byte[] orderingKey = Envelope.parse(value).orderingKey();
+    if (orderingKey != null) {
+      channel.orderingKeys.addKey(orderingKey);
+    }
   }
 
   private static void restoreContent(ChannelTable table, Channel channel, SnapshotReader snapshot)
@@ -187,12 +216,16 @@ public final class ChannelSnapshots {
         List.<Consumer<BufferedValue>>of(channel.values::addLast, channel.returnedValues::add)) {
       for (BufferedValue value : snapshot.readAll(VALUE_CODEC)) {
         addValue.accept(value);
-        channel.byteCount += value.value().length;
+        countUnblockedValue(channel, value.value());
       }
     }
     if (snapshot.getFormatVersion() > 1) {
       for (DelayedValue value : snapshot.readAll(DELAYED_CODEC)) {
         table.delays.addValue(channel, value);
+        countUnblockedValue(channel, value.value());
+      }
+      for (DelayedValue value : snapshot.readAll(DELAYED_CODEC)) {
+        table.delays.addPut(channel, value);
         channel.byteCount += value.value().length;
       }
       for (NoticeImage image : snapshot.readAll(NOTICE_CODEC)) {
@@ -206,7 +239,7 @@ public final class ChannelSnapshots {
       HeldDelivery held = new HeldDelivery(image.delivery(), image.number());
       held.isLocked = image.isLocked();
       channel.deliveries.addEntry(held);
-      channel.byteCount += image.delivery().value().length;
+      countUnblockedValue(channel, image.delivery().value());
       if (image.sessionId() == null) {
         channel.orphanCount++;
       } else {
@@ -217,6 +250,12 @@ public final class ChannelSnapshots {
       Session session = table.sessions.getSession(image.sessionId());
       ParkedRequest.parkRequest(table, channel, session, image.sequence(), image.operation());
     }
-    channel.wasDrained = channel.isDrained();
+    if (snapshot.getFormatVersion() > 1) {
+      for (BufferedValue value : snapshot.readAll(VALUE_CODEC)) {
+        byte[] orderingKey = requireNonNull(Envelope.parse(value.value()).orderingKey());
+        channel.orderingKeys.blockValue(orderingKey, value);
+        channel.byteCount += value.value().length;
+      }
+    }
   }
 }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a channel, without its values.
  *
- * @param bufferedCount values that wait for a taker
- * @param delayedCount values that were given back with a delay, whether or not it has ended
+ * @param bufferedCount values that wait for a taker, or for an earlier value of their key
+ * @param delayedCount values that were put or given back with a delay
  * @param parkedWriteCount puts that wait for room
  * @param heldCount deliveries that are not acknowledged yet
  * @param byteCount size of the buffered, delayed and held values

@@ -12,6 +12,7 @@ import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.session.SessionTable;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** The channels and takers of a shard, and the part that they play in transactions. */
 public final class ChannelTable {
   static final long FIRST_TAKER_EPOCH = 1;
+
+  /** Bounds the time that one command takes when many puts are due at once. */
+  private static final int MAX_PUTS_PER_READING = 1024;
 
   public final DelaySchedule delays = new DelaySchedule();
   public final ArrivalTimes arrivalTimes = new ArrivalTimes();
@@ -64,7 +68,13 @@ public final class ChannelTable {
   }
 
   void appendValue(Channel channel, byte[] value) {
-    channel.appendValue(++lastId, value);
+    Envelope envelope = Envelope.parse(value);
+    if (envelope.delayMillis() == 0) {
+      channel.appendValue(++lastId, value, envelope.orderingKey());
+    } else if (channel.canWithholdValue()) {
+      delays.addUnstartedPut(channel, ++lastId, value);
+      listener.onClockNeeded();
+    }
   }
 
   /** Returns the format version of the leader that logged the commands now being applied. */
@@ -79,9 +89,21 @@ public final class ChannelTable {
   /** Sets the clock of {@link #delays}, and offers the values that are due to their takers. */
   public void advanceClock(long clockMillis) {
     delays.clockMillis = clockMillis;
+    delays.startDelays();
+    int putCount = 0;
     Channel channel;
-    while ((channel = delays.pollDueChannel()) != null) {
+    while (putCount < MAX_PUTS_PER_READING && (channel = delays.pollDueChannel()) != null) {
+      byte[] value;
+      while (putCount < MAX_PUTS_PER_READING && (value = delays.pollDuePut(channel)) != null) {
+        channel.byteCount -= value.length;
+        channel.appendValue(++lastId, value, Envelope.parse(value).orderingKey());
+        putCount++;
+      }
+      delays.updateChannel(channel);
       matcher.settleChannel(channel);
+    }
+    if (delays.needsReading()) {
+      listener.onClockNeeded();
     }
   }
 
@@ -97,8 +119,8 @@ public final class ChannelTable {
   /** Returns the statistics of {@code channel}, with its age as of the last logged time. */
   public ChannelStatistics createStatistics(Channel channel) {
     return new ChannelStatistics(
-        channel.countValues(),
-        channel.delayedValues.size(),
+        channel.countBufferedValues(),
+        channel.countDelayedValues(),
         channel.deliveries.getSize(),
         (int) channel.subscriptions.values().stream().filter(Subscription::isTaking).count(),
         channel.hasBacklog()
@@ -301,7 +323,7 @@ public final class ChannelTable {
   /** Includes the delayed values. */
   public long countBufferedValues() {
     return channels.values().stream()
-        .mapToLong(channel -> channel.countValues() + channel.delayedValues.size())
+        .mapToLong(channel -> channel.countBufferedValues() + channel.countDelayedValues())
         .sum();
   }
 
@@ -313,7 +335,10 @@ public final class ChannelTable {
     return channels.values().stream().mapToLong(channel -> channel.deliveries.getSize()).sum();
   }
 
+  /** Returns the size of the values, and the heap of the index of their ordering keys. */
   public long countBytes() {
-    return channels.values().stream().mapToLong(channel -> channel.byteCount).sum();
+    return channels.values().stream()
+        .mapToLong(channel -> channel.byteCount + channel.orderingKeys.estimateHeapBytes())
+        .sum();
   }
 }

@@ -27,6 +27,7 @@ final class DelayTimer {
   private long lastArrivalId;
 
   private long lastBacklogCheckMillis;
+  private boolean isReadingScheduled;
 
   DelayTimer(LeaderLog log) {
     this.log = log;
@@ -46,6 +47,20 @@ final class DelayTimer {
     }
   }
 
+  /** Logs the current time in an input of its own, so that requests are served in between. */
+  void scheduleReading() {
+    if (!isReadingScheduled) {
+      isReadingScheduled = true;
+      log.executeInput(
+          () -> {
+            isReadingScheduled = false;
+            if (schedule.needsReading()) {
+              log.appendCommand(new Command.AdvanceClock(getNowMillis()));
+            }
+          });
+    }
+  }
+
   /** Logs the arrival time of new values, unless the last one logged is recent enough. */
   void recordArrivals() {
     long lastId = log.state.channels.getLastId();
@@ -60,6 +75,9 @@ final class DelayTimer {
   }
 
   void handleTick() {
+    if (schedule.needsReading()) {
+      scheduleReading();
+    }
     if (getNowMillis() - lastBacklogCheckMillis >= BACKLOG_STEP_MILLIS) {
       lastBacklogCheckMillis = getNowMillis();
       if (log.state.channels.hasBacklog()) {

@@ -60,7 +60,7 @@ public final class LeaderDispatcher implements ShardLeader {
     state.sessions.setListener(gateway::sendResult);
     state.watches.setListener(watches);
     state.channels.setListener(
-        new ChannelEvents(gateway, transactions.probeResponder, state.shard));
+        new ChannelEvents(gateway, transactions.probeResponder, delayTimer, state.shard));
     log.executeInput(this::startTerm);
   }
 
@@ -150,7 +150,8 @@ public final class LeaderDispatcher implements ShardLeader {
     log.state.removeListeners();
   }
 
-  private record ChannelEvents(SessionGateway gateway, ProbeResponder probeResponder, int shard)
+  private record ChannelEvents(
+      SessionGateway gateway, ProbeResponder probeResponder, DelayTimer delayTimer, int shard)
       implements ChannelListener {
     @Override
     public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
@@ -166,6 +167,11 @@ public final class LeaderDispatcher implements ShardLeader {
     @Override
     public void onTakerExpired(long sessionId, long takerEpoch) {
       gateway.sendMessage(sessionId, new ServerMessage.TakerExpired(shard, sessionId, takerEpoch));
+    }
+
+    @Override
+    public void onClockNeeded() {
+      delayTimer.scheduleReading();
     }
 
     @Override
