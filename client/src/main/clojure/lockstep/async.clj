@@ -7,7 +7,7 @@
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
             [lockstep.async.waiting]
-            [lockstep.core.arguments :refer [check-argument check-client-and-name]]
+            [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
             [lockstep.core.printing])
   (:import [clojure.lang Var]
            [java.util.concurrent CompletionStage]
@@ -24,14 +24,22 @@
 
 (defn- open-remote-channel
   "LockstepClient/openChannel calls this, so that code that calls chan does not reach it and can ship."
-  [^LockstepClient client name buffer xform ex-handler]
-  (let [channel-buffer (if (= ::promise buffer) adapter/promise-buffer (adapter/convert-buffer buffer))]
-    (cond-> (.openChannel (.getChannels client) name channel-buffer)
+  [^LockstepClient client name buffer xform ex-handler ttl]
+  (let [channel-buffer (if (= 'promise buffer) adapter/promise-buffer (adapter/convert-buffer buffer))]
+    (cond-> (.openChannel (.getChannels client) name channel-buffer ttl)
       xform (.withTransducer xform ex-handler))))
 
-(defn- open-channel [^Store client name buffer xform ex-handler]
+(defn- open-channel
+  "arguments are any of buffer, xform and ex-handler, followed by options."
+  [^Store client name arguments]
   (check-client-and-name client name)
-  (.openChannel client name buffer xform ex-handler))
+  (let [[[buffer xform ex-handler & excess] [& {:keys [ttl-ms] :as options}]]
+        (split-with #(not (or (keyword? %) (map? %))) arguments)]
+    (check-argument (nil? excess) "an option after ex-handler" (first excess))
+    (doseq [option (keys options)]
+      (check-argument (= :ttl-ms option) "no option other than :ttl-ms" option))
+    (when xform (assert buffer "buffer must be supplied when transducer is"))
+    (.openChannel client name buffer xform ex-handler (convert-ttl ttl-ms))))
 
 (defn chan
   "Returns the channel called name, creating it unless it exists. An existing channel keeps its
@@ -41,22 +49,21 @@
   The transducer xform runs in this process, on the puts made through the returned handle.
   ex-handler is as in clojure.core.async/chan.
 
+  The option :ttl-ms, after any of the arguments, is the time after which a new channel is deleted;
+  see lockstep.core/set-ttl!.
+
   Puts and takes wait without a timeout, across failovers. offer!, poll! and close! block for one
   round trip, and throw after the client's timeout."
-  ([client name] (chan client name nil))
-  ([client name buffer] (chan client name buffer nil))
-  ([client name buffer xform] (chan client name buffer xform nil))
-  ([client name buffer xform ex-handler]
-   (when xform (assert buffer "buffer must be supplied when transducer is"))
-   (open-channel client name buffer xform ex-handler)))
+  {:arglists '([client name buffer? xform? ex-handler? & {:keys [ttl-ms]}])}
+  [client name & arguments]
+  (open-channel client name arguments))
 
 (defn promise-chan
   "Returns the promise channel called name, creating it unless it exists. Every take gets the first
-  value that was put, and needs no acknowledgement."
-  ([client name] (promise-chan client name nil))
-  ([client name xform] (promise-chan client name xform nil))
-  ([client name xform ex-handler]
-   (open-channel client name ::promise xform ex-handler)))
+  value that was put, and needs no acknowledgement. The other arguments are those of chan."
+  {:arglists '([client name xform? ex-handler? & {:keys [ttl-ms]}])}
+  [client name & arguments]
+  (open-channel client name (cons 'promise arguments)))
 
 (defn ack!
   "Finishes the delivery of value that this client holds: the one taken as this very object, or else

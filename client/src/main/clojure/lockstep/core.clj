@@ -9,7 +9,7 @@
   are `ex-info` with a `:type`. After any of them but `:lockstep/outcome-unknown`, nothing changed."
   (:refer-clojure :exclude [atom dosync ref])
   (:require [clojure.string :as string]
-            [lockstep.core.arguments :refer [check-argument check-client-and-name]]
+            [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
             [lockstep.core.prediction :as prediction]
             [lockstep.core.printing])
   (:import (java.time Duration)
@@ -23,8 +23,8 @@
 
 (ClientTransactions/install)
 
-;; Shipped functions may call everything below except `connect`, `resolve-outcome` and the
-;; asynchronous forms, so those functions refer only to classes of lockstep.handle.
+;; Shipped functions may call everything below except `connect`, `scan`, `set-validators!`,
+;; `resolve-outcome` and the asynchronous forms, so the others refer only to classes of lockstep.handle.
 
 (defn- check-option-keys [options allowed-keys]
   (when-let [unknown-keys (seq (remove (set allowed-keys) (keys options)))]
@@ -74,8 +74,8 @@
   (.executeAsync (.getStore handle) procedure handle (object-array arguments)))
 
 (defn- get-create-arguments [initial-value options]
-  (check-option-keys options [:validator :meta :min-history :max-history])
-  [initial-value (:validator options) (:meta options)])
+  (check-option-keys options [:validator :meta :ttl-ms :min-history :max-history])
+  [initial-value (:validator options) (:meta options) (some-> (:ttl-ms options) convert-ttl .toMillis)])
 
 (defn create!
   "Creates the atom or ref of `handle` unless it exists, and returns whether it was absent. Takes
@@ -88,11 +88,12 @@
   objects or put on channels.
 
   With `initial-value`, creates the atom unless it exists; one that exists keeps its value,
-  validator and metadata. Without, performs no I/O.
+  validator, metadata and TTL. Without, performs no I/O.
 
   Options:
     :validator  a pure predicate that every value must satisfy, for all clients
-    :meta       a metadata map"
+    :meta       a metadata map
+    :ttl-ms     the time after which the atom is deleted; see `set-ttl!`"
   ([client name]
    (check-client-and-name client name)
    (.atom ^Store client name))
@@ -118,6 +119,45 @@
     (.delete ^ChannelHandle handle)
     (execute handle Procedure/DELETE nil)))
 
+(defn set-ttl!
+  "Makes the cluster delete an atom, a ref or a channel once `ttl-ms` milliseconds have passed, and
+  returns nil. That replaces any earlier TTL, and nil removes it. Writes do not extend a TTL. A
+  transaction cannot set that of a channel."
+  [handle ttl-ms]
+  (if (instance? ChannelHandle handle)
+    (.setTtl ^ChannelHandle handle (convert-ttl ttl-ms))
+    (do (check-handle handle)
+        (.setTtl ^ReferenceHandle handle (convert-ttl ttl-ms)))))
+
+(defn- check-client-and-prefix [client prefix]
+  (check-argument (instance? LockstepClient client) "a client from ls/connect" client)
+  (check-argument (string? prefix) "a string as the prefix" prefix))
+
+(defn scan
+  "Returns a reducible, seqable collection of `[handle value]` for the atoms and refs whose names
+  start with `prefix`, in no particular order. Each use reads the cluster again, in bounded memory
+  and across failovers. Not available inside `dosync`.
+
+  An object that exists throughout a use appears exactly once, and any other at most once. Each value
+  was current at some time during the use; together they are no snapshot."
+  [^LockstepClient client prefix]
+  (check-client-and-prefix client prefix)
+  (eduction (map (juxt key val)) (.scan client prefix)))
+
+(defn set-validators!
+  "Calls `set-validator!` with `validator` on each object that a `scan` of `prefix` finds. An object
+  whose value `validator` refuses keeps its own. Returns a map of `:replaced-count`,
+  `:rejected-count` and `:rejections`, which has the exceptions of the first 100 rejected handles.
+
+  If this throws, some validators may have been replaced. Repeating the call is safe."
+  [^LockstepClient client prefix validator]
+  (check-client-and-prefix client prefix)
+  (check-argument (or (nil? validator) (ifn? validator)) "a function or nil as the validator" validator)
+  (let [result (.setValidators client prefix validator)]
+    {:replaced-count (.replacedCount result)
+     :rejected-count (.rejectedCount result)
+     :rejections (into {} (.rejections result))}))
+
 (defmacro dosync
   "Runs `body` on a server as one strictly serializable transaction, and returns its result.
 
@@ -142,6 +182,18 @@
   ^CompletableFuture [handle f & arguments]
   (check-atom handle)
   (execute-async handle Procedure/SWAP (cons f arguments)))
+
+(defn swap-void!
+  "As `swap!`, but returns nil, so the server neither retains nor sends the new value."
+  [handle f & arguments]
+  (check-atom handle)
+  (execute handle Procedure/SWAP_VOID (cons f arguments)))
+
+(defn swap-void-async!
+  "As `swap-async!`, but returns a `CompletableFuture` of nil; see `swap-void!`."
+  ^CompletableFuture [handle f & arguments]
+  (check-atom handle)
+  (execute-async handle Procedure/SWAP_VOID (cons f arguments)))
 
 (defn reset-async!
   "As `reset!`, but returns a `CompletableFuture` of `new-value`."

@@ -12,6 +12,13 @@
                        (or (keyword? actual) (number? actual)) actual
                        :else (class actual)))))))
 
+(defn convert-ttl
+  "Returns `ttl-ms` as a Duration, or nil for no limit."
+  ^java.time.Duration [ttl-ms]
+  (when (some? ttl-ms)
+    (check-argument (pos-int? ttl-ms) "a positive integer or nil as the TTL in milliseconds" ttl-ms)
+    (java.time.Duration/ofMillis ttl-ms)))
+
 (defn check-client-and-name [client name]
   (check-argument (instance? Store client) "a client from ls/connect" client)
   (check-argument (string? name) "a string as the object's name" name))

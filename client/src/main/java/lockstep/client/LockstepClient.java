@@ -7,7 +7,10 @@ import clojure.lang.RT;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.AbstractMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +33,7 @@ import lockstep.handle.ReferenceHandle;
 import lockstep.handle.Store;
 import lockstep.handle.TransactionBody;
 import lockstep.handle.Transactions;
+import lockstep.handle.Validator;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
@@ -139,6 +143,59 @@ public final class LockstepClient implements Store, Closeable {
   }
 
   /**
+   * Returns the atoms and refs whose names start with {@code prefix}, with their values, in no
+   * particular order. Each iteration reads the cluster again, in bounded memory and across
+   * failovers.
+   *
+   * <p>An object that exists throughout an iteration appears exactly once, and any other at most
+   * once. Each value was current at some time during the iteration; together they are no snapshot.
+   */
+  public <T extends @Nullable Object> Iterable<Map.Entry<ReferenceHandle<T>, T>> scan(
+      String prefix) {
+    return ScanIterator.createIterable(
+        this,
+        prefix,
+        /* includesValues= */ true,
+        entry ->
+            new AbstractMap.SimpleImmutableEntry<ReferenceHandle<T>, T>(
+                createHandle(entry.kind(), entry.name()),
+                Handles.<T>castValue(runtime.decodeValue(entry.value()))));
+  }
+
+  /**
+   * Replaces the validator of each object that a {@link #scan} of {@code prefix} finds. Null
+   * removes it. An object whose value {@code validator} refuses keeps its own, and is reported.
+   *
+   * @throws LockstepException with some validators replaced; repeating the call is safe
+   */
+  public <T extends @Nullable Object> ValidatorReplacement replaceValidators(
+      String prefix, @Nullable Validator<T> validator) {
+    return installValidator(prefix, validator);
+  }
+
+  /** As {@link #replaceValidators}, for a Clojure function. */
+  public ValidatorReplacement setValidators(String prefix, @Nullable IFn validator) {
+    return installValidator(prefix, validator);
+  }
+
+  private ValidatorReplacement installValidator(String prefix, @Nullable Object validator) {
+    @Nullable Object[] arguments = {validator};
+    return new ValidatorReplacer()
+        .replaceAll(
+            ScanIterator.createIterable(
+                this,
+                prefix,
+                /* includesValues= */ false,
+                entry -> createHandle(entry.kind(), entry.name())),
+            target -> submit(Procedure.SET_VALIDATOR, target, arguments, /* isBlocking= */ false));
+  }
+
+  private <T extends @Nullable Object> ReferenceHandle<T> createHandle(
+      ObjectKind kind, ObjectName name) {
+    return kind == ObjectKind.ATOM ? new AtomHandle<T>(this, name) : new RefHandle<T>(this, name);
+  }
+
+  /**
    * Waits up to two seconds for submitted operations, gives back unacknowledged deliveries, and
    * ends the client's I/O thread. Waiting and later operations throw {@link ErrorType#UNAVAILABLE}.
    * Idempotent.
@@ -204,9 +261,10 @@ public final class LockstepClient implements Store, Closeable {
       String name,
       @Nullable Object buffer,
       @Nullable IFn transducer,
-      @Nullable IFn exceptionHandler) {
+      @Nullable IFn exceptionHandler,
+      @Nullable Duration ttl) {
     IFn opener = RT.var("lockstep.async", "open-remote-channel");
-    return (ChannelHandle) opener.invoke(this, name, buffer, transducer, exceptionHandler);
+    return (ChannelHandle) opener.invoke(this, name, buffer, transducer, exceptionHandler, ttl);
   }
 
   @Override
@@ -272,8 +330,7 @@ public final class LockstepClient implements Store, Closeable {
     @Override
     public Handle resolveHandle(ObjectKind kind, ObjectName name) {
       return switch (kind) {
-        case ATOM -> new AtomHandle<>(LockstepClient.this, name);
-        case REF -> new RefHandle<>(LockstepClient.this, name);
+        case ATOM, REF -> createHandle(kind, name);
         case CHANNEL -> channels.getChannel(name);
       };
     }

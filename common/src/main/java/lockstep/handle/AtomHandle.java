@@ -45,6 +45,15 @@ public final class AtomHandle<T extends @Nullable Object> implements ReferenceHa
     return Handles.castResult(store.executeAsync(Procedure.SWAP, this, function));
   }
 
+  /** As {@link #update}, but the server neither retains nor sends the new value. */
+  public void updateVoid(UpdateFunction<T> function) {
+    store.execute(Procedure.SWAP_VOID, this, function);
+  }
+
+  public CompletableFuture<@Nullable Void> updateVoidAsync(UpdateFunction<T> function) {
+    return Handles.castResult(store.executeAsync(Procedure.SWAP_VOID, this, function));
+  }
+
   /** As {@link #update}, but returns the previous value. */
   public T getAndUpdate(UpdateFunction<T> function) {
     return Handles.castValue(executeForValues(Procedure.SWAP_VALUES, function).nth(0));

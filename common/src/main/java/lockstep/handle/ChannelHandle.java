@@ -1,5 +1,6 @@
 package lockstep.handle;
 
+import java.time.Duration;
 import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
 
@@ -26,4 +27,7 @@ public interface ChannelHandle extends Handle {
 
   /** Removes the channel with its values. A shipped function cannot do this. */
   void delete();
+
+  /** As {@link ReferenceHandle#setTtl}. A shipped function cannot do this. */
+  void setTtl(@Nullable Duration ttl);
 }

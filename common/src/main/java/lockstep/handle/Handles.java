@@ -2,11 +2,13 @@ package lockstep.handle;
 
 import clojure.lang.ISeq;
 import clojure.lang.RT;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +32,17 @@ public final class Handles {
         actualKind == null
             ? "it was never created or has been deleted; create it first"
             : "the name belongs to " + describe(actualKind, handle.getName());
-    return new LockstepException(
-        ErrorType.NOT_FOUND, describe(handle) + " does not exist: " + cause);
+    return new LockstepException(ErrorType.NOT_FOUND, describeAbsence(handle) + cause);
+  }
+
+  /** Returns whether {@code exception} reports that {@code handle} itself is absent. */
+  public static boolean isNotFound(LockstepException exception, Handle handle) {
+    return exception.getType() == ErrorType.NOT_FOUND
+        && String.valueOf(exception.getMessage()).startsWith(describeAbsence(handle));
+  }
+
+  private static String describeAbsence(Handle handle) {
+    return describe(handle) + " does not exist: ";
   }
 
   /** Returns {@code object} if it is what {@code handle} refers to, and throws otherwise. */
@@ -45,6 +56,11 @@ public final class Handles {
   /** Returns the arguments of a procedure that takes a function and its further arguments. */
   public static @Nullable Object[] toArguments(Object function, @Nullable ISeq arguments) {
     return RT.seqToArray(RT.cons(function, arguments));
+  }
+
+  /** Returns the argument of {@link Procedure#SET_TTL}. */
+  static @Nullable Long convertTtl(@Nullable Duration ttl) {
+    return ttl == null ? null : TimeToLive.of(ttl).millis();
   }
 
   public static ObjectName parseName(@Nullable String name) {

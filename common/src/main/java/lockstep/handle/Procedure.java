@@ -15,6 +15,8 @@ public enum Procedure {
   /** As {@link #SWAP}, but returns a vector of the old and the new value. */
   SWAP_VALUES,
 
+  /** As {@link #SWAP}, but returns nil. */
+  SWAP_VOID,
   /** Arguments: the new value. Returns nil. */
   RESET,
 
@@ -24,7 +26,10 @@ public enum Procedure {
   /** Arguments: the expected and the new value. Returns whether the expected one was equal. */
   COMPARE_AND_SET,
 
-  /** Arguments: initial value, validator and metadata. Returns whether the object was absent. */
+  /**
+   * Arguments: initial value, validator, metadata and optionally that of {@link #SET_TTL}. Returns
+   * whether the object was absent.
+   */
   CREATE,
 
   /** No arguments. Returns nil. */
@@ -41,7 +46,8 @@ public enum Procedure {
 
   /** Arguments: the new metadata. Returns nil. */
   RESET_METADATA,
-
+  /** Arguments: the time to live in milliseconds, or nil for no limit. Returns nil. */
+  SET_TTL,
   /**
    * Has no target, and runs as the {@link #DOSYNC} that it holds. Arguments: the payload of that
    * call, the clock samples of its runs, and a list of the encoded values of further deliveries.

@@ -6,6 +6,7 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.IRef;
 import clojure.lang.IReference;
 import clojure.lang.ISeq;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import lockstep.value.Handle;
@@ -36,13 +37,27 @@ public interface ReferenceHandle<T extends @Nullable Object> extends Handle, IRe
 
   /** As {@link #create(Object)}. An object that exists keeps its own validator. */
   default boolean create(T initialValue, @Nullable Validator<T> validator) {
+    return create(initialValue, validator, null);
+  }
+
+  /** Also sets a {@link #setTtl TTL}. An object that exists keeps its own. */
+  default boolean create(T initialValue, @Nullable Validator<T> validator, @Nullable Duration ttl) {
     return Boolean.TRUE.equals(
-        getStore().execute(Procedure.CREATE, this, initialValue, validator, null));
+        getStore()
+            .execute(
+                Procedure.CREATE, this, initialValue, validator, null, Handles.convertTtl(ttl)));
+  }
+
+  default CompletableFuture<Boolean> createAsync(
+      T initialValue, @Nullable Validator<T> validator, @Nullable Duration ttl) {
+    return Handles.castResult(
+        getStore()
+            .executeAsync(
+                Procedure.CREATE, this, initialValue, validator, null, Handles.convertTtl(ttl)));
   }
 
   default CompletableFuture<Boolean> createAsync(T initialValue, @Nullable Validator<T> validator) {
-    return Handles.castResult(
-        getStore().executeAsync(Procedure.CREATE, this, initialValue, validator, null));
+    return createAsync(initialValue, validator, null);
   }
 
   /** Removes the object with its validator and metadata, and ends its watches. */
@@ -52,6 +67,19 @@ public interface ReferenceHandle<T extends @Nullable Object> extends Handle, IRe
 
   default CompletableFuture<@Nullable Void> deleteAsync() {
     return Handles.castResult(getStore().executeAsync(Procedure.DELETE, this));
+  }
+
+  /**
+   * Makes the shard delete the object once {@code ttl} has passed from now. Writes do not extend
+   * that time. Null removes the limit.
+   */
+  default void setTtl(@Nullable Duration ttl) {
+    getStore().execute(Procedure.SET_TTL, this, Handles.convertTtl(ttl));
+  }
+
+  default CompletableFuture<@Nullable Void> setTtlAsync(@Nullable Duration ttl) {
+    return Handles.castResult(
+        getStore().executeAsync(Procedure.SET_TTL, this, Handles.convertTtl(ttl)));
   }
 
   /** Replaces the validator, which must accept the current value. Null removes it. */

@@ -2,6 +2,7 @@ package lockstep.handle;
 
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import lockstep.value.StoreMarker;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ public interface Store extends StoreMarker {
       String name,
       @Nullable Object buffer,
       @Nullable IFn transducer,
-      @Nullable IFn exceptionHandler);
+      @Nullable IFn exceptionHandler,
+      @Nullable Duration ttl);
 
   void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback);
 

@@ -122,6 +122,13 @@ public sealed interface ClientMessage {
   @Tag(6)
   record InstallBundle(int shard, byte[] bundle) implements ShardMessage {}
 
+  /** Changes nothing and needs no session, so a client repeats it on each new leader. */
+  sealed interface Query extends ShardMessage, Timed {
+    long readId();
+
+    long highestIndex();
+  }
+
   /**
    * A linearizable read; needs no session. Answered with {@link ServerMessage.ReadReply}, unless
    * the leader's term ends or the deadline passes first.
@@ -135,9 +142,34 @@ public sealed interface ClientMessage {
       long remainingMillis,
       boolean failsFast,
       ObjectName name)
-      implements ShardMessage, Timed {
+      implements Query {
     public Read(int shard, long readId, long highestIndex, ObjectName name) {
       this(shard, readId, highestIndex, 0, NO_DEADLINE, false, name);
+    }
+  }
+
+  /**
+   * Reads the next atoms and refs after {@code cursor} whose names start with the UTF-8 {@code
+   * prefix}, each as a {@link Read} would. Answered with {@link ServerMessage.ScanReply}, or
+   * refused like a read. The shard keeps no state between pages.
+   */
+  @Tag(70)
+  record Scan(
+      int shard,
+      long readId,
+      long highestIndex,
+      long sentMillis,
+      long remainingMillis,
+      boolean failsFast,
+      byte[] prefix,
+      ScanCursor cursor,
+      boolean includesValues)
+      implements Query {
+    public Scan {
+      if (prefix.length > Limits.MAX_NAME_BYTES) {
+        throw new IllegalArgumentException(
+            "a prefix has at most " + Limits.MAX_NAME_BYTES + " bytes, not " + prefix.length);
+      }
     }
   }
 

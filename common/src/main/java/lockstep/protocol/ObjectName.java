@@ -39,7 +39,7 @@ public final class ObjectName implements Comparable<ObjectName> {
     this.bytes = bytes;
     this.hash = computeHash(bytes, 0, bytes.length);
     int tagStart = findByte('{', 0) + 1;
-    int tagEnd = tagStart == 0 ? -1 : findByte('}', tagStart);
+    int tagEnd = findTagEnd(tagStart);
     shardHash =
         (int) ((tagEnd > tagStart ? computeHash(bytes, tagStart, tagEnd) : hash) >>> Integer.SIZE);
   }
@@ -66,6 +66,20 @@ public final class ObjectName implements Comparable<ObjectName> {
   /** Returns the shard that owns this name. The mapping is part of the disk format. */
   public int getShard(int shardCount) {
     return (int) ((Integer.toUnsignedLong(shardHash) * shardCount) >>> Integer.SIZE);
+  }
+
+  /** Returns whether a tag selects the shard, which all longer names with this start share. */
+  public boolean hasTag() {
+    int tagStart = findByte('{', 0) + 1;
+    return findTagEnd(tagStart) > tagStart;
+  }
+
+  public boolean hasPrefix(byte[] prefix) {
+    return Arrays.equals(bytes, 0, Math.min(prefix.length, bytes.length), prefix, 0, prefix.length);
+  }
+
+  private int findTagEnd(int tagStart) {
+    return tagStart == 0 ? -1 : findByte('}', tagStart);
   }
 
   private int findByte(char expected, int start) {

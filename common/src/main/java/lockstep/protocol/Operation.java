@@ -68,8 +68,22 @@ public sealed interface Operation {
   }
 
   /** Creates the channel unless it exists. Result: {@link Result.ChannelOpened}. */
+  sealed interface ChannelCreation extends ChannelOperation {
+    ChannelBuffer buffer();
+  }
+
+  /** Creates a channel that does not expire. */
   @Tag(10)
-  record CreateChannel(ObjectName channel, ChannelBuffer buffer) implements ChannelOperation {}
+  record CreateChannel(ObjectName channel, ChannelBuffer buffer) implements ChannelCreation {}
+
+  /** A channel that exists keeps its own TTL. */
+  @Tag(70)
+  record CreateExpiringChannel(ObjectName channel, ChannelBuffer buffer, TimeToLive ttl)
+      implements ChannelCreation {}
+
+  /** Replaces the TTL of the channel, which starts again. Result: {@link Result.Done}. */
+  @Tag(71)
+  record SetChannelTtl(ObjectName channel, TimeToLive ttl) implements ChannelOperation {}
 
   /** Removes the channel with its values and deliveries. Result: {@link Result.Done}. */
   @Tag(11)

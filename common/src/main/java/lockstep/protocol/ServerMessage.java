@@ -16,6 +16,8 @@ public sealed interface ServerMessage {
       return reply.result().countPayloadBytes();
     } else if (this instanceof ReadReply reply) {
       return reply.object() == null ? 0 : reply.object().countBytes();
+    } else if (this instanceof ScanReply reply) {
+      return reply.page().countBytes();
     } else if (this instanceof Delivered delivered) {
       return delivered.delivery().value().length;
     }
@@ -97,6 +99,10 @@ public sealed interface ServerMessage {
   @Tag(8)
   record ReadReply(int shard, long readId, long index, @Nullable StoredObject object)
       implements ServerMessage {}
+
+  /** Answers {@link ClientMessage.Scan}. A page that is not the last can be empty. */
+  @Tag(70)
+  record ScanReply(int shard, long readId, long index, ScanPage page) implements ServerMessage {}
 
   /** Uses one unit of demand. {@code deliveryNumber} increases per session, from 1. */
   @Tag(9)

@@ -13,6 +13,12 @@
 
 (use-fixtures :once fixture/with-client)
 
+(deftest swap-without-result
+  (let [a (create-atom 1)]
+    (is (= [nil nil nil] [(ls/swap-void! a + 2) @(ls/swap-void-async! a inc)
+                          (ls/dosync (ls/swap-void! a inc))]))
+    (is (= 5 @a))))
+
 (deftest core-functions
   (let [a (create-atom 1)]
     (is (= [2 4 9 19] [(swap! a inc) (swap! a + 2) (swap! a + 2 3) (swap! a + 1 2 3 4)]))

@@ -10,19 +10,23 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
+import lockstep.client.ValidatorReplacement;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.handle.RefHandle;
+import lockstep.handle.ReferenceHandle;
 import lockstep.handle.Store;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class JavaApiTest {
   private static TestCluster cluster;
@@ -58,6 +62,28 @@ class JavaApiTest {
         .isInstanceOf(IllegalStateException.class);
     counter.delete();
     assertErrorType(counter::getValue, ErrorType.NOT_FOUND);
+  }
+
+  @Test
+  @Timeout(120)
+  void scansValidatesAndExpiresObjects() throws InterruptedException {
+    AtomHandle<Long> small = client.atom("lifecycle/small");
+    AtomHandle<Long> large = client.atom("lifecycle/large");
+    small.create(1L, null, Duration.ofDays(1));
+    large.create(99L);
+    large.updateVoid(value -> value + 1);
+    Iterable<Map.Entry<ReferenceHandle<Long>, Long>> scan = client.scan("lifecycle/");
+    assertThat(scan).containsExactlyInAnyOrder(Map.entry(small, 1L), Map.entry(large, 100L));
+
+    ValidatorReplacement result = client.<Long>replaceValidators("lifecycle/", value -> value < 10);
+    assertThat(result.replacedCount()).isEqualTo(1);
+    assertThat(result.rejections()).containsOnlyKeys(large);
+
+    small.setTtl(Duration.ofNanos(1));
+    large.setTtlAsync(Duration.ofMillis(1)).join();
+    while (scan.iterator().hasNext()) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

@@ -122,8 +122,8 @@ final class PlantedBugs {
         new PlantedBug(
             "a read ignores a key that is granted to a coordinator",
             "shard.leader.ReadResponder",
-            "if (!releaseWaiters.isGranted(read.name())) {",
-            "if (true) {"),
+            "if (releaseWaiters.isGranted(single.name())) {",
+            "if (false) {"),
         new PlantedBug(
             "a read waits for only one of the attempts that share a key",
             "shard.leader.ReleaseWaiters",

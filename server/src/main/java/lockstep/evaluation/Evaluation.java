@@ -5,6 +5,7 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import org.jspecify.annotations.Nullable;
 
 /** How one run of a call ended. */
@@ -36,9 +37,19 @@ public sealed interface Evaluation {
   /**
    * Sets the state of {@code name}, or deletes it if {@code object} is null.
    *
-   * @param isValueChanged false if only the validator or the metadata was set, which watches ignore
+   * @param isValueChanged false if only the validator, the metadata or the TTL was set, which
+   *     watches ignore
+   * @param ttl replaces the TTL of {@code object}, unless it is null
    */
-  record Write(ObjectName name, @Nullable StoredObject object, boolean isValueChanged) {
+  record Write(
+      ObjectName name,
+      @Nullable StoredObject object,
+      boolean isValueChanged,
+      @Nullable TimeToLive ttl) {
+    public Write(ObjectName name, @Nullable StoredObject object, boolean isValueChanged) {
+      this(name, object, isValueChanged, null);
+    }
+
     public Write(ObjectName name, @Nullable StoredObject object) {
       this(name, object, true);
     }

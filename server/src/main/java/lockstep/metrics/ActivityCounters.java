@@ -60,7 +60,8 @@ public final class ActivityCounters {
           && failed.kind() == FailureKind.LIMIT_EXCEEDED) {
         refusalCount++;
       }
-    } else if (message instanceof ServerMessage.ReadReply) {
+    } else if (message instanceof ServerMessage.ReadReply
+        || message instanceof ServerMessage.ScanReply) {
       readCount++;
     } else if (message instanceof ServerMessage.Delivered delivered) {
       countDelivery(delivered.delivery());

@@ -40,8 +40,11 @@ final class LeaderOutputs {
     if (countedBytes > 0) {
       client.addHeldBytes(countedBytes);
     }
-    // Only the reply to a read has a copy of its own.
-    int copiedBytes = message instanceof ServerMessage.ReadReply ? valueBytes : 0;
+    // Only the reply to a read or a scan has a copy of its own.
+    int copiedBytes =
+        message instanceof ServerMessage.ReadReply || message instanceof ServerMessage.ScanReply
+            ? valueBytes
+            : 0;
     outputs.add(new Output(client, message, countedBytes), OUTPUT_OVERHEAD_BYTES + copiedBytes);
   }
 

@@ -19,6 +19,7 @@ import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
 
@@ -134,6 +135,15 @@ final class ScriptedEvaluator implements Evaluator {
       String value = read(name);
       writes.put(name, new Evaluation.Write(name, null));
       return value;
+    }
+
+    /** Sets the TTL of {@code name}, which exists. No write of it may follow in this run. */
+    String setTtl(ObjectName name, long ttlMillis) {
+      writes.put(
+          name,
+          new Evaluation.Write(
+              name, findObject(name), writes.containsKey(name), new TimeToLive(ttlMillis)));
+      return "";
     }
 
     /** Makes the running call the validator of {@code name}. */

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -10,6 +11,8 @@ import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.Store;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.TimeToLive;
+import org.jspecify.annotations.Nullable;
 
 /** The channels of one client, and the state that all their handles share. Thread-safe. */
 public final class Channels {
@@ -41,8 +44,14 @@ public final class Channels {
 
   /** Creates the channel unless it exists, in which case it keeps its buffer. */
   public <T> RemoteChannel<T> openChannel(String name, ChannelBuffer buffer) {
+    return openChannel(name, buffer, null);
+  }
+
+  /** Also sets a {@link RemoteChannel#setTtl TTL}. A channel that exists keeps its own. */
+  public <T> RemoteChannel<T> openChannel(
+      String name, ChannelBuffer buffer, @Nullable Duration ttl) {
     RemoteChannel<T> channel = getChannel(ObjectName.of(name));
-    channel.create(buffer);
+    channel.create(buffer, TimeToLive.of(ttl));
     return channel;
   }
 

@@ -33,6 +33,7 @@ import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.TimeToLive;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,8 +106,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return channels.store;
   }
 
-  void create(ChannelBuffer buffer) {
-    Result result = execute(new Operation.CreateChannel(name, buffer), "creating ");
+  void create(ChannelBuffer buffer, TimeToLive ttl) {
+    Operation creation =
+        ttl.isLimited()
+            ? new Operation.CreateExpiringChannel(name, buffer, ttl)
+            : new Operation.CreateChannel(name, buffer);
+    Result result = execute(creation, "creating ");
     isPromise = ((Result.ChannelOpened) result).buffer().kind() == ChannelBuffer.Kind.PROMISE;
   }
 
@@ -119,6 +124,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
   @Override
   public void delete() {
     execute(new Operation.DeleteChannel(name), "deleting ");
+  }
+
+  /** Makes the shard {@link #delete} the channel once {@code ttl} has passed. Null is no limit. */
+  @Override
+  public void setTtl(@Nullable Duration ttl) {
+    execute(new Operation.SetChannelTtl(name, TimeToLive.of(ttl)), "setting the TTL of ");
   }
 
   /** Refuses later puts, from any client. Values already put can still be taken. */

@@ -87,6 +87,11 @@ public final class ClientCore {
     return connected;
   }
 
+  /** Returns the number of shards, or 0 before the first connection. */
+  public int getShardCount() {
+    return router.pool.getShardCount();
+  }
+
   /** Returns the id of the cluster, or 0 before the first connection. */
   public long getClusterId() {
     return router.pool.getClusterId();
@@ -139,6 +144,12 @@ public final class ClientCore {
   /** Reads an atom or a ref, linearizably. */
   public void read(ObjectName name, long timeoutNanos, ReadHandler handler) {
     commands.addBounded(new Read(commands, name, timeoutNanos, handler), 0);
+  }
+
+  /** Reads one page of a scan. Its shard must be below {@link #getShardCount}. */
+  public void readPage(PageRequest request, long timeoutNanos, PageHandler handler) {
+    commands.addBounded(
+        new PageRead(commands, request, timeoutNanos, handler), request.prefix().length);
   }
 
   /** Takes one value, waiting without a timeout. Takes on one channel are served in order. */

@@ -52,7 +52,7 @@ final class ConnectionPool {
   private final Map<Integer, Address> addressesByNode = new LinkedHashMap<>();
   private final Map<Integer, ServerConnection> readyConnectionsByNode = new LinkedHashMap<>();
   private volatile long clusterId;
-  private int shardCount;
+  private volatile int shardCount;
 
   /** Whether the last tick found no usable gateway. */
   private boolean isSearching = true;

@@ -100,7 +100,10 @@ final class Router implements ConnectionPool.Listener {
       shard.recordIndex(reply.index());
       shard.handleSessionMessage(source, reply);
     } else if (message instanceof ServerMessage.ReadReply reply) {
-      getCheckedShard(reply.shard()).handleReadReply(reply);
+      getCheckedShard(reply.shard()).completeRead(reply.readId(), reply.index(), reply);
+      progressListener.run();
+    } else if (message instanceof ServerMessage.ScanReply reply) {
+      getCheckedShard(reply.shard()).completeRead(reply.readId(), reply.index(), reply);
       progressListener.run();
     } else if (message instanceof ServerMessage.ReadRefused refusal) {
       getCheckedShard(refusal.shard())

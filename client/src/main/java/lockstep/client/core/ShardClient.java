@@ -28,8 +28,8 @@ final class ShardClient {
   private final ConnectionPool pool;
   private final CommandQueue commands;
   private final RandomGenerator random;
-  private final Map<Long, Read> unansweredReads = new LinkedHashMap<>();
-  private final ArrayDeque<Read> waitingReads = new ArrayDeque<>(0);
+  private final Map<Long, Query> unansweredReads = new LinkedHashMap<>();
+  private final ArrayDeque<Query> waitingReads = new ArrayDeque<>(0);
 
   /** The leader of the highest term that is known to have had one. It may have resigned since. */
   private @Nullable Integer leader;
@@ -285,7 +285,7 @@ final class ShardClient {
     highestIndex = Math.max(highestIndex, committedIndex);
   }
 
-  void submitRead(Read read) {
+  void submitRead(Query read) {
     waitingReads.add(read);
     sendWaitingReads();
   }
@@ -293,7 +293,7 @@ final class ShardClient {
   private void sendWaitingReads() {
     while (unansweredReads.size() < MAX_UNANSWERED_READS && !waitingReads.isEmpty()) {
       long readId = nextReadId++;
-      Read read = waitingReads.remove();
+      Query read = waitingReads.remove();
       unansweredReads.put(readId, read);
       if (connection == null) {
         connect();
@@ -303,22 +303,22 @@ final class ShardClient {
     }
   }
 
-  private void sendRead(long readId, Read read) {
-    send(read.createMessage(index, readId, highestIndex));
+  private void sendRead(long readId, Query read) {
+    send(read.createMessage(index, readId, highestIndex, commands.scheduler.getTime()));
   }
 
-  void handleReadReply(ServerMessage.ReadReply reply) {
-    recordIndex(reply.index());
-    Read read = unansweredReads.remove(reply.readId());
+  void completeRead(long readId, long committedIndex, ServerMessage reply) {
+    recordIndex(committedIndex);
+    Query read = unansweredReads.remove(readId);
     if (read != null) {
       resetRetryDelay();
-      read.complete(reply.object());
+      read.complete(reply);
       sendWaitingReads();
     }
   }
 
   void failRead(long readId, RequestFailure failure) {
-    Read read = unansweredReads.remove(readId);
+    Query read = unansweredReads.remove(readId);
     if (read != null) {
       read.fail(failure);
       sendWaitingReads();
@@ -334,7 +334,7 @@ final class ShardClient {
   }
 
   void scanDeadlines(long now) {
-    List<Read> expired = new ArrayList<>();
+    List<Query> expired = new ArrayList<>();
     commands.scheduler.removeExpired(unansweredReads.values(), now, expired);
     commands.scheduler.removeExpired(waitingReads, now, expired);
     expired.forEach(read -> read.fail(RequestFailure.createUnavailable(describeTimeout(read))));

@@ -8,6 +8,8 @@ import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
+import lockstep.client.core.PageHandler;
+import lockstep.client.core.PageRequest;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
@@ -16,6 +18,7 @@ import lockstep.handle.LockstepException;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.ScanPage;
 import lockstep.protocol.StoredObject;
 import lockstep.value.Handle;
 import lockstep.value.UnencodableValueException;
@@ -141,15 +144,7 @@ public final class ClientRuntime {
   /** Reads an atom or a ref. {@code decoder} runs off the event loop, with null if it is absent. */
   public <T extends @Nullable Object> PendingResult<T> read(
       Handle target, boolean failsFast, Function<@Nullable StoredObject, T> decoder) {
-    PendingResult<T> pending = createPendingResult();
-    pending.onInterrupt =
-        () ->
-            pending.complete(
-                () -> {
-                  throw new LockstepException(
-                      ErrorType.UNAVAILABLE,
-                      "a read of " + target + " failed: " + INTERRUPT_MESSAGE);
-                });
+    PendingResult<T> pending = createPendingQuery(() -> "a read of " + target);
     core.read(
         target.getName(),
         timeoutNanos,
@@ -166,13 +161,55 @@ public final class ClientRuntime {
 
           @Override
           public void handleFailure(RequestFailure failure) {
-            pending.complete(
-                () -> {
-                  throw createException(failure, "a read of " + target);
-                });
+            failQuery(pending, failure, "a read of " + target);
           }
         });
     return pending;
+  }
+
+  /** Reads one page of a scan, with the client's timeout. */
+  public PendingResult<ScanPage> readPage(PageRequest request, boolean failsFast, String subject) {
+    PendingResult<ScanPage> pending = createPendingQuery(() -> subject);
+    core.readPage(
+        request,
+        timeoutNanos,
+        new PageHandler() {
+          @Override
+          public boolean failsFast() {
+            return failsFast;
+          }
+
+          @Override
+          public void handlePage(ScanPage page) {
+            pending.complete(() -> page);
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            failQuery(pending, failure, subject);
+          }
+        });
+    return pending;
+  }
+
+  private <T extends @Nullable Object> PendingResult<T> createPendingQuery(
+      Supplier<String> subject) {
+    PendingResult<T> pending = createPendingResult();
+    pending.onInterrupt =
+        () ->
+            pending.complete(
+                () -> {
+                  throw new LockstepException(
+                      ErrorType.UNAVAILABLE, subject.get() + " failed: " + INTERRUPT_MESSAGE);
+                });
+    return pending;
+  }
+
+  private static void failQuery(PendingResult<?> pending, RequestFailure failure, String subject) {
+    pending.complete(
+        () -> {
+          throw createException(failure, subject);
+        });
   }
 
   /** Returns {@code result}, or throws the exception that it describes. */

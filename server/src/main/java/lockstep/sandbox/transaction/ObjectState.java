@@ -9,6 +9,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.value.CodedValue;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class ObjectState {
   private @Nullable ObjectKind kind;
   private boolean isChanged;
   private boolean isValueChanged;
+  private @Nullable TimeToLive newTtl;
 
   // Each part has an encoded form, a decoded form, or both. A write clears the encoded form.
   private byte @Nullable [] encodedValue;
@@ -59,7 +61,7 @@ final class ObjectState {
   }
 
   /**
-   * Creates the object with no validator and no metadata, or deletes it if {@code kind} is null.
+   * Creates the object with no validator, metadata or TTL, or deletes it if {@code kind} is null.
    */
   void replaceObject(@Nullable ObjectKind newKind, @Nullable Object initialValue) {
     kind = newKind;
@@ -68,6 +70,17 @@ final class ObjectState {
     setValue(initialValue);
     setValidator(null);
     setMetadata(null);
+    setTtl(TimeToLive.UNLIMITED);
+  }
+
+  void setTtl(TimeToLive ttl) {
+    newTtl = ttl.isLimited() || (wasPresent && kind != null) ? ttl : null;
+    isChanged = true;
+  }
+
+  /** Returns the TTL that replaces the stored one, or null if that needs no change. */
+  @Nullable TimeToLive findNewTtl() {
+    return newTtl;
   }
 
   @Nullable Object getValue() {

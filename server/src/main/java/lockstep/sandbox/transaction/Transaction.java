@@ -7,6 +7,7 @@ import clojure.lang.LockingTransaction;
 import clojure.lang.RT;
 import clojure.lang.Tuple;
 import clojure.lang.Util;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.CodedValue;
 import lockstep.value.UnencodableValueException;
@@ -190,6 +192,7 @@ final class Transaction {
       case SWAP, SWAP_VALUES -> {
         return swap(state, arguments, procedure == Procedure.SWAP_VALUES);
       }
+      case SWAP_VOID -> swap(state, arguments, /* returnsOldValue= */ false);
       case RESET -> setAtom(state, arguments[0]);
       case RESET_VALUES -> {
         Object oldValue = state.getValue();
@@ -220,6 +223,7 @@ final class Transaction {
         return state.getMetadata();
       }
       case RESET_METADATA -> state.setMetadata((IPersistentMap) arguments[0]);
+      case SET_TTL -> state.setTtl(parseTtl(arguments[0]));
       case ALTER -> {
         return setRef(state, invokeUpdate(state.getValue(), arguments));
       }
@@ -304,11 +308,17 @@ final class Transaction {
               + "; choose another name or delete that object");
     }
     IPersistentMap metadata = (IPersistentMap) arguments[2];
+    TimeToLive ttl = parseTtl(arguments.length > 3 ? arguments[3] : null);
     ObjectState.validate(arguments[1], arguments[0]);
     state.replaceObject(target.getKind(), arguments[0]);
     state.setValidator(arguments[1]);
     state.setMetadata(metadata);
+    state.setTtl(ttl);
     return true;
+  }
+
+  private static TimeToLive parseTtl(@Nullable Object millis) {
+    return TimeToLive.of(millis == null ? null : Duration.ofMillis(RT.longCast(millis)));
   }
 
   @SuppressWarnings("NullAway") // As in Clojure, calling nil throws NullPointerException.
@@ -357,7 +367,8 @@ final class Transaction {
       ObjectState state = states.get(index);
       if (state.needsWrite()) {
         StoredObject object = state.encode(encodedResult);
-        writes.add(new Evaluation.Write(state.name, object, state.isValueChanged()));
+        writes.add(
+            new Evaluation.Write(state.name, object, state.isValueChanged(), state.findNewTtl()));
         byteCount += object == null ? 0 : object.value().length;
       }
     }

@@ -2,6 +2,7 @@ package lockstep.sandbox.transaction;
 
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ChannelHandle;
@@ -100,7 +101,8 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
       String name,
       @Nullable Object buffer,
       @Nullable IFn transducer,
-      @Nullable IFn exceptionHandler) {
+      @Nullable IFn exceptionHandler,
+      @Nullable Duration ttl) {
     Channel channel = new Channel(this, Handles.parseName(name), false);
     if (transducer != null) {
       throw createRefusal("adding a transducer", channel);
@@ -163,6 +165,11 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     @Override
     public boolean isHeld(@Nullable Object value) {
       return store.getTransaction().getChannelEffects("lsa/held?").isHeld(this, value);
+    }
+
+    @Override
+    public void setTtl(@Nullable Duration ttl) {
+      throw createRefusal("setting the TTL of a channel", this);
     }
 
     @Override

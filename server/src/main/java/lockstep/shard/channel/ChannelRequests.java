@@ -40,9 +40,12 @@ public final class ChannelRequests {
   }
 
   private Result applyToAbsentChannel(Session session, Operation.ChannelOperation operation) {
-    if (operation instanceof Operation.CreateChannel create) {
+    if (operation instanceof Operation.ChannelCreation create) {
       table.channels.put(
           create.channel(), new Channel(create.channel(), ++table.lastId, create.buffer()));
+      if (create instanceof Operation.CreateExpiringChannel expiring) {
+        table.expiries.setTtl(expiring.channel(), expiring.ttl());
+      }
       return new Result.ChannelOpened(create.buffer());
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, operation.channel());
@@ -94,7 +97,10 @@ public final class ChannelRequests {
       }
       ParkedRequest.parkRequest(table, channel, session, sequence, operation);
       return null;
-    } else if (operation instanceof Operation.CreateChannel) {
+    } else if (operation instanceof Operation.SetChannelTtl setTtl) {
+      table.expiries.setTtl(channel.name, setTtl.ttl());
+      return DONE;
+    } else if (operation instanceof Operation.ChannelCreation) {
       return new Result.ChannelOpened(channel.buffer);
     } else if (operation instanceof Operation.GetStatistics) {
       return new Result.Statistics(table.createStatistics(channel));
@@ -262,7 +268,8 @@ public final class ChannelRequests {
     return DONE;
   }
 
-  private void deleteChannel(Channel channel) {
+  /** Removes {@code channel}, and ends the requests and the demand that wait on it. */
+  public void deleteChannel(Channel channel) {
     channel.isClosed = true;
     ChannelMatcher.completeAll(channel.parkedWrites, createNotFound(channel.name));
     ChannelMatcher.completeAll(channel.parkedAwaits, DONE);
@@ -277,6 +284,7 @@ public final class ChannelRequests {
       }
     }
     table.delays.removeChannel(channel);
+    table.expiries.removeTtl(channel.name);
     table.channels.remove(channel.name);
     table.listener.onSettled(channel);
   }

@@ -14,6 +14,7 @@ import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.expiry.ExpiryTable;
 import lockstep.shard.session.SessionTable;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class ChannelTable {
 
   public final DelaySchedule delays = new DelaySchedule();
   public final ArrivalTimes arrivalTimes = new ArrivalTimes();
+  public final ExpiryTable expiries = new ExpiryTable();
   final SessionTable sessions;
   final ChannelMatcher matcher = new ChannelMatcher(this);
   final Map<ObjectName, Channel> channels = new LinkedHashMap<>();

@@ -6,7 +6,7 @@ import lockstep.shard.channel.DelaySchedule;
 import lockstep.shard.state.Command;
 
 /**
- * Advances the replicated clock of delayed values. A leader adds the time of its own term to the
+ * Advances the replicated clock of delays and TTLs. A leader adds the time of its own term to the
  * last logged reading, and never compares two machines' clocks. So the clock cannot run ahead of
  * real time; a failover sets it back by the election and the time since the last logged reading.
  */
@@ -85,12 +85,17 @@ final class DelayTimer {
       }
     }
     if (schedule.hasRunningDelay()) {
-      // The first steps are short, so that delays also end while the leader keeps changing.
-      long loggedMillis = schedule.getClockMillis();
-      long stepMillis = Math.min(loggedMillis - startMillis, MAX_STEP_MILLIS);
-      if (getNowMillis() >= Math.min(schedule.getNextDueMillis(), loggedMillis + stepMillis)) {
-        advanceClock();
-      }
+      keepClockRunning(schedule.getNextDueMillis());
+    }
+  }
+
+  /** Logs the current time if it has reached {@code dueMillis}, or if the last reading is old. */
+  void keepClockRunning(long dueMillis) {
+    // The first steps are short, so that delays also end while the leader keeps changing.
+    long loggedMillis = schedule.getClockMillis();
+    long stepMillis = Math.min(loggedMillis - startMillis, MAX_STEP_MILLIS);
+    if (getNowMillis() >= Math.min(dueMillis, loggedMillis + stepMillis)) {
+      advanceClock();
     }
   }
 

@@ -28,6 +28,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final SessionGateway gateway;
   private final SessionExpiry expiry;
   private final DelayTimer delayTimer;
+  private final ExpiryTimer expiryTimer;
   private final BundleManager bundles;
   private final ReadResponder reads;
   private final KeySampler keySampler;
@@ -44,9 +45,10 @@ public final class LeaderDispatcher implements ShardLeader {
     delayTimer = new DelayTimer(log);
     bundles = new BundleManager(log, evaluator);
     transactions = new TransactionLeader(log, gateway, bundles, evaluator);
+    expiryTimer = new ExpiryTimer(log, delayTimer, transactions.scheduler, transactions.clock);
     keySampler = new KeySampler(context::nanoTime);
     watches = new WatchStreams(log, gateway);
-    reads = new ReadResponder(log, transactions.releaseWaiters, watches);
+    reads = new ReadResponder(log, transactions.scheduler, transactions.releaseWaiters, watches);
     admission =
         new RequestAdmission(
             log,
@@ -79,7 +81,7 @@ public final class LeaderDispatcher implements ShardLeader {
   public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
     startTerm();
     keySampler.observeMessage(message);
-    if (message instanceof ClientMessage.Read read) {
+    if (message instanceof ClientMessage.Query read) {
       reads.handleRead(client, read);
     } else if (message instanceof ClientMessage.Attach attach) {
       LeaderSession session = gateway.attachSession(client, attach);
@@ -114,6 +116,7 @@ public final class LeaderDispatcher implements ShardLeader {
     startTerm();
     expiry.handleTick();
     delayTimer.handleTick();
+    expiryTimer.handleTick();
     gateway.handleTick();
     admission.handleTick();
     watches.handleTick();

@@ -12,6 +12,7 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.shard.link.Effects;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.object.ValueDelta;
@@ -76,7 +77,13 @@ final class Outcomes {
     for (int index = 0; index < completed.writes().size(); index++) {
       Evaluation.Write write = completed.writes().get(index);
       StoredObject object = write.object();
-      ObjectWrite encoded = encodeWrite(write, view.getObject(write.name()));
+      StoredObject previous = view.getObject(write.name());
+      TimeToLive ttl = write.ttl();
+      if (ttl != null && isObjectUnchanged(write, previous)) {
+        writes.add(new ObjectWrite.SetTtl(write.name(), ttl));
+        continue;
+      }
+      ObjectWrite encoded = encodeWrite(write, previous);
       // Followers have no base for the patch of another shard's object.
       boolean isValueKnown = !(encoded instanceof ObjectWrite.Patch) || view.isLocal(write.name());
       if (isValueKnown && object != null && Arrays.equals(result, object.value())) {
@@ -84,6 +91,9 @@ final class Outcomes {
         writes.add(0, encoded);
       } else {
         writes.add(encoded);
+      }
+      if (ttl != null) {
+        writes.add(new ObjectWrite.SetTtl(write.name(), ttl));
       }
       validatorBundle =
           validatorBundle != null ? validatorBundle : findNewValidatorBundle(write, view);
@@ -119,6 +129,15 @@ final class Outcomes {
     return delta == null
         ? new ObjectWrite.SetValue(write.name(), object.value())
         : new ObjectWrite.Patch(write.name(), delta);
+  }
+
+  private static boolean isObjectUnchanged(
+      Evaluation.Write write, @Nullable StoredObject previous) {
+    StoredObject object = write.object();
+    return !write.isValueChanged()
+        && object != null
+        && previous != null
+        && haveEqualAttributes(previous, object);
   }
 
   private static boolean haveEqualAttributes(StoredObject first, StoredObject second) {

@@ -4,43 +4,52 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ScanCursor;
+import lockstep.protocol.ScanPage;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.ordering.KeyScheduler;
 
 /**
- * Answers reads. A read waits while its key is granted to another shard, and while its client has
- * not read the earlier replies, because each reply holds a copy of the value. A reply follows the
- * client's watch events for earlier writes of its key.
+ * Answers reads and scans. A read waits while its key is granted to another shard, and while its
+ * client has not read the earlier replies, because each reply holds a copy of the value. A reply
+ * follows the client's watch events for earlier writes of its key.
  */
 public final class ReadResponder {
   static final int MAX_WAITING_READS = 262_144;
   public static final int MAX_WAITING_READS_PER_CLIENT = 16_384;
   private static final int READ_OVERHEAD_BYTES = 192;
+  private static final int MAX_SCAN_BYTES = 2 * (READ_OVERHEAD_BYTES + Limits.MAX_NAME_BYTES);
 
   private final LeaderLog log;
+  private final KeyScheduler scheduler;
   private final ReleaseWaiters releaseWaiters;
   private final WatchStreams watches;
-  private final Map<ClientEndpoint, ArrayDeque<ClientMessage.Read>> delayedReads =
+  private final Map<ClientEndpoint, ArrayDeque<ClientMessage.Query>> delayedReads =
       new LinkedHashMap<>();
   private final Map<ClientEndpoint, Integer> waitingCounts = new HashMap<>();
   private int waitingCount;
 
-  ReadResponder(LeaderLog log, ReleaseWaiters releaseWaiters, WatchStreams watches) {
+  ReadResponder(
+      LeaderLog log, KeyScheduler scheduler, ReleaseWaiters releaseWaiters, WatchStreams watches) {
+    this.scheduler = scheduler;
     this.watches = watches;
     this.log = log;
     this.releaseWaiters = releaseWaiters;
   }
 
-  void handleRead(ClientEndpoint client, ClientMessage.Read read) {
+  void handleRead(ClientEndpoint client, ClientMessage.Query read) {
     String refusal = log.findStaleLogRefusal(read.highestIndex());
     if (refusal != null) {
       refuseRead(client, read, refusal);
       return;
     }
-    ArrayDeque<ClientMessage.Read> queue = delayedReads.isEmpty() ? null : delayedReads.get(client);
+    ArrayDeque<ClientMessage.Query> queue =
+        delayedReads.isEmpty() ? null : delayedReads.get(client);
     if (queue != null && resumeReads(client, queue)) {
       delayedReads.remove(client);
     }
@@ -55,16 +64,16 @@ public final class ReadResponder {
     delayedReads.entrySet().removeIf(entry -> resumeReads(entry.getKey(), entry.getValue()));
   }
 
-  private void delayRead(ClientEndpoint client, ClientMessage.Read read) {
+  private void delayRead(ClientEndpoint client, ClientMessage.Query read) {
     if (tryStartWaiting(client, read, /* isKeyStuck= */ false)) {
       delayedReads.computeIfAbsent(client, unused -> new ArrayDeque<>()).add(read);
     }
   }
 
   /** Returns whether {@code queue} is empty afterwards. */
-  private boolean resumeReads(ClientEndpoint client, ArrayDeque<ClientMessage.Read> queue) {
+  private boolean resumeReads(ClientEndpoint client, ArrayDeque<ClientMessage.Query> queue) {
     while (!queue.isEmpty() && !(client.isOpen() && client.isCongested())) {
-      ClientMessage.Read read = queue.remove();
+      ClientMessage.Query read = queue.remove();
       endWaiting(client, read);
       if (client.isOpen()) {
         startRead(client, read);
@@ -73,18 +82,54 @@ public final class ReadResponder {
     return queue.isEmpty();
   }
 
-  private void startRead(ClientEndpoint client, ClientMessage.Read read) {
+  private void startRead(ClientEndpoint client, ClientMessage.Query read) {
     if (read.hasDeadline() && client.measureAgeMillis(read) > read.remainingMillis()) {
       return;
     }
-    if (!releaseWaiters.isGranted(read.name())) {
-      answerAfterEvents(client, read);
-    } else if (read.failsFast() && releaseWaiters.isStuck(read.name())) {
-      failFast(client, read, releaseWaiters.getHolderShard(read.name()));
-    } else if (tryStartWaiting(client, read, releaseWaiters.isStuck(read.name()))) {
+    if (read instanceof ClientMessage.Scan scan) {
+      startScan(client, scan);
+    } else if (read instanceof ClientMessage.Read single) {
+      if (releaseWaiters.isGranted(single.name())) {
+        awaitRelease(client, read, single.name(), () -> answerAfterEvents(client, single));
+      } else {
+        answerAfterEvents(client, single);
+      }
+    }
+  }
+
+  /** A granted name may be absent here, although the transaction that creates it has returned. */
+  private void startScan(ClientEndpoint client, ClientMessage.Scan scan) {
+    continueScan(
+        client, scan, log.state.objects.findPageEnd(scan.cursor()), scheduler.getHoldCount());
+  }
+
+  /** Answers once none of the first {@code holdCount} grants has a name of the page. */
+  private void continueScan(
+      ClientEndpoint client, ClientMessage.Scan scan, ScanCursor end, long holdCount) {
+    ObjectName heldName =
+        scheduler.findNameHeldSince(
+            holdCount,
+            name ->
+                name.hasPrefix(scan.prefix()) && ScanCursor.of(name).isInRange(scan.cursor(), end));
+    if (heldName != null) {
+      awaitRelease(client, scan, heldName, () -> continueScan(client, scan, end, holdCount));
+      return;
+    }
+    ScanPage page = log.state.objects.readPage(scan, end);
+    log.context.sendToClient(
+        client,
+        new ServerMessage.ScanReply(log.state.shard, scan.readId(), log.getStateIndex(), page));
+  }
+
+  /** Runs {@code nextStep} when the current grants of {@code name} have ended. */
+  private void awaitRelease(
+      ClientEndpoint client, ClientMessage.Query read, ObjectName name, Runnable nextStep) {
+    if (read.failsFast() && releaseWaiters.isStuck(name)) {
+      failFast(client, read, releaseWaiters.getHolderShard(name));
+    } else if (tryStartWaiting(client, read, releaseWaiters.isStuck(name))) {
       releaseWaiters.addWaiter(
-          read.name(),
-          () -> continueRead(client, read, this::answerAfterEvents),
+          name,
+          () -> continueRead(client, read, nextStep),
           read.failsFast()
               ? shard -> {
                 endWaiting(client, read);
@@ -94,7 +139,7 @@ public final class ReadResponder {
     }
   }
 
-  private void failFast(ClientEndpoint client, ClientMessage.Read read, int unreachableShard) {
+  private void failFast(ClientEndpoint client, ClientMessage.Query read, int unreachableShard) {
     log.context.sendToClient(
         client, new ServerMessage.ReadBlocked(log.state.shard, read.readId(), unreachableShard));
   }
@@ -104,25 +149,22 @@ public final class ReadResponder {
       answerRead(client, read);
     } else if (tryStartWaiting(client, read, /* isKeyStuck= */ false)) {
       watches.runAfterQueuedEvents(
-          client, read.name(), () -> continueRead(client, read, this::answerRead));
+          client, read.name(), () -> continueRead(client, read, () -> answerRead(client, read)));
     }
   }
 
-  private void continueRead(
-      ClientEndpoint client,
-      ClientMessage.Read read,
-      BiConsumer<ClientEndpoint, ClientMessage.Read> nextStep) {
+  private void continueRead(ClientEndpoint client, ClientMessage.Query read, Runnable nextStep) {
     endWaiting(client, read);
     if (client.isCongested()) {
       delayRead(client, read);
     } else {
-      nextStep.accept(client, read);
+      nextStep.run();
     }
   }
 
   /** Reads of stuck keys wait for a whole outage, so they may use only half of each limit. */
   private boolean tryStartWaiting(
-      ClientEndpoint client, ClientMessage.Read read, boolean isKeyStuck) {
+      ClientEndpoint client, ClientMessage.Query read, boolean isKeyStuck) {
     int divisor = isKeyStuck ? 2 : 1;
     int clientCount = waitingCounts.getOrDefault(client, 0);
     boolean isShardFull = waitingCount >= MAX_WAITING_READS / divisor;
@@ -143,16 +185,18 @@ public final class ReadResponder {
     return true;
   }
 
-  private void refuseRead(ClientEndpoint client, ClientMessage.Read read, String reason) {
+  private void refuseRead(ClientEndpoint client, ClientMessage.Query read, String reason) {
     log.context.sendToClient(
         client, new ServerMessage.ReadRefused(log.state.shard, read.readId(), reason));
   }
 
-  private static int estimateBytes(ClientMessage.Read read) {
-    return READ_OVERHEAD_BYTES + read.name().getBytes().length;
+  private static int estimateBytes(ClientMessage.Query read) {
+    return read instanceof ClientMessage.Read single
+        ? READ_OVERHEAD_BYTES + single.name().getBytes().length
+        : MAX_SCAN_BYTES;
   }
 
-  private void endWaiting(ClientEndpoint client, ClientMessage.Read read) {
+  private void endWaiting(ClientEndpoint client, ClientMessage.Query read) {
     log.memory.requests.addBytes(-estimateBytes(read));
     waitingCount--;
     waitingCounts.computeIfPresent(client, (unused, count) -> count == 1 ? null : count - 1);

@@ -8,7 +8,9 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.shard.channel.Channel;
+import lockstep.shard.expiry.ExpiryTable;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses what would add data to a shard that has a replica on a node short of disk or heap. */
@@ -40,7 +42,7 @@ final class ShortageChecks {
             || operation instanceof Operation.Reserve
             || (operation instanceof Operation.Watch
                 && shortage.resource() == Shortage.Resource.HEAP)
-            || (operation instanceof Operation.CreateChannel create
+            || (operation instanceof Operation.ChannelCreation create
                 && log.state.channels.findChannel(create.channel()) == null);
     boolean isExempt =
         operation instanceof Operation.ChannelOperation use && isBeingDrained(log, use.channel());
@@ -93,6 +95,7 @@ final class ShortageChecks {
       if (shortage != null) {
         growthBytes +=
             countBytes(write.name(), write.object())
+                + countTtlBytes(log, write)
                 - countBytes(write.name(), view.getObject(write.name()));
         if (write.object() != null
             && (cause == null || cause.resource() != Shortage.Resource.DISK)) {
@@ -106,6 +109,14 @@ final class ShortageChecks {
             && (growthBytes > 0 || (growthBytes == 0 && cause.resource() == Shortage.Resource.DISK))
         ? createFailure(cause, causeShard)
         : null;
+  }
+
+  /** The coordinator cannot tell whether an object of another shard already has a TTL. */
+  private static long countTtlBytes(LeaderLog log, Evaluation.Write write) {
+    TimeToLive ttl = write.ttl();
+    return ttl != null && ttl.isLimited() && !log.state.objects.expiries.hasTtl(write.name())
+        ? ExpiryTable.estimateEntryBytes(write.name())
+        : 0;
   }
 
   private static long countBytes(ObjectName name, @Nullable StoredObject object) {

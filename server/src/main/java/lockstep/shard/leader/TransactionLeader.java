@@ -14,10 +14,12 @@ final class TransactionLeader {
   final ReleaseWaiters releaseWaiters;
   final ProbeResponder probeResponder;
   final OriginLeader origin;
+  final KeyScheduler scheduler;
+  final RankClock clock;
 
   private final LeaderLog log;
   private final BundleManager bundles;
-  private final RankClock clock;
+
   private final LinkTransport transport;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
@@ -33,7 +35,7 @@ final class TransactionLeader {
     this.bundles = bundles;
     ShardState state = log.state;
     clock = new RankClock(state.shard, state.claims.getHighestPosition(), log.context.nanoTime());
-    KeyScheduler scheduler = new KeyScheduler(log::scheduleTask, this::resumeWaiters);
+    scheduler = new KeyScheduler(log::scheduleTask, this::resumeWaiters);
     transport = new LinkTransport(log);
     remoteObjects = new RemoteObjects(state);
     releaseWaiters = new ReleaseWaiters(log, scheduler);

@@ -70,6 +70,8 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
     List<Link> links = state.links.findUsedLinks();
     long stateBytes =
         state.objects.getByteCount()
+            + state.objects.expiries.estimateHeapBytes()
+            + state.channels.expiries.estimateHeapBytes()
             + state.bundles.getByteCount()
             + state.watches.getByteCount()
             + state.sessions.countBytes()

@@ -109,8 +109,16 @@ final class ObjectRecords {
   static ObjectSummary createSummary(byte[] record) {
     WireReader reader = readAfterName(record);
     ObjectKind kind = readAttributes(reader).kind();
-    ObjectName name = new ObjectName(Arrays.copyOfRange(record, NAME_OFFSET, getNameEnd(record)));
-    return new ObjectSummary(name, kind, getContentEnd(record) - reader.getOffset());
+    return new ObjectSummary(decodeName(record), kind, getContentEnd(record) - reader.getOffset());
+  }
+
+  static ObjectName decodeName(byte[] record) {
+    return new ObjectName(Arrays.copyOfRange(record, NAME_OFFSET, getNameEnd(record)));
+  }
+
+  static boolean hasPrefix(byte[] record, byte[] prefix) {
+    int end = Math.min(NAME_OFFSET + prefix.length, getNameEnd(record));
+    return Arrays.equals(record, NAME_OFFSET, end, prefix, 0, prefix.length);
   }
 
   static boolean hasName(byte[] record, byte[] name) {

@@ -3,8 +3,13 @@ package lockstep.shard.object;
 import java.io.IOException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ScanCursor;
+import lockstep.protocol.ScanPage;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
+import lockstep.shard.expiry.ExpiryTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
@@ -12,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The atoms and refs of a shard. */
 public final class ObjectTable {
+
+  public final ExpiryTable expiries = new ExpiryTable();
 
   private final RecordTable records = new RecordTable();
   private final Codec<byte[]> recordCodec = ObjectRecords.createCodec(records.pool);
@@ -52,7 +59,7 @@ public final class ObjectTable {
 
   /** Returns whether the object that {@code write} builds on, if any, is the present one. */
   public boolean canApply(ObjectWrite write) {
-    if (write instanceof ObjectWrite.Replace || write instanceof ObjectWrite.Delete) {
+    if (!(write instanceof ObjectWrite.SetValue || write instanceof ObjectWrite.Patch)) {
       return true;
     }
     byte[] record = records.getRecord(records.findSlot(write.name()));
@@ -87,6 +94,10 @@ public final class ObjectTable {
     }
     int slot = records.findSlot(write.name());
     byte[] previous = records.getRecord(slot);
+    if (write instanceof ObjectWrite.SetTtl setTtl) {
+      expiries.setTtl(write.name(), previous == null ? TimeToLive.UNLIMITED : setTtl.ttl());
+      return;
+    }
     if (previous != null) {
       bundles.countReference(ObjectRecords.decodeValidator(previous), -1);
     }
@@ -103,8 +114,19 @@ public final class ObjectTable {
       }
     } else if (previous != null) {
       records.removeRecord(slot);
+      expiries.removeTtl(write.name());
       watches.recordWrite(write.name(), null);
     }
+  }
+
+  /** Returns the furthest end of the page that follows {@code start}. */
+  public ScanCursor findPageEnd(ScanCursor start) {
+    return RecordScanner.findPageEnd(records, start);
+  }
+
+  /** Returns the next page of {@code scan}, which ends at {@code maxEnd} or earlier. */
+  public ScanPage readPage(ClientMessage.Scan scan, ScanCursor maxEnd) {
+    return RecordScanner.readPage(records, scan, maxEnd);
   }
 
   /** Returns a supplier of all present objects, which any thread may use once. */

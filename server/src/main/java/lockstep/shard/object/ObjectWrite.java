@@ -2,6 +2,7 @@ package lockstep.shard.object;
 
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,11 @@ public sealed interface ObjectWrite {
   @Tag(3)
   record Patch(ObjectName name, ValueDelta delta) implements ObjectWrite {}
 
-  /** Returns the value that this write contains, or null for a deletion or a patch. */
+  /** Replaces the TTL of the object, if it exists. It follows any other write of that name. */
+  @Tag(4)
+  record SetTtl(ObjectName name, TimeToLive ttl) implements ObjectWrite {}
+
+  /** Returns the value that this write contains in full, or null. */
   default byte @Nullable [] findValue() {
     if (this instanceof SetValue write) {
       return write.value();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,20 @@ final class RecordTable {
 
   byte @Nullable [] getRecord(int slot) {
     return records[slot];
+  }
+
+  int getCapacity() {
+    return records.length;
+  }
+
+  /** Passes {@code action} each record whose first probe is at {@code bucket}. */
+  void forEachInBucket(int bucket, Consumer<byte[]> action) {
+    int mask = records.length - 1;
+    for (int slot = bucket; records[slot] != null; slot = (slot + 1) & mask) {
+      if ((hashes[slot] & mask) == bucket) {
+        action.accept(records[slot]);
+      }
+    }
   }
 
   /** Overwrites the occupied {@code slot} with a record of the same name. */

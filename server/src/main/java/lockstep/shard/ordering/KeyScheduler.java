@@ -1,10 +1,14 @@
 package lockstep.shard.ordering;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
@@ -205,6 +209,19 @@ public final class KeyScheduler {
   public @Nullable Ticket findHolder(Object key) {
     KeyQueue queue = findQueue(key);
     return queue == null || queue.holders.first == null ? null : queue.holders.first.ticket;
+  }
+
+  /**
+   * Returns a name that satisfies {@code filter} and {@link #isHeldSince}, or null. It is the one
+   * that was granted last, so the others are usually free when it is.
+   */
+  public @Nullable ObjectName findNameHeldSince(long count, Predicate<ObjectName> filter) {
+    return queues.keySet().stream()
+        .filter(
+            key -> key instanceof ObjectName name && filter.test(name) && isHeldSince(key, count))
+        .map(ObjectName.class::cast)
+        .max(Comparator.comparingLong(name -> requireNonNull(findHolder(name)).holdNumber))
+        .orElse(null);
   }
 
   /** Returns how many tickets have taken their keys, for {@link #isHeldSince}. */

@@ -1,5 +1,7 @@
 package lockstep.shard.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage.SequenceRange;
@@ -14,6 +16,7 @@ import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
+import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.transaction.Outcome;
 import lockstep.wire.Codec;
@@ -173,12 +176,33 @@ public sealed interface Command {
     }
   }
 
-  /** Sets the clock of delayed values, which only moves forward. */
+  /** Sets the clock of delays and TTLs, which only moves forward. */
   @Tag(50)
   record AdvanceClock(long clockMillis) implements Command {
     @Override
     public void applyTo(ShardState state) {
       state.channels.advanceClock(clockMillis);
+      state.channels.expiries.startTtls(clockMillis);
+      state.objects.expiries.startTtls(clockMillis);
+    }
+  }
+
+  /** Deletes an atom or a ref whose TTL has ended, and which no other shard holds. */
+  @Tag(70)
+  record ExpireObject(ObjectName name) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.objects.applyWrite(new ObjectWrite.Delete(name));
+    }
+  }
+
+  /** Deletes a channel whose TTL has ended. */
+  @Tag(71)
+  record ExpireChannel(ObjectName name) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channelRequests.deleteChannel(
+          requireNonNull(state.channels.findChannel(name), "channel"));
     }
   }
 

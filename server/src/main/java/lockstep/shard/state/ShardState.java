@@ -81,6 +81,8 @@ public final class ShardState {
     legacyAttempts.capture(snapshot);
     coordinator.capture(snapshot);
     heldPuts.capture(snapshot);
+    objects.expiries.capture(snapshot);
+    channels.expiries.capture(snapshot);
     return snapshot;
   }
 
@@ -103,5 +105,7 @@ public final class ShardState {
     legacyAttempts.restore(snapshot);
     coordinator.restore(snapshot);
     heldPuts.restore(snapshot);
+    objects.expiries.restore(snapshot);
+    channels.expiries.restore(snapshot);
   }
 }

@@ -1,0 +1,95 @@
+package lockstep.client;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.function.Function;
+import lockstep.client.channel.HeldDeliveries;
+import lockstep.client.core.PageRequest;
+import lockstep.client.runtime.LocalTransaction;
+import lockstep.client.runtime.PendingResult;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ScanCursor;
+import lockstep.protocol.ScanPage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over the atoms and refs with a prefix. It reads a few shards at a time, one page ahead
+ * of the caller on each. The servers hold nothing for it, so it needs no closing.
+ */
+final class ScanIterator<T> implements Iterator<T> {
+  private static final int MAX_PENDING_PAGES = 4;
+
+  private record PendingPage(PageRequest request, PendingResult<ScanPage> result) {}
+
+  private final LockstepClient client;
+  private final Function<ScanPage.Entry, T> decoder;
+  private final String subject;
+  private final ArrayDeque<PageRequest> unsentRequests = new ArrayDeque<>();
+  private final ArrayDeque<PendingPage> pendingPages = new ArrayDeque<>();
+  private Iterator<ScanPage.Entry> entries = Collections.emptyIterator();
+
+  /** A null {@code prefix} matches every name. */
+  private ScanIterator(
+      LockstepClient client,
+      @Nullable ObjectName prefix,
+      boolean includesValues,
+      Function<ScanPage.Entry, T> decoder) {
+    this.client = client;
+    this.decoder = decoder;
+    subject = "a scan of \"" + Objects.toString(prefix, "") + '"';
+    LocalTransaction.checkClusterAccess(subject);
+    byte[] prefixBytes = prefix == null ? new byte[0] : prefix.getBytes();
+    int shardCount = client.getRuntime().getCore().getShardCount();
+    for (int shard = 0; shard < shardCount; shard++) {
+      if (prefix == null || !prefix.hasTag() || prefix.getShard(shardCount) == shard) {
+        unsentRequests.add(new PageRequest(shard, prefixBytes, includesValues, ScanCursor.START));
+      }
+    }
+  }
+
+  /** Checks {@code prefix}, and returns an iterable that scans again on each use. */
+  static <T> Iterable<T> createIterable(
+      LockstepClient client,
+      String prefix,
+      boolean includesValues,
+      Function<ScanPage.Entry, T> decoder) {
+    ObjectName name = prefix.isEmpty() ? null : ObjectName.of(prefix);
+    return () -> new ScanIterator<>(client, name, includesValues, decoder);
+  }
+
+  @Override
+  public boolean hasNext() {
+    sendRequests();
+    while (!entries.hasNext() && !pendingPages.isEmpty()) {
+      // A page that has failed stays first, so a caller that continues cannot skip its objects.
+      ScanPage page = pendingPages.getFirst().result().await();
+      PageRequest request = pendingPages.removeFirst().request();
+      if (!page.isLast()) {
+        unsentRequests.addFirst(request.withCursor(page.end()));
+      }
+      entries = page.entries().iterator();
+      sendRequests();
+    }
+    return entries.hasNext();
+  }
+
+  @Override
+  public T next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException(subject + " has ended");
+    }
+    return decoder.apply(entries.next());
+  }
+
+  private void sendRequests() {
+    while (pendingPages.size() < MAX_PENDING_PAGES && !unsentRequests.isEmpty()) {
+      PageRequest request = unsentRequests.removeFirst();
+      boolean failsFast = client.shouldFailFast(HeldDeliveries.isHandlingUnsettledValue());
+      pendingPages.add(
+          new PendingPage(request, client.getRuntime().readPage(request, failsFast, subject)));
+    }
+  }
+}

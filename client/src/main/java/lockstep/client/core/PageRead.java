@@ -1,0 +1,40 @@
+package lockstep.client.core;
+
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ServerMessage;
+
+/** The read of one page of a scan. */
+final class PageRead extends Query {
+  private final PageRequest request;
+  private final PageHandler handler;
+
+  PageRead(CommandQueue commands, PageRequest request, long timeoutNanos, PageHandler handler) {
+    super(commands, timeoutNanos, handler);
+    this.request = request;
+    this.handler = handler;
+  }
+
+  @Override
+  ShardClient selectShard(Router router) {
+    return router.getShards().get(request.shard());
+  }
+
+  @Override
+  ClientMessage.Query createMessage(int shard, long readId, long highestIndex, long now) {
+    return new ClientMessage.Scan(
+        shard,
+        readId,
+        highestIndex,
+        computeSentMillis(now),
+        computeRemainingMillis(now),
+        failsFast,
+        request.prefix(),
+        request.cursor(),
+        request.includesValues());
+  }
+
+  @Override
+  void complete(ServerMessage reply) {
+    commands.complete(this, () -> handler.handlePage(((ServerMessage.ScanReply) reply).page()));
+  }
+}

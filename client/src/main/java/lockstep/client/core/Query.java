@@ -1,0 +1,43 @@
+package lockstep.client.core;
+
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ServerMessage;
+
+/** A read or a page of a scan. It changes nothing, so it is sent again to each new leader. */
+abstract class Query extends ClientCommand {
+  final CommandQueue commands;
+  final boolean failsFast;
+  private final FailureHandler failureHandler;
+
+  Query(CommandQueue commands, long timeoutNanos, FailureHandler failureHandler) {
+    super(timeoutNanos);
+    this.commands = commands;
+    this.failureHandler = failureHandler;
+    failsFast = failureHandler.failsFast();
+  }
+
+  abstract ShardClient selectShard(Router router);
+
+  abstract ClientMessage.Query createMessage(int shard, long readId, long highestIndex, long now);
+
+  /** Completes this query with {@code reply}, which answers {@link #createMessage}. */
+  abstract void complete(ServerMessage reply);
+
+  @Override
+  final boolean expectsPromptResult() {
+    return true;
+  }
+
+  @Override
+  final void start(Router router) {
+    ShardClient shard = selectShard(router);
+    if (!failsFast || !shard.tryRefuse(this)) {
+      shard.submitRead(this);
+    }
+  }
+
+  @Override
+  final void fail(RequestFailure failure) {
+    commands.complete(this, () -> failureHandler.handleFailure(failure));
+  }
+}
