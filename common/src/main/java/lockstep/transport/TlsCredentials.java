@@ -1,4 +1,6 @@
 package lockstep.transport;
+import java.net.InetSocketAddress;
+import io.netty.channel.Channel;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
@@ -84,6 +86,17 @@ public final class TlsCredentials {
   /** Returns a handler for an accepted connection, which demands a trusted certificate. */
   public SslHandler createServerHandler(ByteBufAllocator allocator) {
     return getContext().serverContext().newHandler(allocator, WORKERS);
+  }
+
+  /**
+   * Returns a handler for a connected {@code channel}. It resumes the last session with that
+   * address if it can, which needs no signature on either side.
+   */
+  SslHandler createClientHandler(Channel channel) {
+    InetSocketAddress server = (InetSocketAddress) channel.remoteAddress();
+    return getContext()
+        .clientContext()
+        .newHandler(channel.alloc(), server.getAddress().getHostAddress(), server.getPort(), WORKERS);
   }
 
   /** Throws unless the peer's certificate is current and trusted now, also in a resumed session. */

@@ -45,9 +45,11 @@ final class TlsPeerVerifier extends ChannelInboundHandlerAdapter {
       EventLoop loop,
       TlsCredentials credentials,
       boolean isAccepted) {
-    TlsContext context = credentials.getContext();
-    SslContext sslContext = isAccepted ? context.serverContext() : context.clientContext();
-    SslHandler sslHandler = sslContext.newHandler(channel.alloc(), TlsCredentials.WORKERS);
+    
+    SslHandler sslHandler =
+        isAccepted
+            ? credentials.createServerHandler(channel.alloc())
+            : credentials.createClientHandler(channel);
     channel.pipeline().addFirst(new TlsPeerVerifier(connection, loop, credentials, sslHandler));
     channel.pipeline().addFirst(sslHandler);
   }
