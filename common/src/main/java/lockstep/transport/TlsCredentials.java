@@ -1,12 +1,12 @@
 package lockstep.transport;
-import java.net.InetSocketAddress;
-import io.netty.channel.Channel;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
@@ -96,7 +96,8 @@ public final class TlsCredentials {
     InetSocketAddress server = (InetSocketAddress) channel.remoteAddress();
     return getContext()
         .clientContext()
-        .newHandler(channel.alloc(), server.getAddress().getHostAddress(), server.getPort(), WORKERS);
+        .newHandler(
+            channel.alloc(), server.getAddress().getHostAddress(), server.getPort(), WORKERS);
   }
 
   /** Throws unless the peer's certificate is current and trusted now, also in a resumed session. */

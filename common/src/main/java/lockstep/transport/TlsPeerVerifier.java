@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.security.cert.Certificate;
@@ -45,7 +44,7 @@ final class TlsPeerVerifier extends ChannelInboundHandlerAdapter {
       EventLoop loop,
       TlsCredentials credentials,
       boolean isAccepted) {
-    
+
     SslHandler sslHandler =
         isAccepted
             ? credentials.createServerHandler(channel.alloc())

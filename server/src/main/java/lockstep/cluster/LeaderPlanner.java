@@ -14,9 +14,9 @@ import lockstep.raft.Member;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the hand-overs that even out the nodes and their event loops. A shard weighs its measured
- * utilization plus a constant, so idle shards are spread by count. A slow or cold node measures
- * more for the same work, and so gets less. One instance makes one plan.
+ * Finds the hand-overs that give each node the same number of leaders, and that relieve an
+ * overloaded event loop. Utilization varies with the speed of a host, so below {@link
+ * #OVERLOAD_UTILIZATION} it causes no move. One instance makes one plan.
  */
 public final class LeaderPlanner {
   /**
@@ -29,44 +29,52 @@ public final class LeaderPlanner {
   /**
    * A hand-over for balance.
    *
-   * @param imbalance the difference that remains between its source and its target, as a fraction
-   *     of a node's mean weight
+   * @param imbalance by how much the source would still lead more shards than the target does, as a
+   *     fraction of the mean number; infinite if the move relieves an overloaded loop
    */
   public record Move(PlacementChange change, double imbalance, double utilization) {}
 
-  /** The sum of the shards' constants, in event loops. A load well below it moves no leader. */
-  private static final double TOTAL_BASE_WEIGHT = 2;
+  /** The utilization of an event loop above which its queue dominates its latency. */
+  private static final double OVERLOAD_UTILIZATION = 0.6;
 
-  /** A difference between two event loops counts this much more than one between two nodes. */
-  private static final double LOOP_FACTOR = 2;
+  /**
+   * The ratio of two utilizations up to which their difference may be noise. It also separates the
+   * two kinds of move, so that neither reverses the other.
+   */
+  private static final double NOISE_FACTOR = 1.5;
+
+  private static final double SAFE_UTILIZATION = OVERLOAD_UTILIZATION / NOISE_FACTOR;
 
   /** Uptime after which a JVM has compiled its hot code. */
   private static final long JIT_WARMUP_NANOS = 60_000_000_000L;
 
-  private final class NodeWeights {
+  private final class NodePlan {
     final Candidate node;
     final double[] loopUtilizations;
-    double weight;
+    int leaderCount;
     int heaviestShard = -1;
 
-    NodeWeights(Candidate node) {
+    NodePlan(Candidate node) {
       this.node = node;
       loopUtilizations =
           node.load().loops().stream().mapToDouble(LoopLoad::followerUtilization).toArray();
     }
 
     void addShard(int shard) {
-      weight += getWeight(shard);
+      leaderCount++;
       loopUtilizations[getLoopIndex(shard)] += getUtilization(shard);
       if (heaviestShard < 0 || getUtilization(shard) > getUtilization(heaviestShard)) {
         heaviestShard = shard;
       }
     }
 
-    /** Returns the cost, per unit of weight, of having {@code shard} on this node and its loop. */
-    double computeCost(int shard) {
-      double loopShare = LOOP_FACTOR * getUtilization(shard) / getWeight(shard);
-      return weight + loopShare * loopUtilizations[getLoopIndex(shard)];
+    double getLoopUtilization(int shard) {
+      return loopUtilizations[getLoopIndex(shard)];
+    }
+
+    /** Returns the utilization with {@code shard} added. All that are safely low are equal. */
+    double predictUtilization(int shard) {
+      return Math.max(SAFE_UTILIZATION, getLoopUtilization(shard) + getUtilization(shard));
     }
 
     private int getLoopIndex(int shard) {
@@ -77,7 +85,7 @@ public final class LeaderPlanner {
   private final List<Route> routes;
   private final List<ShardLoad> loads;
   private final IntBinaryOperator loopIndexes;
-  private final Map<Integer, NodeWeights> nodes = new LinkedHashMap<>();
+  private final Map<Integer, NodePlan> nodes = new LinkedHashMap<>();
 
   /**
    * Creates the planner.
@@ -93,9 +101,9 @@ public final class LeaderPlanner {
     this.routes = routes;
     this.loads = loads;
     this.loopIndexes = loopIndexes;
-    candidates.forEach(node -> nodes.put(node.nodeId(), new NodeWeights(node)));
+    candidates.forEach(node -> nodes.put(node.nodeId(), new NodePlan(node)));
     for (Route route : routes) {
-      NodeWeights leader = nodes.get(route.leader());
+      NodePlan leader = nodes.get(route.leader());
       if (leader != null) {
         leader.addShard(route.shard());
       }
@@ -103,27 +111,25 @@ public final class LeaderPlanner {
   }
 
   /**
-   * Returns the move that most reduces the variances of the nodes and the loops per unit of moved
-   * weight, or null if there is none. A hand-over pauses its shard, so a node keeps its heaviest.
+   * Returns the move with the highest imbalance, or null if there is none. A hand-over pauses its
+   * shard, so a node keeps its heaviest.
    */
   public @Nullable Move findBestMove() {
-    List<NodeWeights> eligibleNodes =
+    List<NodePlan> eligibleNodes =
         nodes.values().stream().filter(LeaderPlanner::isEligible).toList();
-    double meanWeight = eligibleNodes.stream().mapToDouble(node -> node.weight).average().orElse(0);
+    double meanCount =
+        eligibleNodes.stream().mapToInt(node -> node.leaderCount).average().orElse(0);
     List<Integer> laggingNodeIds =
         loads.stream().flatMap(load -> load.laggingNodeIds().stream()).distinct().toList();
     Move best = null;
     for (Route route : routes) {
       int shard = route.shard();
-      NodeWeights source = nodes.get(route.leader());
+      NodePlan source = nodes.get(route.leader());
       if (source == null || !isEligible(source) || source.heaviestShard == shard) {
         continue;
       }
-      double ownCost =
-          getWeight(shard) + LOOP_FACTOR * Math.pow(getUtilization(shard), 2) / getWeight(shard);
-      for (NodeWeights target : findTargets(route)) {
-        double imbalance =
-            (source.computeCost(shard) - ownCost - target.computeCost(shard)) / meanWeight;
+      for (NodePlan target : findTargets(route).stream().sorted(compareByLoad(shard)).toList()) {
+        double imbalance = computeImbalance(shard, source, target) / meanCount;
         if (isEligible(target)
             && !laggingNodeIds.contains(target.node.nodeId())
             && imbalance > (best == null ? 0 : best.imbalance())) {
@@ -132,6 +138,20 @@ public final class LeaderPlanner {
       }
     }
     return best;
+  }
+
+  private static double computeImbalance(int shard, NodePlan source, NodePlan target) {
+    double sourceUtilization = Math.max(SAFE_UTILIZATION, source.getLoopUtilization(shard));
+    double ratio = sourceUtilization / target.predictUtilization(shard);
+    if (ratio > NOISE_FACTOR) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return ratio >= 1 ? source.leaderCount - 1 - target.leaderCount : 0;
+  }
+
+  private static Comparator<NodePlan> compareByLoad(int shard) {
+    return Comparator.comparingDouble((NodePlan node) -> node.predictUtilization(shard))
+        .thenComparingInt(node -> node.leaderCount);
   }
 
   /**
@@ -150,17 +170,17 @@ public final class LeaderPlanner {
     for (Route route : ledRoutes) {
       int shard = route.shard();
       boolean isHeaviest = shard == ledRoutes.get(0).shard();
-      NodeWeights target =
+      NodePlan target =
           findTargets(route).stream()
               .filter(node -> allowsSlowTargets || !node.node.load().isSlow())
               .min(
                   Comparator.comparing(
-                          (NodeWeights node) ->
+                          (NodePlan node) ->
                               loads.get(shard).laggingNodeIds().contains(node.node.nodeId()))
                       .thenComparing(node -> node.node.load().isSlow())
                       .thenComparing(node -> node.node.health())
                       .thenComparingLong(node -> isHeaviest ? -getCappedUptimeNanos(node) : 0)
-                      .thenComparingDouble(node -> node.computeCost(shard)))
+                      .thenComparing(compareByLoad(shard)))
               .orElse(null);
       if (target != null) {
         target.addShard(shard);
@@ -170,7 +190,7 @@ public final class LeaderPlanner {
     return changes;
   }
 
-  private List<NodeWeights> findTargets(Route route) {
+  private List<NodePlan> findTargets(Route route) {
     return route.membership().getVoters().stream()
         .map(Member::nodeId)
         .filter(nodeId -> !route.isLedBy(nodeId))
@@ -179,24 +199,20 @@ public final class LeaderPlanner {
         .toList();
   }
 
-  private static boolean isEligible(NodeWeights weights) {
-    return weights.node.health() == Health.HEALTHY && !weights.node.load().isSlow();
+  private static boolean isEligible(NodePlan plan) {
+    return plan.node.health() == Health.HEALTHY && !plan.node.load().isSlow();
   }
 
-  private static long getCappedUptimeNanos(NodeWeights weights) {
-    return Math.min(weights.node.load().uptimeNanos(), JIT_WARMUP_NANOS);
+  private static long getCappedUptimeNanos(NodePlan plan) {
+    return Math.min(plan.node.load().uptimeNanos(), JIT_WARMUP_NANOS);
   }
 
-  private static PlacementChange createChange(Route route, NodeWeights target) {
+  private static PlacementChange createChange(Route route, NodePlan target) {
     return new PlacementChange(
         route.shard(),
         route.membership(),
         PlacementChange.Kind.TRANSFER_LEADERSHIP,
         target.node.nodeId());
-  }
-
-  private double getWeight(int shard) {
-    return TOTAL_BASE_WEIGHT / loads.size() + getUtilization(shard);
   }
 
   private double getUtilization(int shard) {

@@ -5,9 +5,10 @@ import lockstep.raft.RaftTimeouts;
 
 /**
  * Decides whether this node is slow: whether its delay is far above the recent peaks of most of its
- * peers, so that noise which all nodes suffer in turn moves nothing. A starved node can look well
- * once it has no work, so it stays slow for the settling time after its delay has fallen, and twice
- * as long after each relapse.
+ * peers, so that noise which all nodes suffer in turn moves nothing. The excess is integrated over
+ * time, so a severe delay is acted on at once, and a mild one only if it lasts. A starved node can
+ * look well once it has no work, so it stays slow for the settling time after its delay has fallen,
+ * and twice as long after each relapse.
  */
 public final class SlownessDetector {
   /** A node is slow if its delay is this many times the median peak, plus a margin. */
@@ -22,7 +23,10 @@ public final class SlownessDetector {
   private final long marginNanos;
   private long peakDelayNanos;
   private long lastUpdateNanos;
-  private long lastTimelyNanos;
+
+  /** The integral of the delay's relative excess over its limit, up to the failure timeout. */
+  private long excessNanos;
+
   private long lastDelayedNanos;
   private boolean isSlow;
   private int backoffShift = -1;
@@ -31,7 +35,6 @@ public final class SlownessDetector {
     this.timeouts = timeouts;
     marginNanos = timeouts.failureNanos() / MARGIN_DIVISOR;
     lastUpdateNanos = nowNanos;
-    lastTimelyNanos = nowNanos;
   }
 
   public boolean isSlow() {
@@ -55,13 +58,16 @@ public final class SlownessDetector {
     double decay = StrictMath.pow(0.5, (nowNanos - lastUpdateNanos) / (2.0 * settlingNanos));
     peakDelayNanos = Math.max(delayNanos, (long) (peakDelayNanos * decay));
     boolean isMinority = 2 * peers.stream().filter(NodeLoad::isSlow).count() + 1 < peers.size();
-    if (!isMinority || delayNanos <= computeLimitNanos(peers)) {
-      lastTimelyNanos = nowNanos;
+    double excess = isMinority ? (double) delayNanos / computeLimitNanos(peers) - 1 : -1;
+    // One update is never enough, so peers that were delayed at the same moment can report it.
+    long stepNanos =
+        Math.min((long) (excess * (nowNanos - lastUpdateNanos)), timeouts.failureNanos() / 2);
+    excessNanos = Math.max(0, Math.min(excessNanos + stepNanos, timeouts.failureNanos()));
+    if (excess <= 0) {
       isSlow = isSlow && isMinority && nowNanos - lastDelayedNanos < settlingNanos << backoffShift;
     } else if (isSlow) {
       lastDelayedNanos = nowNanos;
-    } else if (lastUpdateNanos - lastTimelyNanos >= marginNanos) {
-      // Peers that were delayed at the same moment have had time to say so.
+    } else if (excessNanos == timeouts.failureNanos()) {
       boolean isRelapse = nowNanos - lastDelayedNanos < settlingNanos << (backoffShift + 2);
       backoffShift = isRelapse ? Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT) : 0;
       isSlow = true;

@@ -102,6 +102,16 @@ public final class LeaderRole implements Role {
     startReadRound();
   }
 
+  /**
+   * Tells the target of the transfer to stand without waiting for its replies, if it has been sent
+   * the whole log. This suits a node on which replies wait behind a backlog.
+   */
+  public void expediteTransfer() {
+    if (transferTarget != null && !hasSentTimeoutNow && transferTarget.hasBeenSentAllEntries()) {
+      sendTimeoutNow(transferTarget);
+    }
+  }
+
   public boolean isTransferring() {
     return transferTarget != null;
   }
@@ -224,9 +234,13 @@ public final class LeaderRole implements Role {
         && transferTarget.getReadRound() >= transferReadRound
         && Math.min(transferTarget.getSyncedIndex(), state.getCommitIndex())
             == log.getLastIndex()) {
-      hasSentTimeoutNow = true;
-      state.send(transferTarget.getTarget(), new TimeoutNow(state.getTerm()));
+      sendTimeoutNow(transferTarget);
     }
+  }
+
+  private void sendTimeoutNow(Replicator target) {
+    hasSentTimeoutNow = true;
+    state.send(target.getTarget(), new TimeoutNow(state.getTerm()));
   }
 
   /** Returns the highest value that a majority of voters has reached. */

@@ -75,9 +75,13 @@ final class Replicator {
     return state.host.nanoTime() - lastReplyNanos <= timeoutNanos;
   }
 
-  /** Returns whether the replica answers and has been sent every entry. */
+  /** Returns whether the replica answers and has been sent every committed entry. */
   boolean isCaughtUp() {
     return !isProbing && syncedIndex > 0 && nextIndex > state.getCommitIndex() && isReachable();
+  }
+
+  boolean hasBeenSentAllEntries() {
+    return !isProbing && nextIndex > log.getLastIndex();
   }
 
   /** Returns whether the replica answers, and is not known to lag. */

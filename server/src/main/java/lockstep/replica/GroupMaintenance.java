@@ -200,5 +200,8 @@ final class GroupMaintenance {
     LOGGER.info("shard {}: handing over to node {}, because {}", shard, target.nodeId(), reason);
     leadership.closeEntry();
     leader.startTransfer(target);
+    if (directory.isSlow()) {
+      leader.expediteTransfer();
+    }
   }
 }

@@ -239,7 +239,9 @@ class PlannerTest {
 
     runUntilSettled();
     assertThat(getLeader(10)).isZero();
-    assertThat(countLeaders().get(0)).isLessThan(6);
+    assertThat(routes)
+        .filteredOn(route -> route.isLedBy(0) && route.shard() / 5 % LOOP_COUNT == 10 / 5)
+        .hasSize(1);
   }
 
   @Test
@@ -252,6 +254,20 @@ class PlannerTest {
       }
       loads.set(7, round % 40 < 8 ? 1.0 : 0.03);
       runLeaderRounds(1);
+    }
+    assertThat(transferCount).isZero();
+  }
+
+  @Test
+  void ignoresHostsWhoseSpeedVariesByAFactorOfTwo() {
+    createCluster(5, 5);
+    Random random = new Random(1);
+    for (int period = 0; period < 50; period++) {
+      double[] costFactors = random.doubles(5, 1, 2).toArray();
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        loads.set(shard, 0.07 * costFactors[getLeader(shard)]);
+      }
+      runLeaderRounds(40);
     }
     assertThat(transferCount).isZero();
   }

@@ -42,7 +42,7 @@ class SlownessDetectorTest {
 
   /** Delays node 0 briefly, and returns the seconds for which it then stays slow. */
   private int measureSlowSeconds() {
-    runNodes(100, node -> node == 0 ? 50 : 0);
+    runNodes(250, node -> node == 0 ? 50 : 0);
     int seconds = 0;
     for (; detectors.get(0).isSlow(); seconds++) {
       runNodes(1000, node -> 0);
@@ -54,6 +54,20 @@ class SlownessDetectorTest {
   void ignoresASmallDelay() {
     runNodes(1000, node -> node == 0 ? 20 : 0);
     assertThat(slowTickCount).isZero();
+  }
+
+  @Test
+  void actsOnASevereDelayAtOnce() {
+    runNodes(125, node -> node == 0 ? 80 : 0);
+    assertThat(detectors.get(0).isSlow()).isTrue();
+  }
+
+  @Test
+  void actsOnAMildDelayOnlyIfItLasts() {
+    runNodes(1000, node -> node == 0 ? 30 : 0);
+    assertThat(slowTickCount).isZero();
+    runNodes(500, node -> node == 0 ? 30 : 0);
+    assertThat(detectors.get(0).isSlow()).isTrue();
   }
 
   @Test
@@ -74,7 +88,7 @@ class SlownessDetectorTest {
 
   @Test
   void marksOnlyAMinorityAsSlow() {
-    runNodes(100, node -> node < 2 ? 50 : 0);
+    runNodes(250, node -> node < 2 ? 50 : 0);
     runNodes(1000, node -> node == 2 ? 500 : 0);
     assertThat(detectors)
         .map(SlownessDetector::isSlow)

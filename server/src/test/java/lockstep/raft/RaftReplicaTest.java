@@ -385,6 +385,21 @@ class RaftReplicaTest {
   }
 
   @Test
+  void anExpeditedTransferNeedsNoAcknowledgement() {
+    RaftGroup group = startGroup(3);
+    group.stalledDisks.add(2);
+    group.propose(0, "a");
+    startTransfer(group, 2);
+    group.get(0).getLeader().expediteTransfer();
+    group.settle();
+
+    group.isolate(0);
+    group.stalledDisks.clear();
+    group.settle();
+    assertThat(group.getLeaders()).contains(2);
+  }
+
+  @Test
   void aTargetThatAnswersLateDoesNotDeposeTheLeader() {
     RaftGroup group = startGroup(3);
     group.isolate(2);

@@ -34,6 +34,18 @@ class SteadinessTest {
     assertThat(load.countTerms()).isEqualTo(termCount);
   }
 
+  /** The busy shard's loop is close to overload, so its other shards may leave, once. */
+  @Test
+  void movesNoOtherLeaderOnNoisyHosts() {
+    long termCount = load.countTerms();
+    long leaderCount = load.countLeaders(busyServer);
+    load.cluster.getServers().forEach(server -> stealCpu(server.getProcess()));
+    scheduler.runFor(60 * SECOND);
+    assertThat(load.getLeader(BUSY_SHARD)).isEqualTo(busyServer);
+    assertThat(load.countTerms() - termCount)
+        .isEqualTo(leaderCount - load.countLeaders(busyServer));
+  }
+
   @Test
   void evacuatesAServerThatSharesItsCpuAndReturnsLeadersLater() {
     busyServer.getProcess().setCpuShare(0.2);
@@ -112,6 +124,16 @@ class SteadinessTest {
     load.cluster.waitForStatus(
         "the server has its share",
         status -> status.isHealthy() && status.nodes().get(nodeId).replicas().size() == 12);
+  }
+
+  /** Takes 5% to 15% of the CPU for seconds at a time, and now and then 60% for 400 ms. */
+  private void stealCpu(SimulatedProcess process) {
+    boolean isBurst = scheduler.drawBoolean(0.2);
+    process.setCpuShare(isBurst ? 0.4 : 0.9);
+    scheduler.schedule(
+        400 * MILLISECOND, () -> process.setCpuShare(scheduler.getRandom().nextDouble(0.85, 0.95)));
+    scheduler.schedule(
+        scheduler.getRandom().nextLong(2 * SECOND, 4 * SECOND), () -> stealCpu(process));
   }
 
   /** Lets {@code process} run for 20 ms of every 100 ms. */
