@@ -57,6 +57,9 @@ final class ConnectionPool {
   /** Whether the last tick found no usable gateway. */
   private boolean isSearching = true;
 
+  /** Consecutive ticks that found no ready connection. */
+  private int disconnectedTickCount;
+
   private boolean isClosed;
 
   ConnectionPool(
@@ -119,6 +122,7 @@ final class ConnectionPool {
   /** Called every {@link #TICK_NANOS}. */
   void handleTick(boolean isHeartbeatDue) {
     gateways.handleTick();
+    disconnectedTickCount = readyConnectionsByNode.isEmpty() ? disconnectedTickCount + 1 : 0;
     for (Dialer dialer : List.copyOf(dialersByAddress.values())) {
       dialer.handleTick(isHeartbeatDue);
     }
@@ -156,6 +160,17 @@ final class ConnectionPool {
     isSearching &= !gateways.hasUsableGateway();
     listener.handleConnectionsChanged();
     connectToNeededServers();
+  }
+
+  /**
+   * A client that has lost all connections makes one attempt, and one more with each tick. Other
+   * clients have probably lost theirs too, and surplus TLS handshakes would delay them all.
+   */
+  private boolean canStartAttempt() {
+    return shardCount == 0
+        || !readyConnectionsByNode.isEmpty()
+        || dialersByAddress.values().stream().filter(dialer -> dialer.connection != null).count()
+            < Math.max(1, disconnectedTickCount);
   }
 
   private boolean needsNode(int nodeId) {
@@ -214,7 +229,7 @@ final class ConnectionPool {
     }
 
     void connectIfNeeded() {
-      if (connection == null && !isBackingOff && !isClosed && isNeeded()) {
+      if (connection == null && !isBackingOff && !isClosed && isNeeded() && canStartAttempt()) {
         unneededTickCount = 0;
         connection = new ServerConnection(loop, clusterId, this);
         Address target = usesResolvedAddress && resolvedAddress != null ? resolvedAddress : address;

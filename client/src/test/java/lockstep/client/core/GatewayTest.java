@@ -59,6 +59,18 @@ class GatewayTest {
   }
 
   @Test
+  void addsOneAttemptPerTickAfterLosingAllConnections() {
+    cluster.servers.forEach(server -> server.isSilent = true);
+    gateway.disconnect();
+    standby.disconnect();
+
+    cluster.advanceMillis(250);
+    assertThat(cluster.servers).filteredOn(Server::isConnected).hasSize(1);
+    cluster.advanceMillis(500);
+    assertThat(cluster.servers).allMatch(Server::isConnected);
+  }
+
+  @Test
   void usesTheStandbyWhenThatReportsTheGatewayAsDown() {
     gateway.isSilent = true;
     standby.send(new GatewayStatus(true, List.of(getNodeId(standby), getNodeId(other)), false));
