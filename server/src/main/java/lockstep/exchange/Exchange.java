@@ -241,7 +241,7 @@ public final class Exchange {
     for (int index = 0; index < peerOutlets.size(); index++) {
       Outlet outlet = peerOutlets.get(index);
       if (outlet.connection != null && outlet.mailbox.getQueuedBytes() > 0) {
-        for (WireWriter chunk = null; (chunk = outlet.mailbox.poll(chunk)) != null; ) {
+        for (WireWriter chunk; (chunk = outlet.mailbox.poll()) != null; ) {
           sendFrame(outlet.connection, chunk);
         }
       }
@@ -270,7 +270,7 @@ public final class Exchange {
     if (ownOutlet.mailbox.getQueuedBytes() == 0) {
       return false;
     }
-    for (WireWriter chunk = null; (chunk = ownOutlet.mailbox.poll(chunk)) != null; ) {
+    for (WireWriter chunk; (chunk = ownOutlet.mailbox.poll()) != null; ) {
       WireReader envelopes = new WireReader(chunk.getBuffer(), 0, chunk.size());
       pacer.countMessages(splitter.splitEnvelopes(ownOutlet.nodeId, envelopes, getListener()));
     }

@@ -53,7 +53,6 @@ public final class LoopPort {
   private Exchange.@Nullable Barrier barrier;
 
   private Exchange.@Nullable Barrier reachedBarrier;
-  private @Nullable WireWriter chunk;
   private WireReader reader = new WireReader(new byte[0]);
   private int sourceNodeId;
   private boolean isEndOfCycleQueued;
@@ -129,7 +128,7 @@ public final class LoopPort {
   }
 
   private boolean takeChunk() {
-    chunk = input.poll(chunk);
+    WireWriter chunk = input.poll();
     if (chunk != null) {
       reader = new WireReader(chunk.getBuffer(), 0, chunk.size());
     }

@@ -28,8 +28,13 @@ final class Replica {
   /** Entries applied per loop task, so that a replica that catches up does not stall the others. */
   private static final long APPLY_BATCH_BYTES = 256 * 1024;
 
-  /** A follower waits for this much or for a tick, so that it finds the shard's state cached. */
-  private static final long MIN_APPLY_BYTES = 16 * 1024;
+  /**
+   * A follower waits for this much, or for {@link #MAX_APPLY_DELAY_TICKS}. A batch then has all
+   * steps of most transactions, and the later ones find their state in the processor's cache.
+   */
+  private static final long MIN_APPLY_BYTES = 128 * 1024;
+
+  private static final int MAX_APPLY_DELAY_TICKS = 5;
 
   /** Entries that may still await application when a replica offers to lead. */
   private static final long MAX_APPLY_BACKLOG = 4096;
@@ -57,7 +62,7 @@ final class Replica {
 
   private boolean isStopped;
   private boolean isApplyScheduled;
-  private boolean hasAppliedSinceTick;
+  private int ticksSinceApply;
 
   /** The size of the entries after the applied index; an estimate after a reload. */
   private long unappliedBytes;
@@ -151,7 +156,11 @@ final class Replica {
         && gate.allowsLeadership()
         && !context.getServices().directory().isStopping()
         && state.isLoaded()
-        && raft.getCommitIndex() - state.getAppliedIndex() <= MAX_APPLY_BACKLOG;
+        && countUnappliedEntries() <= MAX_APPLY_BACKLOG;
+  }
+
+  private long countUnappliedEntries() {
+    return raft.getCommitIndex() - state.getAppliedIndex();
   }
 
   /** Returns whether this replica is a voter whose state is loaded. */
@@ -229,10 +238,9 @@ final class Replica {
     if (leadership != null && maintenance != null) {
       maintenance.handleTick();
       leadership.handleTick();
-    } else if (!hasAppliedSinceTick) {
+    } else if (++ticksSinceApply >= MAX_APPLY_DELAY_TICKS) {
       applyCommittedEntries();
     }
-    hasAppliedSinceTick = false;
     trimLog();
   }
 
@@ -345,7 +353,7 @@ final class Replica {
       stopLeadership();
     }
     if (leader == null) {
-      if (unappliedBytes >= MIN_APPLY_BYTES) {
+      if (unappliedBytes >= MIN_APPLY_BYTES || countUnappliedEntries() >= MAX_APPLY_BACKLOG / 2) {
         applyCommittedEntries();
       }
       return;
@@ -382,7 +390,7 @@ final class Replica {
   }
 
   private void applyCommittedEntries() {
-    hasAppliedSinceTick = true;
+    ticksSinceApply = 0;
     long appliedBytes = state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES);
     unappliedBytes =
         state.getAppliedIndex() == log.getLastIndex()
