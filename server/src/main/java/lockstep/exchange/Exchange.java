@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves envelopes between the node's connections, its gateway and its shard loops, in cycles. A
  * cycle reads every socket, hands each loop its input, and once the loops have finished sends one
- * frame per connection and requests one sync. The next cycle starts with the next input, but not
- * before {@link CyclePacer} allows it; a loop that is late never delays it.
+ * frame per peer and requests one sync. Clients get their frames while the loops work. The next
+ * cycle starts with the next input, but not before {@link CyclePacer} allows it; a loop that is late
+ * never delays it.
  *
  * <p>A frame between nodes is a sequence of envelopes, and then the sender's synced WAL position as
  * 8 bytes. Runs on the network loop, unless noted.
@@ -153,7 +154,7 @@ public final class Exchange {
 
   /** Makes sure that {@link Listener#flushClients} is called. */
   public void requestFlush() {
-    if (!isFlushDue) {
+    if (!isFlushDue || isPaused) {
       requestCycle();
     }
   }
@@ -220,6 +221,8 @@ public final class Exchange {
     Barrier barrier = new Barrier();
     splitter.startLoops(barrier);
     barrier.arrive();
+    // These are many system calls, so they overlap the loops' work instead of following it.
+    getListener().flushClients();
   }
 
   private void resume() {
@@ -249,7 +252,9 @@ public final class Exchange {
     if (receiveOwnMessages()) {
       requestCycle();
     }
-    getListener().flushClients();
+    if (!isPaused) {
+      getListener().flushClients();
+    }
     isFlushDue = false;
   }
 
