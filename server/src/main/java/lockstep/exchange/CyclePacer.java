@@ -1,21 +1,28 @@
 package lockstep.exchange;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses how long a cycle of the {@link Exchange} lasts at least. A cycle costs a frame for each
- * active connection, a wake-up for each loop and a sync, whatever it carries. Waiting merges more
- * into it only if there are independent senders, so the length follows the number of connections
- * that were active recently. Clients that are few enough to connect directly do not count: they get
- * a lower latency for more CPU time. journal/data-path.md has the measurements.
+ * active connection, a wake-up for each loop and a sync, whatever it carries. The length is a
+ * fraction of the commit latency, so a server batches more when its cores are scarce or its network
+ * is slow. Waiting merges messages only if there are independent senders, so the number of recently
+ * active connections limits it. journal/data-path.md has the measurements.
  */
 public final class CyclePacer {
   private static final long WINDOW_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** A small cluster with few clients is never paced. */
+  /** Commits that take less than this have not queued anywhere. */
+  private static final long FREE_COMMIT_NANOS = 1_500_000;
+
+  /** A commit takes about three cycles, so with a lower divisor the cycles would never shorten. */
+  private static final int COMMIT_LATENCY_DIVISOR = 4;
+
+  /** One client of a small cluster is never paced. */
   private static final int FREE_CONNECTION_COUNT = 3;
 
-  private static final long NANOS_PER_CONNECTION = 30_000;
+  private static final long NANOS_PER_CONNECTION = 50_000;
 
   /**
    * Most clients have no message in a given cycle, so beyond this they gain little from waiting.
@@ -36,22 +43,19 @@ public final class CyclePacer {
     private long window = -1;
   }
 
+  private final LongSupplier commitLatencyNanos;
   private long window;
   private long windowStartNanos;
   private int connectionCount;
   private int peerCount;
   private int cycleCount;
   private long messageCount;
-  private boolean hasManyClients;
   private long cycleNanos;
   private boolean isServingOneCaller;
 
-  CyclePacer(long nowNanos) {
+  CyclePacer(long nowNanos, LongSupplier commitLatencyNanos) {
     windowStartNanos = nowNanos;
-  }
-
-  public void setHasManyClients(boolean hasMany) {
-    hasManyClients = hasMany;
+    this.commitLatencyNanos = commitLatencyNanos;
   }
 
   /** Reports messages for the shard loops or the gateway. */
@@ -78,13 +82,7 @@ public final class CyclePacer {
     cycleCount++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       boolean wasIdle = cycleCount == 1 && nowNanos - windowStartNanos >= 2 * WINDOW_NANOS;
-      int pacedCount = hasManyClients ? connectionCount : peerCount;
-      cycleNanos =
-          wasIdle
-              ? 0
-              : Math.min(
-                  Math.max(0, pacedCount - FREE_CONNECTION_COUNT) * NANOS_PER_CONNECTION,
-                  BASE_LIMIT_NANOS + peerCount * LIMIT_NANOS_PER_PEER);
+      cycleNanos = wasIdle ? 0 : computeCycleNanos();
       isServingOneCaller =
           connectionCount - peerCount <= 1
               && cycleCount >= BACK_TO_BACK_CYCLE_COUNT
@@ -98,6 +96,15 @@ public final class CyclePacer {
       messageCount = 0;
     }
     return cycleNanos;
+  }
+
+  private long computeCycleNanos() {
+    long limitNanos =
+        Math.min(
+            (connectionCount - FREE_CONNECTION_COUNT) * NANOS_PER_CONNECTION,
+            BASE_LIMIT_NANOS + peerCount * LIMIT_NANOS_PER_PEER);
+    long queueingNanos = commitLatencyNanos.getAsLong() - FREE_COMMIT_NANOS;
+    return Math.max(0, Math.min(limitNanos, queueingNanos / COMMIT_LATENCY_DIVISOR));
   }
 
   /** Returns whether one client sends each request as soon as it has the previous result. */

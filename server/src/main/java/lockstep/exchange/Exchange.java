@@ -83,7 +83,7 @@ public final class Exchange {
     this.loop = loop;
     this.wal = wal;
     splitter = new InputSplitter(getLoopIndex);
-    pacer = new CyclePacer(loop.nanoTime());
+    pacer = new CyclePacer(loop.nanoTime(), splitter::findMaxCommitLatencyNanos);
     ownOutlet = new Outlet(++lastOutletId, ownNodeId, null);
     outbox.setOutlet(ownNodeId, ownOutlet);
   }

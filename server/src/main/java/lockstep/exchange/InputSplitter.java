@@ -94,6 +94,10 @@ final class InputSplitter {
     }
   }
 
+  long findMaxCommitLatencyNanos() {
+    return inputs.stream().mapToLong(input -> input.port.getCommitLatencyNanos()).max().orElse(0);
+  }
+
   boolean hasWork() {
     for (int index = 0; index < inputs.size(); index++) {
       if (inputs.get(index).staged.size() > 0 || inputs.get(index).port.hasWork()) {

@@ -49,6 +49,8 @@ public final class LoopPort {
   /** Whether the loop should run in the next cycle even if it has no input. */
   private volatile boolean isWakeUpRequested;
 
+  private volatile long commitLatencyNanos;
+
   /** The cycle that waits for this loop's output. Written before {@link #readTask} is queued. */
   private Exchange.@Nullable Barrier barrier;
 
@@ -66,6 +68,16 @@ public final class LoopPort {
 
   public Outbox getOutbox() {
     return outbox;
+  }
+
+  /** Reports the recent commit latency of the loop's leaders, for the {@link CyclePacer}. */
+  public void setCommitLatencyNanos(long nanos) {
+    commitLatencyNanos = nanos;
+  }
+
+  /** Thread-safe. */
+  long getCommitLatencyNanos() {
+    return commitLatencyNanos;
   }
 
   /** Calls {@link Receiver#finishCycle} once the loop has handled the input that is waiting. */

@@ -14,6 +14,12 @@ public final class ClientScheduler {
   /** Work for clients, or for one input, after which the loop handles its other input. */
   public static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
+  /**
+   * The same while the other input is short. Otherwise the acknowledgements of a burst of requests
+   * would wait for its end, and the client would be idle until then.
+   */
+  private static final long SHORT_SLICE_NANOS = 200_000;
+
   /** How often in a row the clients give way to other input. */
   private static final int MAX_YIELD_COUNT = 8;
 
@@ -75,7 +81,7 @@ public final class ClientScheduler {
     boolean canRunNow() {
       return !isRequested
           && queue.isEmpty()
-          && sliceUsedNanos < TIME_SLICE_NANOS
+          && sliceUsedNanos < SHORT_SLICE_NANOS
           && !isSlow()
           && pauseEndNanos - loop.nanoTime() <= 0;
     }
@@ -178,11 +184,12 @@ public final class ClientScheduler {
 
   private void runSlice() {
     if (!loop.hasInput() || ++yieldCount > MAX_YIELD_COUNT) {
+      long sliceNanos = yieldCount > MAX_YIELD_COUNT ? TIME_SLICE_NANOS : SHORT_SLICE_NANOS;
       yieldCount = 0;
       sliceUsedNanos = 0;
       // Slow work starts a slice of its own, so that the others' output leaves before it.
       while (!queue.isEmpty()
-          && sliceUsedNanos < (queue.element().isSlow() ? 1 : TIME_SLICE_NANOS)) {
+          && sliceUsedNanos < (queue.element().isSlow() ? 1 : sliceNanos)) {
         Share share = queue.remove();
         share.isRequested = false;
         share.nextWork.run();

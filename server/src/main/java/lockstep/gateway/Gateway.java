@@ -79,7 +79,6 @@ public final class Gateway implements Exchange.Listener {
     this.limits = limits;
     availability = new GatewayAvailability(directory, maxDirectClients, isShardReachable);
     status = new GatewayStatus(false, List.of(), false);
-    exchange.getPacer().setHasManyClients(!status.acceptsDirectTraffic());
     routes = new ShardRoute[directory.getDescriptor().shardCount()];
     Arrays.setAll(routes, this::computeRoute);
   }
@@ -118,7 +117,6 @@ public final class Gateway implements Exchange.Listener {
     GatewayStatus current = availability.computeStatus(limits.getCount());
     if (!current.equals(status)) {
       status = current;
-      getPacer().setHasManyClients(!current.acceptsDirectTraffic());
       clients.values().forEach(client -> client.announceStatus(current));
     }
   }

@@ -148,6 +148,7 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     isGrowthPaused = false;
     unsyncedBytes = services.wal().getEndPosition() - services.wal().getSyncedPosition();
     commitLatency.handleTick();
+    port.setCommitLatencyNanos(commitLatency.getLatencyNanos());
     meter.handleTick(hosts, commitLatency.getLatencyNanos());
     clients.handleTick();
     hosts.forEach(ShardHost::handleTick);

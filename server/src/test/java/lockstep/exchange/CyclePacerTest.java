@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class CyclePacerTest {
   private static final long MICROSECOND = 1_000;
 
-  private final CyclePacer pacer = new CyclePacer(0);
+  private long commitLatencyNanos = 100_000 * MICROSECOND;
+  private final CyclePacer pacer = new CyclePacer(0, () -> commitLatencyNanos);
   private long nowNanos;
   private int messagesPerCycle = 1;
 
@@ -44,8 +45,6 @@ class CyclePacerTest {
 
   @Test
   void lengthensCyclesWithClientsUpToALimitThatGrowsWithPeers() {
-    assertThat(runCycles(16, 2)).isZero();
-    pacer.setHasManyClients(true);
     long fewClientsNanos = runCycles(8, 2);
     long manyClientsNanos = runCycles(100, 2);
     assertThat(fewClientsNanos).isPositive().isLessThan(manyClientsNanos);
@@ -55,8 +54,18 @@ class CyclePacerTest {
   }
 
   @Test
+  void stopsWaitingOnceOnlyTheCyclesDelayCommits() {
+    long cycleNanos = runCycles(100, 2);
+    assertThat(cycleNanos).isPositive();
+    for (int count = 0; count < 10; count++) {
+      commitLatencyNanos = 1000 * MICROSECOND + 3 * cycleNanos;
+      cycleNanos = runCycles(100, 2);
+    }
+    assertThat(cycleNanos).isZero();
+  }
+
+  @Test
   void neitherWaitsNorSpinsAfterAnIdlePeriod() {
-    pacer.setHasManyClients(true);
     runCycles(100, 2);
     nowNanos += 100_000 * MICROSECOND;
     pacer.startCycle(nowNanos);
