@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Moves envelopes between the node's connections, its gateway and its shard loops, in cycles. A
  * cycle reads every socket, hands each loop its input, and once the loops have finished sends one
  * frame per peer and requests one sync. Clients get their frames while the loops work. The next
- * cycle starts with the next input, but not before {@link CyclePacer} allows it; a loop that is late
- * never delays it.
+ * cycle starts with the next input, but not before {@link CyclePacer} allows it; a loop that is
+ * late never delays it.
  *
  * <p>A frame between nodes is a sequence of envelopes, and then the sender's synced WAL position as
  * 8 bytes. Runs on the network loop, unless noted.

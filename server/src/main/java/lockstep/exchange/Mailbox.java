@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes envelopes from any thread to one consumer, in chunks whose buffers are reused. Both sides
- * copy, so that each encodes or decodes in a buffer of its own: a bulk copy fetches many cache lines
- * from another core at once, whereas a codec waits for each. Thread-safe.
+ * copy, so that each encodes or decodes in a buffer of its own: a bulk copy fetches many cache
+ * lines from another core at once, whereas a codec waits for each. Thread-safe.
  */
 final class Mailbox {
   /** A chunk ends with the first envelope that reaches this size. */

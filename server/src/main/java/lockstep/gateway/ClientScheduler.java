@@ -188,8 +188,7 @@ public final class ClientScheduler {
       yieldCount = 0;
       sliceUsedNanos = 0;
       // Slow work starts a slice of its own, so that the others' output leaves before it.
-      while (!queue.isEmpty()
-          && sliceUsedNanos < (queue.element().isSlow() ? 1 : sliceNanos)) {
+      while (!queue.isEmpty() && sliceUsedNanos < (queue.element().isSlow() ? 1 : sliceNanos)) {
         Share share = queue.remove();
         share.isRequested = false;
         share.nextWork.run();

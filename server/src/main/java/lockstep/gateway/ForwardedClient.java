@@ -136,7 +136,15 @@ public final class ForwardedClient implements ClientEndpoint {
 
   void addMessage(ClientMessage.ShardMessage message, int cost) {
     markActive();
-    if (message instanceof ClientMessage.Timed timed && timed.hasDeadline()) {
+    // Before JDK 23, checking a class against a second interface writes a field that all threads
+    // read.
+    ClientMessage.Timed timed = null;
+    if (message instanceof ClientMessage.Request request) {
+      timed = request;
+    } else if (message instanceof ClientMessage.Query query) {
+      timed = query;
+    }
+    if (timed != null && timed.hasDeadline()) {
       clock.recordArrival(timed.sentMillis(), loop.nanoTime());
     }
     if (isRemote && waitingInputs.isFull() && waitingInputs.getPool().isExhausted()) {
