@@ -247,7 +247,7 @@ public final class Instrumenter extends ClassVisitor {
       call.owner = "java/lang/Object";
       call.itf = false;
     }
-    if (GuardTable.hasGuards(call.owner)) {
+    if (GuardTable.hasGuards(call.owner) && !isTransactionTiming(call)) {
       Type[] operands = getOperands(call);
       List<GuardTable.Check> checks = GuardTable.findChecks(call.owner, call.name, operands);
       if (!checks.isEmpty()) {
@@ -295,6 +295,11 @@ public final class Instrumenter extends ClassVisitor {
   private boolean isMultimethodLocking(MethodInsnNode call) {
     return className.equals("clojure/lang/MultiFn")
         && (call.name.equals("lock") || call.name.equals("unlock"));
+  }
+
+  /** No call can observe these readings, and recording one would cost every dosync a map entry. */
+  private boolean isTransactionTiming(MethodInsnNode call) {
+    return className.equals("clojure/lang/LockingTransaction") && call.name.equals("nanoTime");
   }
 
   private boolean isReflectiveAccess(MethodInsnNode call) {
