@@ -12,10 +12,17 @@ import org.jspecify.annotations.Nullable;
 public final class IdTable<E extends IdTable.Entry> {
   /** A member of at most one table. */
   public abstract static class Entry {
+    final int namespace;
     final long id;
     @Nullable Entry next;
 
     protected Entry(long id) {
+      this(0, id);
+    }
+
+    /** Each {@code namespace} has its own counter of ids. */
+    protected Entry(int namespace, long id) {
+      this.namespace = namespace;
       this.id = id;
     }
 
@@ -36,10 +43,14 @@ public final class IdTable<E extends IdTable.Entry> {
     return size;
   }
 
-  @SuppressWarnings("unchecked")
   public @Nullable E findEntry(long id) {
-    Entry entry = buckets[getBucket(id)];
-    while (entry != null && entry.id != id) {
+    return findEntry(0, id);
+  }
+
+  @SuppressWarnings("unchecked")
+  public @Nullable E findEntry(int namespace, long id) {
+    Entry entry = buckets[getBucket(namespace, id)];
+    while (entry != null && (entry.id != id || entry.namespace != namespace)) {
       entry = entry.next;
     }
     return (E) entry;
@@ -53,12 +64,16 @@ public final class IdTable<E extends IdTable.Entry> {
     linkEntry(entry);
   }
 
-  /** Removes the entry with {@code id}, which must be present. */
   public void removeEntry(long id) {
-    int bucket = getBucket(id);
+    removeEntry(0, id);
+  }
+
+  /** Removes the entry with {@code id} in {@code namespace}, which must be present. */
+  public void removeEntry(int namespace, long id) {
+    int bucket = getBucket(namespace, id);
     Entry previous = null;
     Entry entry = buckets[bucket];
-    while (entry != null && entry.id != id) {
+    while (entry != null && (entry.id != id || entry.namespace != namespace)) {
       previous = entry;
       entry = entry.next;
     }
@@ -87,12 +102,13 @@ public final class IdTable<E extends IdTable.Entry> {
     return entries;
   }
 
-  private int getBucket(long id) {
-    return (int) (id + HashCommon.mix(id >>> RUN_BITS)) & (buckets.length - 1);
+  private int getBucket(int namespace, long id) {
+    long run = (id >>> RUN_BITS) ^ Long.reverseBytes(namespace);
+    return (int) (id + HashCommon.murmurHash3(run)) & (buckets.length - 1);
   }
 
   private void linkEntry(Entry entry) {
-    int bucket = getBucket(entry.id);
+    int bucket = getBucket(entry.namespace, entry.id);
     entry.next = buckets[bucket];
     buckets[bucket] = entry;
   }

@@ -1,20 +1,33 @@
 package lockstep.shard.leader;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.collection.SequenceMap;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of a session beyond its replicated state. */
 final class LeaderSession {
+  /** A running request and the memory that is counted for it. */
+  private static final class CountedRequest {
+    final RunningRequest request;
+    final int bytes;
+    int heapBytes;
+
+    /** The values that a transaction exchanges with other shards. */
+    long exchangedBytes;
+
+    CountedRequest(RunningRequest request) {
+      this.request = request;
+      bytes = request.getBytes();
+    }
+  }
+
   final Session session;
 
   /** The connection of the last attach, whose activity keeps the session alive. */
@@ -55,15 +68,8 @@ final class LeaderSession {
   /** The version of the last event sent for each watch. */
   final Map<ObjectName, Long> watchVersions = new LinkedHashMap<>();
 
-  private final Long2ObjectLinkedOpenHashMap<RunningRequest> runningRequests =
-      new Long2ObjectLinkedOpenHashMap<>(0);
+  private final SequenceMap<CountedRequest> runningRequests = new SequenceMap<>();
   private long runningBytes;
-
-  /** The estimated memory of each running transaction. */
-  private final Long2IntOpenHashMap heapBytesBySequence = new Long2IntOpenHashMap(0);
-
-  /** The same for the values that they exchange with other shards. */
-  private final Long2LongOpenHashMap exchangedBytesBySequence = new Long2LongOpenHashMap(0);
 
   private final LeaderMemory memory;
   private long runningHeapBytes;
@@ -96,18 +102,20 @@ final class LeaderSession {
    */
   boolean needsCopy(long sequence) {
     return PendingRequest.DEFERRED.equals(session.findPendingRequest(sequence))
-        && !runningRequests.containsKey(sequence);
+        && runningRequests.findValue(sequence) == null;
   }
 
   @Nullable RunningTransaction findTransaction(long sequence) {
-    return runningRequests.get(sequence) instanceof RunningTransaction transaction
+    CountedRequest counted = runningRequests.findValue(sequence);
+    return counted != null && counted.request instanceof RunningTransaction transaction
         ? transaction
         : null;
   }
 
   void addRunningRequest(long sequence, RunningRequest request) {
-    runningRequests.put(sequence, request);
-    runningBytes += request.getBytes();
+    CountedRequest counted = new CountedRequest(request);
+    runningRequests.addValue(sequence, counted);
+    runningBytes += counted.bytes;
   }
 
   long getRunningHeapBytes() {
@@ -116,14 +124,16 @@ final class LeaderSession {
 
   /** Counts both sizes until request {@code sequence} stops, unless it has already. */
   void countRunningRequest(long sequence, int heapBytes, long exchangedBytes, long nowNanos) {
-    if (runningRequests.containsKey(sequence)) {
+    CountedRequest counted = runningRequests.findValue(sequence);
+    if (counted != null) {
       if (runningHeapBytes == 0) {
         lastProgressNanos = nowNanos;
       }
-      addRunningHeapBytes(heapBytes - heapBytesBySequence.put(sequence, heapBytes));
+      addRunningHeapBytes(heapBytes - counted.heapBytes);
+      counted.heapBytes = heapBytes;
       if (exchangedBytes > 0) {
-        memory.transactionValues.addBytes(
-            exchangedBytes - exchangedBytesBySequence.put(sequence, exchangedBytes));
+        memory.transactionValues.addBytes(exchangedBytes - counted.exchangedBytes);
+        counted.exchangedBytes = exchangedBytes;
       }
     }
   }
@@ -135,23 +145,22 @@ final class LeaderSession {
 
   /** Stops and returns request {@code sequence}, if it is running. */
   @Nullable RunningRequest stopRequest(long sequence) {
-    RunningRequest request = runningRequests.isEmpty() ? null : runningRequests.remove(sequence);
-    if (request != null) {
-      runningBytes -= request.getBytes();
-      if (runningHeapBytes > 0) {
-        addRunningHeapBytes(-heapBytesBySequence.remove(sequence));
-      }
-      if (!exchangedBytesBySequence.isEmpty()) {
-        memory.transactionValues.addBytes(-exchangedBytesBySequence.remove(sequence));
-      }
-      request.stop();
+    CountedRequest counted = runningRequests.removeValue(sequence);
+    if (counted == null) {
+      return null;
     }
-    return request;
+    runningBytes -= counted.bytes;
+    addRunningHeapBytes(-counted.heapBytes);
+    if (counted.exchangedBytes > 0) {
+      memory.transactionValues.addBytes(-counted.exchangedBytes);
+    }
+    counted.request.stop();
+    return counted.request;
   }
 
   void stopAllRequests() {
-    while (!runningRequests.isEmpty()) {
-      stopRequest(runningRequests.firstLongKey());
+    for (long sequence : runningRequests.copyKeys()) {
+      stopRequest(sequence);
     }
   }
 

@@ -69,6 +69,10 @@ final class LinkTransport {
     log.state.links.findUsedLinks().forEach(link -> repeatLastCommand(getPeer(link.getShard())));
   }
 
+  long getAcknowledgedCount(int shard) {
+    return getPeer(shard).acknowledgedCount;
+  }
+
   boolean isCongested(int shard) {
     Link link = getPeer(shard).link;
     return link.isRestarting()

@@ -55,7 +55,7 @@ final class ParticipantLeader {
   private final RankClock clock;
   private final CoordinatorSelector selector;
   private final OriginLeader origin;
-  private final List<IdTable<RemoteAttempt>> attemptsByCoordinator;
+  private final IdTable<RemoteAttempt> attempts = new IdTable<>();
   private long lastCheckNanos;
 
   ParticipantLeader(
@@ -74,8 +74,6 @@ final class ParticipantLeader {
     this.selector = selector;
     this.origin = origin;
     state = log.state;
-    attemptsByCoordinator =
-        Stream.generate(IdTable<RemoteAttempt>::new).limit(state.shardCount).toList();
     lastCheckNanos = log.context.nanoTime();
   }
 
@@ -110,13 +108,13 @@ final class ParticipantLeader {
 
   private RemoteAttempt addAttempt(int coordinator, Proposal proposal) {
     RemoteAttempt attempt = new RemoteAttempt(coordinator, proposal);
-    attemptsByCoordinator.get(coordinator).addEntry(attempt);
+    attempts.addEntry(attempt);
     return attempt;
   }
 
   void handlePropose(int source, LinkMessage.Propose message) {
     Proposal proposal = message.proposal();
-    RemoteAttempt attempt = attemptsByCoordinator.get(source).findEntry(proposal.attemptId());
+    RemoteAttempt attempt = attempts.findEntry(source, proposal.attemptId());
     if (attempt == null) {
       selector.countAttempt(proposal.footprint().keys(), message.affinity());
       queueAttempt(addAttempt(source, proposal), false);
@@ -204,7 +202,7 @@ final class ParticipantLeader {
 
   private void removeAttempt(RemoteAttempt attempt) {
     scheduler.detachTicket(attempt);
-    attemptsByCoordinator.get(attempt.coordinator).removeEntry(attempt.getId());
+    attempts.removeEntry(attempt.coordinator, attempt.getId());
     RequestId request = attempt.proposal.request();
     if (request != null) {
       origin.handleAttemptEnded(request, attempt.coordinator, attempt.getId(), attempt.isInherited);
@@ -228,7 +226,7 @@ final class ParticipantLeader {
     if (!state.participant.canApply(source, decision.apply())) {
       return;
     }
-    RemoteAttempt attempt = attemptsByCoordinator.get(source).findEntry(decision.attemptId());
+    RemoteAttempt attempt = attempts.findEntry(source, decision.attemptId());
     gateway.appendCompletion(
         new Command.Receive(source, removeInstalledBundle(decision)),
         attempt == null ? null : attempt.proposal.request());
@@ -260,11 +258,10 @@ final class ParticipantLeader {
 
   /** Applies a command of format 1 or of a forced recovery, which may end claims. */
   private void handleOtherCommand(int source, LinkCommand command) {
-    IdTable<RemoteAttempt> attempts = attemptsByCoordinator.get(source);
     List<RemoteAttempt> affected =
         command instanceof LinkCommand.DropAttempts
-            ? attempts.copyEntries()
-            : Stream.ofNullable(attempts.findEntry(command.attemptId())).toList();
+            ? copyAttempts(source)
+            : Stream.ofNullable(attempts.findEntry(source, command.attemptId())).toList();
     for (RemoteAttempt attempt : affected) {
       RequestId request = attempt.proposal.request();
       LeaderSession session = request == null ? null : gateway.findSession(request.sessionId());
@@ -291,11 +288,11 @@ final class ParticipantLeader {
 
   /** Makes a new leader of {@code coordinator} abort the attempts of its predecessor. */
   void handleReset(int coordinator) {
-    attemptsByCoordinator.get(coordinator).copyEntries().forEach(this::sendVote);
+    copyAttempts(coordinator).forEach(this::sendVote);
   }
 
   List<ObjectName> findStuckKeys(int limit) {
-    return findAttempts()
+    return attempts.copyEntries().stream()
         .filter(
             attempt -> attempt.isHolding() && !log.context.isShardReachable(attempt.coordinator))
         .flatMap(attempt -> attempt.proposal.footprint().keys().stream())
@@ -304,10 +301,10 @@ final class ParticipantLeader {
         .toList();
   }
 
-  private Stream<RemoteAttempt> findAttempts() {
-    return attemptsByCoordinator.stream()
-        .filter(attempts -> attempts.getSize() > 0)
-        .flatMap(attempts -> attempts.copyEntries().stream());
+  private List<RemoteAttempt> copyAttempts(int coordinator) {
+    return attempts.copyEntries().stream()
+        .filter(attempt -> attempt.coordinator == coordinator)
+        .toList();
   }
 
   /**
@@ -320,7 +317,7 @@ final class ParticipantLeader {
       return;
     }
     lastCheckNanos = nowNanos;
-    for (RemoteAttempt attempt : findAttempts().toList()) {
+    for (RemoteAttempt attempt : attempts.copyEntries()) {
       boolean isReachable = log.context.isShardReachable(attempt.coordinator);
       if (!attempt.isHolding()
           && (!isReachable

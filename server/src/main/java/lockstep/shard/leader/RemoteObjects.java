@@ -1,10 +1,9 @@
 package lockstep.shard.leader;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.state.ShardState;
@@ -45,16 +44,14 @@ final class RemoteObjects {
     }
   }
 
-  private record Write(Entry entry, long commandCount) {}
+  private record Write(Entry entry, int shard, long commandCount) {}
 
   private final ShardState state;
   private final Map<ObjectName, Entry> entries = new HashMap<>();
-  private final List<ArrayDeque<Write>> writesByShard;
+  private final List<Write> unacknowledgedWrites = new ArrayList<>();
 
   RemoteObjects(ShardState state) {
     this.state = state;
-    writesByShard =
-        Stream.generate(() -> new ArrayDeque<Write>(0)).limit(state.shardCount).toList();
   }
 
   Entry acquireEntry(ObjectName name) {
@@ -75,14 +72,20 @@ final class RemoteObjects {
     entry.object = object;
     entry.commandCount = state.links.getLink(shard).getSentCount();
     entry.referenceCount++;
-    writesByShard.get(shard).addLast(new Write(entry, entry.commandCount));
+    unacknowledgedWrites.add(new Write(entry, shard, entry.commandCount));
   }
 
-  /** Forgets the writes among the first {@code commandCount} commands to {@code shard}. */
-  void forgetWrites(int shard, long commandCount) {
-    ArrayDeque<Write> writes = writesByShard.get(shard);
-    while (!writes.isEmpty() && writes.getFirst().commandCount() <= commandCount) {
-      releaseEntry(writes.removeFirst().entry());
+  /** Forgets the writes that their shards have acknowledged to {@code transport}. */
+  void forgetAcknowledgedWrites(LinkTransport transport) {
+    int keptCount = 0;
+    for (int index = 0; index < unacknowledgedWrites.size(); index++) {
+      Write write = unacknowledgedWrites.get(index);
+      if (write.commandCount() <= transport.getAcknowledgedCount(write.shard())) {
+        releaseEntry(write.entry());
+      } else {
+        unacknowledgedWrites.set(keptCount++, write);
+      }
     }
+    unacknowledgedWrites.subList(keptCount, unacknowledgedWrites.size()).clear();
   }
 }

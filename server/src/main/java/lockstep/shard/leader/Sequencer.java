@@ -2,6 +2,8 @@ package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -23,6 +25,8 @@ final class Sequencer {
 
   private static final long ATTEMPT_OVERHEAD_BYTES = 1024;
   private static final long REPEAT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final Comparator<Attempt> ID_ORDER = Comparator.comparingLong(Attempt::getId);
 
   private final LeaderLog log;
   private final ShardState state;
@@ -53,11 +57,14 @@ final class Sequencer {
   }
 
   @Nullable Attempt findAttempt(long attemptId) {
-    return attempts.findEntry(attemptId);
+    return attempts.findEntry(state.shard, attemptId);
   }
 
+  /** Returns the attempts in the order in which they began. */
   List<Attempt> copyAttempts() {
-    return attempts.copyEntries();
+    List<Attempt> copy = attempts.copyEntries();
+    copy.sort(ID_ORDER);
+    return copy;
   }
 
   /** Returns whether a new attempt may involve {@code shard}. */
@@ -91,7 +98,7 @@ final class Sequencer {
 
   void removeAttempt(Attempt attempt) {
     attempt.hasEnded = true;
-    attempts.removeEntry(attempt.getId());
+    attempts.removeEntry(state.shard, attempt.getId());
     if (attempt.job.request().origin() != state.shard) {
       log.memory.requests.addBytes(-estimateForwardedBytes(attempt));
     }
@@ -263,12 +270,18 @@ final class Sequencer {
   void handleTick(Predicate<Attempt> abortIfStalled) {
     long nowNanos = log.context.nanoTime();
     waitNanos = 0;
-    for (Attempt attempt : attempts.getSize() == 0 ? List.<Attempt>of() : copyAttempts()) {
+    List<Attempt> dueAttempts = new ArrayList<>();
+    for (Attempt attempt : attempts.copyEntries()) {
       if (!attempt.parts.isEmpty()) {
         waitNanos = Math.max(waitNanos, nowNanos - attempt.proposalNanos);
       }
-      if (nowNanos - attempt.lastCheckNanos >= REPEAT_INTERVAL_NANOS
-          && !abortIfStalled.test(attempt)) {
+      if (nowNanos - attempt.lastCheckNanos >= REPEAT_INTERVAL_NANOS) {
+        dueAttempts.add(attempt);
+      }
+    }
+    dueAttempts.sort(ID_ORDER);
+    for (Attempt attempt : dueAttempts) {
+      if (!abortIfStalled.test(attempt)) {
         attempt.lastCheckNanos = nowNanos;
         attempt.parts.stream()
             .filter(part -> part.values == null)

@@ -75,7 +75,7 @@ final class TransactionLeader {
     } else if (message instanceof LinkMessage.Deliver deliver) {
       participant.handleDeliver(source, deliver);
     } else if (message instanceof LinkMessage.Granted granted) {
-      handleAcknowledgement(source, granted);
+      transport.handleAcknowledgement(source, granted);
       coordinator.handleGranted(source, granted);
     } else if (message instanceof LinkMessage.Forward forward) {
       coordinator.handleForward(forward);
@@ -83,7 +83,7 @@ final class TransactionLeader {
       clock.observeReading(vote.clock(), log.context.nanoTime());
       coordinator.handleVote(source, vote);
     } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
-      handleAcknowledgement(source, acknowledgement);
+      transport.handleAcknowledgement(source, acknowledgement);
     } else if (message instanceof LinkMessage.PutsAppended appended) {
       withheldResults.handleAppended(source, appended.attemptId());
     } else if (message instanceof LinkMessage.BusyKeys busyKeys) {
@@ -106,11 +106,6 @@ final class TransactionLeader {
     }
   }
 
-  private void handleAcknowledgement(int source, LinkMessage.Acknowledgement acknowledgement) {
-    transport.handleAcknowledgement(source, acknowledgement);
-    remoteObjects.forgetWrites(source, acknowledgement.receivedCount());
-  }
-
   /** Repeats what {@code shard} may have lost. */
   void handleReset(int shard) {
     transport.handleReset(shard);
@@ -124,6 +119,7 @@ final class TransactionLeader {
   void handleTick() {
     linkRestarts.handleTick();
     transport.handleTick();
+    remoteObjects.forgetAcknowledgedWrites(transport);
     selector.handleTick();
     participant.handleTick();
     coordinator.handleTick();

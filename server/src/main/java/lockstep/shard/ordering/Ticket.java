@@ -21,7 +21,7 @@ public abstract class Ticket extends IdTable.Entry {
   long holdNumber;
 
   protected Ticket(int coordinator, long attemptId) {
-    super(attemptId);
+    super(coordinator, attemptId);
     this.coordinator = coordinator;
   }
 

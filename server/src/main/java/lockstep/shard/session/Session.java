@@ -1,7 +1,6 @@
 package lockstep.shard.session;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.function.LongConsumer;
+import java.util.Arrays;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.Result;
@@ -14,19 +13,20 @@ public final class Session {
 
   private final long id;
   private final SessionNonce nonce;
-  private final LongConsumer onRetainedBytesChanged;
-  final SequenceMap<Result> results = new SequenceMap<>();
-  final Long2ObjectOpenHashMap<PendingRequest> pendingRequests = new Long2ObjectOpenHashMap<>(0);
+  private final SessionTotals totals;
+
+  /** The {@link PendingRequest} or {@link Result} of each unreleased request. */
+  private final SequenceMap<Object> requests = new SequenceMap<>();
+
   long nextSequence = 1;
   long releasedBelow = 1;
   private long silenceMillis;
   private long retainedBytes;
   private long parkedBytes;
   private int parkedCount;
-  private int deferredCount;
 
-  Session(long id, SessionNonce nonce, LongConsumer onRetainedBytesChanged) {
-    this.onRetainedBytesChanged = onRetainedBytesChanged;
+  Session(long id, SessionNonce nonce, SessionTotals totals) {
+    this.totals = totals;
     this.id = id;
     this.nonce = nonce;
   }
@@ -57,15 +57,22 @@ public final class Session {
   }
 
   public @Nullable Result findResult(long sequence) {
-    return results.findValue(sequence);
+    return requests.findValue(sequence) instanceof Result result ? result : null;
   }
 
   public @Nullable PendingRequest findPendingRequest(long sequence) {
-    return pendingRequests.get(sequence);
+    return requests.findValue(sequence) instanceof PendingRequest request ? request : null;
+  }
+
+  /** Returns the requests whose state is a {@code type}, in ascending order. */
+  long[] copySequences(Class<?> type) {
+    return Arrays.stream(requests.copyKeys())
+        .filter(sequence -> type.isInstance(requests.findValue(sequence)))
+        .toArray();
   }
 
   public int getUnreleasedCount() {
-    return results.getSize() + pendingRequests.size();
+    return requests.getSize();
   }
 
   public long getRetainedBytes() {
@@ -80,10 +87,6 @@ public final class Session {
     return parkedCount;
   }
 
-  int getDeferredCount() {
-    return deferredCount;
-  }
-
   /** Admits {@code sequence} unless it is pending already, and records what it waits in. */
   public void setPending(long sequence, PendingRequest request) {
     claimSequence(sequence);
@@ -91,7 +94,7 @@ public final class Session {
   }
 
   void addPending(long sequence, PendingRequest request) {
-    pendingRequests.put(sequence, request);
+    requests.addValue(sequence, request);
     countPendingRequest(request, 1);
   }
 
@@ -101,8 +104,7 @@ public final class Session {
       nextSequence++;
       return;
     }
-    PendingRequest request = pendingRequests.remove(sequence);
-    if (request == null) {
+    if (!(requests.removeValue(sequence) instanceof PendingRequest request)) {
       throw new IllegalStateException(
           "request " + sequence + " of session " + id + " is neither pending nor the next one");
     }
@@ -113,16 +115,17 @@ public final class Session {
     int bytes = request.getParkedBytes();
     if (bytes > 0) {
       parkedBytes += (long) sign * bytes;
+      totals.parkedBytes += (long) sign * bytes;
       parkedCount += sign;
     } else if (request.equals(PendingRequest.DEFERRED)) {
-      deferredCount += sign;
+      totals.deferredCount += sign;
     }
   }
 
   void retainResult(long sequence, Result result) {
     if (sequence >= releasedBelow) {
-      results.addValue(sequence, result);
-      addRetainedBytes(estimateBytes(result));
+      requests.addValue(sequence, result);
+      countResult(result, 1);
     }
   }
 
@@ -133,17 +136,17 @@ public final class Session {
     }
   }
 
-  /** Frees the results in {@code range}, in time bounded by the number of retained results. */
+  /** Frees the results in {@code range}, in time bounded by the number of unreleased requests. */
   public void releaseRange(SequenceRange range) {
     long start = Math.max(range.start(), releasedBelow);
     long end = Math.max(start, Math.min(range.end(), nextSequence));
-    if (end - start <= results.getSize()) {
+    if (end - start <= requests.getSize()) {
       for (long sequence = start; sequence < end; sequence++) {
         releaseResult(sequence);
       }
       return;
     }
-    for (long sequence : results.copyKeys()) {
+    for (long sequence : requests.copyKeys()) {
       if (sequence >= start && sequence < end) {
         releaseResult(sequence);
       }
@@ -151,18 +154,29 @@ public final class Session {
   }
 
   private void releaseResult(long sequence) {
-    Result result = results.removeValue(sequence);
+    Result result = findResult(sequence);
     if (result != null) {
-      addRetainedBytes(-estimateBytes(result));
+      requests.removeValue(sequence);
+      countResult(result, -1);
     }
   }
 
-  private void addRetainedBytes(int bytes) {
+  private void countResult(Result result, int sign) {
+    int bytes = sign * (RESULT_OVERHEAD_BYTES + result.countPayloadBytes());
     retainedBytes += bytes;
-    onRetainedBytesChanged.accept(bytes);
+    totals.retainedBytes += bytes;
+    totals.resultCount += sign;
   }
 
-  private static int estimateBytes(Result result) {
-    return RESULT_OVERHEAD_BYTES + result.countPayloadBytes();
+  /** Drops all requests, and subtracts them from the totals. */
+  void clearRequests() {
+    for (long sequence : requests.copyKeys()) {
+      Object request = requests.removeValue(sequence);
+      if (request instanceof Result result) {
+        countResult(result, -1);
+      } else if (request instanceof PendingRequest pending) {
+        countPendingRequest(pending, -1);
+      }
+    }
   }
 }

@@ -3,11 +3,9 @@ package lockstep.shard.session;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +45,7 @@ public final class SessionTable {
       new Long2ObjectLinkedOpenHashMap<>();
   private final Map<SessionNonce, Session> sessionsByNonce = new HashMap<>();
   private long lastSessionId;
-  private long retainedBytes;
+  private final SessionTotals totals = new SessionTotals();
   private Listener listener = Listener.NONE;
 
   public void setListener(Listener listener) {
@@ -71,7 +69,7 @@ public final class SessionTable {
   }
 
   public void openSession(SessionNonce nonce) {
-    addSession(new Session(++lastSessionId, nonce, this::addRetainedBytes));
+    addSession(new Session(++lastSessionId, nonce, totals));
   }
 
   /** Skips the session ids up to {@code id}. */
@@ -86,14 +84,14 @@ public final class SessionTable {
 
   /** Cancels the pending requests of {@code session} and removes it. */
   public void closeSession(Session session) {
-    for (long sequence : sortSequences(session.pendingRequests)) {
+    for (long sequence : session.copySequences(PendingRequest.class)) {
       // Cancelling one request can complete a later one.
       PendingRequest request = session.findPendingRequest(sequence);
       if (request != null) {
         request.cancel();
       }
     }
-    retainedBytes -= session.getRetainedBytes();
+    session.clearRequests();
     sessions.remove(session.getId());
     sessionsByNonce.remove(session.getNonce());
   }
@@ -114,27 +112,21 @@ public final class SessionTable {
     completeRequest(session, sequence, result);
   }
 
-  private void addRetainedBytes(long bytes) {
-    retainedBytes += bytes;
-  }
-
   /** Returns the memory of the sessions and their retained results, in constant time. */
   public long estimateSessionBytes() {
-    return retainedBytes + (long) SESSION_OVERHEAD_BYTES * sessions.size();
+    return totals.retainedBytes + (long) SESSION_OVERHEAD_BYTES * sessions.size();
   }
 
   public long countRetainedResults() {
-    return sessions.values().stream().mapToLong(session -> session.results.getSize()).sum();
+    return totals.resultCount;
   }
 
   public int countDeferredRequests() {
-    return sessions.values().stream().mapToInt(Session::getDeferredCount).sum();
+    return totals.deferredCount;
   }
 
   public long countBytes() {
-    return sessions.values().stream()
-        .mapToLong(session -> session.getRetainedBytes() + session.getParkedBytes())
-        .sum();
+    return totals.retainedBytes + totals.parkedBytes;
   }
 
   public void capture(SnapshotWriter snapshot) {
@@ -148,12 +140,12 @@ public final class SessionTable {
               session.nextSequence,
               session.releasedBelow,
               session.getSilenceMillis(),
-              LongArrayList.wrap(sortSequences(session.pendingRequests))));
+              LongArrayList.wrap(session.copySequences(PendingRequest.class))));
     }
     snapshot.addAll(SESSION_CODEC, images);
     for (Session session : sessions.values()) {
       List<ResultImage> results = new ArrayList<>();
-      for (long sequence : session.results.copyKeys()) {
+      for (long sequence : session.copySequences(Result.class)) {
         results.add(new ResultImage(sequence, requireNonNull(session.findResult(sequence))));
       }
       snapshot.addAll(RESULT_CODEC, results);
@@ -164,7 +156,7 @@ public final class SessionTable {
   public void restore(SnapshotReader snapshot) throws IOException {
     lastSessionId = snapshot.read(ID_CODEC);
     for (SessionImage image : snapshot.readAll(SESSION_CODEC)) {
-      Session session = new Session(image.id(), image.nonce(), this::addRetainedBytes);
+      Session session = new Session(image.id(), image.nonce(), totals);
       session.nextSequence = image.nextSequence();
       session.releasedBelow = image.releasedBelow();
       session.setSilenceMillis(image.silenceMillis());
@@ -176,11 +168,5 @@ public final class SessionTable {
       }
       addSession(session);
     }
-  }
-
-  private static long[] sortSequences(Long2ObjectOpenHashMap<?> requests) {
-    long[] sequences = requests.keySet().toLongArray();
-    Arrays.sort(sequences);
-    return sequences;
   }
 }

@@ -48,7 +48,7 @@ public final class ShardState {
     this.shard = shard;
     this.shardCount = shardCount;
     links = new LinkTable(shardCount);
-    claims = new ClaimTable(shard, shardCount, sessions, channels, heldPuts);
+    claims = new ClaimTable(shard, sessions, channels, heldPuts);
     EffectApplier applier = new EffectApplier(objects, channels, heldPuts);
     coordinator = new Coordinator(shard, sessions, objects, claims, links, bundles, applier);
     participant = new Participant(sessions, claims, objects, bundles, applier);

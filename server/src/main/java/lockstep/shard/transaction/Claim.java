@@ -54,7 +54,7 @@ public final class Claim extends IdTable.Entry {
       long rank,
       long lowestPosition,
       Footprint footprint) {
-    super(attemptId);
+    super(coordinator, attemptId);
     this.lowestPosition = lowestPosition;
     this.coordinator = coordinator;
     this.step = step;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
@@ -40,21 +39,18 @@ public final class ClaimTable {
   private final SessionTable sessions;
   private final ChannelTable channels;
   private final HeldPuts heldPuts;
-  private final List<IdTable<Claim>> claimsByCoordinator;
-  private int claimCount;
+  private final IdTable<Claim> claims = new IdTable<>();
   private long highestPosition;
 
-  public ClaimTable(
-      int shard, int shardCount, SessionTable sessions, ChannelTable channels, HeldPuts heldPuts) {
+  public ClaimTable(int shard, SessionTable sessions, ChannelTable channels, HeldPuts heldPuts) {
     this.heldPuts = heldPuts;
     this.shard = shard;
     this.sessions = sessions;
     this.channels = channels;
-    claimsByCoordinator = Stream.generate(IdTable<Claim>::new).limit(shardCount).toList();
   }
 
   public int getClaimCount() {
-    return claimCount;
+    return claims.getSize();
   }
 
   /** Returns the highest position that this shard has seen take effect. It is its logical clock. */
@@ -67,15 +63,12 @@ public final class ClaimTable {
   }
 
   public @Nullable Claim findClaim(int coordinator, long attemptId) {
-    return claimsByCoordinator.get(coordinator).findEntry(attemptId);
+    return claims.findEntry(coordinator, attemptId);
   }
 
   /** Returns all claims in {@link Claim#ORDER}. */
   public List<Claim> copyClaims() {
-    return claimsByCoordinator.stream()
-        .flatMap(table -> table.copyEntries().stream())
-        .sorted(Claim.ORDER)
-        .toList();
+    return claims.copyEntries().stream().sorted(Claim.ORDER).toList();
   }
 
   /** Adds {@code claim}, and reserves room in its channels. */
@@ -85,8 +78,7 @@ public final class ClaimTable {
   }
 
   private void registerClaim(Claim claim) {
-    claimsByCoordinator.get(claim.getCoordinator()).addEntry(claim);
-    claimCount++;
+    claims.addEntry(claim);
     if (!AttemptIds.isLegacy(claim.getId())) {
       heldPuts.addClaim(claim);
     }
@@ -124,8 +116,7 @@ public final class ClaimTable {
   /** Removes {@code claim}, and ends its reservations. A request that it bound is deferred. */
   void removeClaim(Claim claim) {
     endGrant(claim);
-    claimsByCoordinator.get(claim.getCoordinator()).removeEntry(claim.getId());
-    claimCount--;
+    claims.removeEntry(claim.getCoordinator(), claim.getId());
     for (int index = 0; index < claim.reservations.size(); index++) {
       channels.endReservation(claim.reservations.get(index));
     }
