@@ -17,7 +17,7 @@ public final class Authorization {
         switch (role) {
           case CLIENT -> CredentialRole.CLIENT;
           case ADMINISTRATOR -> CredentialRole.ADMINISTRATOR;
-          case NODE -> CredentialRole.NODE;
+          case NODE, MONITOR -> CredentialRole.NODE;
         };
     if (principal == null || CredentialRole.findRole(principal) == required) {
       return null;

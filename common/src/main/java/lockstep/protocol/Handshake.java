@@ -15,6 +15,8 @@ public record Handshake(int protocolVersion, Role role, long clusterId) {
   public enum Role {
     CLIENT,
     ADMINISTRATOR,
-    NODE
+    NODE,
+    /** A node that only reads the status of another, for its status page. */
+    MONITOR
   }
 }

@@ -2,6 +2,7 @@ package lockstep.admin;
 
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ShardRoute;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.inspection.ShardReport;
@@ -41,6 +42,15 @@ public sealed interface AdminReply {
   /** Describes committed state. */
   @Tag(30)
   record Inspected(ShardReport report) implements AdminReply {}
+
+  /** What the node has done in the run {@code bootId}, until {@code nanos} on its own clock. */
+  @Tag(31)
+  record Counters(int nodeId, long bootId, long nanos, ActivityCounters.Totals totals)
+      implements AdminReply {}
+
+  /** Covers the shards that the node leads, including their uncommitted changes. */
+  @Tag(32)
+  record Ranked(List<Integer> shards, ShardReport.Rankings rankings) implements AdminReply {}
 
   /**
    * A replica on the answering node.

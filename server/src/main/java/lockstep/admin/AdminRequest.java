@@ -9,6 +9,11 @@ import lockstep.wire.Tag;
  * the {@link AdminReply}.
  */
 public sealed interface AdminRequest {
+  /** Returns whether another node may send this, in the role of a monitor. */
+  default boolean isMonitoring() {
+    return this instanceof GetStatus || this instanceof GetCounters || this instanceof GetRankings;
+  }
+
   /** Answered with {@link AdminReply.NodeStatus}. */
   @Tag(0)
   record GetStatus() implements AdminRequest {}
@@ -30,6 +35,14 @@ public sealed interface AdminRequest {
   /** Asks the leader of {@code shard}. Answered with {@link AdminReply.Inspected}. */
   @Tag(30)
   record Inspect(int shard, ShardQuery query) implements AdminRequest {}
+
+  /** Answered with {@link AdminReply.Counters}. */
+  @Tag(31)
+  record GetCounters() implements AdminRequest {}
+
+  /** Answered with {@link AdminReply.Ranked}, whose lists have at most {@code limit} names each. */
+  @Tag(32)
+  record GetRankings(int limit) implements AdminRequest {}
 
   /** Asks the leader of {@code shard} to hand over to {@code targetNodeId}; does not wait. */
   @Tag(2)

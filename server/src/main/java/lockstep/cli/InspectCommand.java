@@ -8,10 +8,9 @@ import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.RankingReport;
 import lockstep.admin.client.ShardAdmin;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
@@ -26,12 +25,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "inspect",
     description =
-        "List objects, print a value, or show a channel, the busiest keys or the stuck keys.",
+        "List objects, print a value, or show a channel, the largest backlogs, the busiest keys or the stuck keys.",
     synopsisSubcommandLabel = "SUBJECT",
     subcommands = {
       InspectCommand.ListObjects.class,
       InspectCommand.PrintValue.class,
       InspectCommand.ShowChannel.class,
+      InspectCommand.ListBacklogs.class,
       InspectCommand.ListBusiest.class,
       InspectCommand.ListStuck.class
     })
@@ -166,12 +166,12 @@ final class InspectCommand {
   }
 
   @Command(
-      name = "busiest",
-      description = "List the names with the most requests in the last 10 s, from a sample.")
-  static final class ListBusiest extends Subject {
-    private record Key(String name, double requestsPerSecond) {}
+      name = "backlog",
+      description = "List the channels with the most buffered, delayed and unacknowledged values.")
+  static final class ListBacklogs extends Subject {
+    private static final String ROW_FORMAT = "%10s %10s %14s %7s %9s  %s%n";
 
-    private record Ranking(List<Key> keys) {}
+    private record Backlogs(List<RankingReport.ChannelRow> channels) {}
 
     @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int limit = 20;
@@ -180,20 +180,43 @@ final class InspectCommand {
     void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
       requireValidLimit(limit);
       ShardAdmin.Reports reports =
-          new ShardAdmin(admin).inspectAllShards(new ShardQuery.GetKeyRates());
-      // A transaction's keys are counted on its coordinator, so several shards can report one key.
-      Map<ObjectName, Double> rates = new TreeMap<>();
-      for (ShardReport report : reports.reports()) {
-        ((ShardReport.KeyRates) report)
-            .rates()
-            .forEach(rate -> rates.merge(rate.name(), rate.requestsPerSecond(), Double::sum));
+          new ShardAdmin(admin).inspectAllShards(new ShardQuery.Rank(limit));
+      Backlogs backlogs = new Backlogs(RankingReport.create(reports.reports(), limit).channels());
+      if (isJson) {
+        output.println(formatJson(backlogs));
+      } else {
+        output.printf(
+            ROW_FORMAT, "BUFFERED", "DELAYED", "UNACKNOWLEDGED", "TAKERS", "OLDEST", "NAME");
+        for (RankingReport.ChannelRow row : backlogs.channels()) {
+          output.printf(
+              ROW_FORMAT,
+              row.bufferedCount(),
+              row.delayedCount(),
+              row.heldCount(),
+              row.takerCount(),
+              row.bufferedCount() == 0 ? "-" : row.oldestAgeMs() / 1000 + " s",
+              escapeControls(row.name()));
+        }
       }
-      List<Key> keys =
-          rates.entrySet().stream()
-              .map(rate -> new Key(rate.getKey().toString(), rate.getValue()))
-              .sorted(Comparator.comparingDouble(Key::requestsPerSecond).reversed())
-              .limit(limit)
-              .toList();
+      output.flush();
+      reports.requireComplete();
+    }
+  }
+
+  @Command(
+      name = "busiest",
+      description = "List the names with the most requests in the last 10 s, from a sample.")
+  static final class ListBusiest extends Subject {
+    private record Ranking(List<RankingReport.KeyRow> keys) {}
+
+    @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int limit = 20;
+
+    @Override
+    void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
+      requireValidLimit(limit);
+      ShardAdmin.Reports reports = new ShardAdmin(admin).inspectAllShards(new ShardQuery.Rank(0));
+      List<RankingReport.KeyRow> keys = RankingReport.create(reports.reports(), limit).keys();
       if (isJson) {
         output.println(formatJson(new Ranking(keys)));
       } else {

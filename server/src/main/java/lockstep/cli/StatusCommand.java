@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
-import lockstep.cluster.Shortage;
+import lockstep.admin.client.Problem;
+import lockstep.admin.client.StatusReport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,7 +41,10 @@ final class StatusCommand extends AdminCommand {
                 "a healthy cluster that accepts writes and has no replicas to move",
                 Duration.ofSeconds(waitSeconds),
                 current -> current.isHealthy() && current.acceptsWrites() && current.isBalanced());
-    StatusReport report = StatusReport.create(status);
+    StatusReport report =
+        StatusReport.create(
+            status,
+            "--servers " + serverList + (credentialFile == null ? "" : " --tls " + credentialFile));
     if (isJson) {
       output.println(formatJson(report));
       return;
@@ -60,7 +64,7 @@ final class StatusCommand extends AdminCommand {
           node.leaderCount(),
           walBytes == null ? "-" : Long.toString(walBytes >> 20));
     }
-    printWarnings(status, report, output);
+    printProblems(report, output);
     List<StatusReport.Shard> shards =
         report.shards().stream().filter(shard -> listsAllShards || !shard.healthy()).toList();
     if (!shards.isEmpty()) {
@@ -79,41 +83,13 @@ final class StatusCommand extends AdminCommand {
     }
   }
 
-  private void printAwaitedNodes(StatusReport report, PrintWriter output) {
-    List<StatusReport.Shard> shards =
-        report.shards().stream().filter(shard -> !shard.awaitedNodes().isEmpty()).toList();
-    if (!shards.isEmpty()) {
-      output.printf(
-          "%n%d shards wait for nodes %s, which may have writes that the restarted replicas lack.%n"
-              + "Start those servers. If they will never return, accept that risk with:%n"
-              + "  lockstep force --servers %s%s --accept-data-loss%n",
-          shards.size(),
-          shards.stream()
-              .flatMap(shard -> shard.awaitedNodes().stream())
-              .distinct()
-              .sorted()
-              .toList(),
-          serverList,
-          credentialFile == null ? "" : " --tls " + credentialFile);
-    }
-  }
-
-  private void printWarnings(ClusterStatus status, StatusReport report, PrintWriter output) {
-    for (StatusReport.Node node : report.nodes()) {
-      Shortage shortage = status.findShortage(node.id());
-      if (shortage != null) {
-        output.printf(
-            "%nNode %d is %s: its shards refuse writes that add data.%n",
-            node.id(), shortage.describeResource());
-      }
-      if (!node.divergedShards().isEmpty()) {
-        output.printf(
-            "%nNode %d has committed writes that the leaders of shards %s lack. It keeps them until you%n"
-                + "choose a history: see \"Diverged replicas\" in docs/recovery.md.%n",
-            node.id(), node.divergedShards());
+  private static void printProblems(StatusReport report, PrintWriter output) {
+    for (Problem problem : report.problems()) {
+      output.printf("%n%s%n%s%n", problem.description(), problem.nextStep());
+      if (problem.command() != null) {
+        output.println("  " + problem.command());
       }
     }
-    printAwaitedNodes(report, output);
     List<String> keys = report.stuckKeys();
     if (!keys.isEmpty()) {
       output.printf("%nSTUCK KEYS, which wait for a shard without a leader%n");

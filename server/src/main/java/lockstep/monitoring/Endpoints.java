@@ -2,7 +2,6 @@ package lockstep.monitoring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.gson.GsonBuilder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import lockstep.admin.client.MonitorClient;
 import lockstep.transport.TlsCredentials;
 import org.jspecify.annotations.Nullable;
 
@@ -31,27 +31,32 @@ final class Endpoints {
   private final MonitoredNode node;
   private final @Nullable TlsCredentials credentials;
   private final Executor executor;
-  private final RateHistory history = new RateHistory();
+  private final ClusterObserver observer;
+  private CompletableFuture<Void> pendingSample = CompletableFuture.allOf();
 
   /** Shared by all callers, so that requests to a stuck node do not pile up in its queues. */
   private CompletableFuture<Optional<NodeView>> pendingView =
       CompletableFuture.completedFuture(Optional.empty());
 
-  Endpoints(MonitoredNode node, @Nullable TlsCredentials credentials, Executor executor) {
+  Endpoints(
+      MonitoredNode node,
+      @Nullable TlsCredentials credentials,
+      MonitorClient client,
+      Executor executor) {
     this.node = node;
     this.credentials = credentials;
     this.executor = executor;
+    observer = new ClusterObserver(client, credentials != null, executor);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A node that does not answer leaves a gap.
+  /** A node that does not answer leaves a gap in the history. */
   void sampleRates() {
-    if (pendingView.isDone()) {
-      collectView()
-          .thenAcceptAsync(
-              view ->
-                  history.addSample(
-                      view.orElse(null), System.nanoTime(), System.currentTimeMillis()),
-              executor);
+    if (pendingSample.isDone()) {
+      pendingSample =
+          collectView()
+              .thenComposeAsync(
+                  view -> view.map(observer::sampleRates).orElseGet(CompletableFuture::allOf),
+                  executor);
     }
   }
 
@@ -60,7 +65,7 @@ final class Endpoints {
       case "/" -> readResource("status.html", "text/html");
       case "/status.css" -> readResource("status.css", "text/css");
       case "/status.js" -> readResource("status.js", "text/javascript");
-      case "/status.json" -> describeNode(this::formatPageData);
+      case "/status.json" -> describeNodeAsync(this::describeCluster);
       case "/metrics" -> describeNode(this::formatMetrics);
       case "/livez" -> describeNode(view -> reportProblem(null));
       case "/readyz" ->
@@ -86,13 +91,22 @@ final class Endpoints {
 
   private CompletableFuture<Response> describeNode(
       Function<@Nullable NodeView, Response> formatter) {
-    return collectView()
-        .handleAsync(
-            (view, timeout) ->
-                timeout == null
-                    ? formatter.apply(view.orElse(null))
-                    : reportProblem(
-                        "an event loop did not answer within " + LIVENESS_TIMEOUT_SECONDS + " s"),
+    return describeNodeAsync(view -> CompletableFuture.completedFuture(formatter.apply(view)));
+  }
+
+  private CompletableFuture<Response> describeNodeAsync(
+      Function<@Nullable NodeView, CompletableFuture<Response>> formatter) {
+    CompletableFuture<Optional<NodeView>> view = collectView();
+    return view.handle((found, timeout) -> timeout == null)
+        .thenComposeAsync(
+            isLive ->
+                isLive
+                    ? formatter.apply(view.join().orElse(null))
+                    : CompletableFuture.completedFuture(
+                        reportProblem(
+                            "an event loop did not answer within "
+                                + LIVENESS_TIMEOUT_SECONDS
+                                + " s")),
             executor);
   }
 
@@ -110,16 +124,16 @@ final class Endpoints {
             view, credentials == null ? null : credentials.getExpiry()));
   }
 
-  private Response formatPageData(@Nullable NodeView view) {
+  private CompletableFuture<Response> describeCluster(@Nullable NodeView view) {
     if (view == null) {
-      return reportProblem(NO_CLUSTER);
+      return CompletableFuture.completedFuture(reportProblem(NO_CLUSTER));
     }
-    String json =
-        new GsonBuilder()
-            .serializeNulls()
-            .create()
-            .toJson(PageData.create(view, history.getSamples()));
-    return new Response(HttpResponseStatus.OK, "application/json", json.getBytes(UTF_8));
+    return observer
+        .collectPageData(view)
+        .thenApply(
+            page ->
+                new Response(
+                    HttpResponseStatus.OK, "application/json", page.formatJson().getBytes(UTF_8)));
   }
 
   private static CompletableFuture<Response> readResource(String name, String type) {

@@ -17,11 +17,13 @@ import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import lockstep.admin.client.MonitorClient;
 import lockstep.transport.Address;
+import lockstep.transport.NettyNetwork;
 import lockstep.transport.TlsCredentials;
 import org.jspecify.annotations.Nullable;
 
-/** The read-only HTTP port of a server, on one thread of its own. */
+/** The read-only HTTP port of a server, on threads of its own. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on a closed connection.
 public final class MonitoringServer implements Closeable {
   private static final int MAX_CONNECTIONS = 128;
@@ -32,6 +34,7 @@ public final class MonitoringServer implements Closeable {
           1, new DefaultThreadFactory("lockstep-http", true), NioIoHandler.newFactory());
   private final @Nullable TlsCredentials credentials;
   private final boolean isLoopbackOnly;
+  private final MonitorClient client;
   private final Endpoints endpoints;
   private @Nullable Channel listener;
 
@@ -42,7 +45,8 @@ public final class MonitoringServer implements Closeable {
       MonitoredNode node, @Nullable TlsCredentials credentials, boolean isLoopbackOnly) {
     this.credentials = credentials;
     this.isLoopbackOnly = isLoopbackOnly;
-    endpoints = new Endpoints(node, credentials, loop);
+    client = new MonitorClient(new NettyNetwork(NettyNetwork.DEFAULT_CONNECT_TIMEOUT, credentials));
+    endpoints = new Endpoints(node, credentials, client, loop);
   }
 
   /** With {@code credentials}, every request needs a credential of the cluster, in any role. */
@@ -114,5 +118,6 @@ public final class MonitoringServer implements Closeable {
       listener.close().awaitUninterruptibly();
     }
     loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    client.close();
   }
 }

@@ -1,99 +1,83 @@
 package lockstep.monitoring;
 
-import java.util.HashMap;
-import java.util.HexFormat;
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.GsonBuilder;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import lockstep.admin.AdminReply.ReplicaRole;
-import lockstep.admin.AdminReply.ReplicaStatus;
+import java.util.TreeMap;
+import lockstep.admin.AdminReply;
 import lockstep.admin.NodeHealth;
+import lockstep.admin.client.ClusterStatus;
+import lockstep.admin.client.RankingReport;
+import lockstep.admin.client.StatusReport;
 import lockstep.cluster.ClusterDescriptor;
-import lockstep.cluster.Shortage;
-import lockstep.protocol.ObjectName;
-import lockstep.protocol.ShardRoute;
-import lockstep.shard.ShardStatistics;
 import org.jspecify.annotations.Nullable;
 
-/** What the status page shows. Component names are the keys of {@code /status.json}. */
+/**
+ * What the status page shows. Component names, in snake case, are the keys of {@code /status.json}.
+ *
+ * @param nodeId the server that answers, whose clock gives {@code epochMillis}
+ * @param readinessProblem why that server is not ready, or null
+ * @param resources by node id, for the nodes that answered
+ * @param rankedShardCount the shards that {@code rankings} covers
+ */
 record PageData(
     int nodeId,
-    String clusterId,
-    @Nullable String problem,
-    int clientCount,
-    long stateHeapBytes,
-    long maxStateBytes,
-    long spareDiskBytes,
-    List<Node> nodes,
-    List<Shard> shards,
-    List<String> stuckKeys,
+    long epochMillis,
+    @Nullable String readinessProblem,
+    String summary,
+    StatusReport status,
+    Map<Integer, Resources> resources,
+    RankingReport rankings,
+    long rankedShardCount,
     List<RateHistory.Sample> history) {
-  record Node(
-      int id,
-      String address,
-      String zone,
-      boolean isUp,
-      boolean isDraining,
-      @Nullable String shortage,
-      long replicaCount,
-      long leaderCount) {}
+  private static final int RANKING_LENGTH = 10;
 
-  /** {@code role} and {@code statistics} are null unless this node has a replica. */
-  record Shard(
-      int id,
-      @Nullable Integer leader,
-      List<Integer> replicas,
-      long term,
-      @Nullable ReplicaRole role,
-      @Nullable ShardStatistics statistics) {}
+  record Resources(int clientCount, long stateHeapBytes, long maxStateBytes, long spareDiskBytes) {}
 
-  static PageData create(NodeView view, List<RateHistory.Sample> history) {
-    NodeHealth health = view.health();
-    Map<Integer, ReplicaStatus> replicas = new HashMap<>();
-    view.status().replicas().forEach(replica -> replicas.put(replica.shard(), replica));
-    List<Shard> shards =
-        view.status().routes().stream()
-            .map(route -> createShard(view, route, replicas.get(route.shard())))
-            .toList();
+  static PageData create(
+      NodeView view,
+      boolean usesTls,
+      ClusterStatus status,
+      List<AdminReply.Ranked> rankings,
+      List<RateHistory.Sample> history) {
+    Map<Integer, Resources> resources = new TreeMap<>();
+    for (AdminReply.NodeStatus answer : status.nodeStatuses().values()) {
+      NodeHealth health = answer.health();
+      if (health != null) {
+        resources.put(
+            answer.nodeId(),
+            new Resources(
+                health.clientCount(),
+                health.stateHeapBytes(),
+                health.maxStateBytes(),
+                health.spareDiskBytes()));
+      }
+    }
+    int nodeId = view.status().nodeId();
+    ClusterDescriptor.NodeDescriptor node = view.descriptor().findNode(nodeId);
+    String connectionOptions =
+        "--servers "
+            + (node == null ? "HOST:PORT" : node.address())
+            + (usesTls ? " --tls FILE" : "");
     return new PageData(
-        view.status().nodeId(),
-        HexFormat.of().toHexDigits(view.descriptor().clusterId()),
+        nodeId,
+        System.currentTimeMillis(),
         view.findReadinessProblem(),
-        health.clientCount(),
-        health.stateHeapBytes(),
-        health.maxStateBytes(),
-        health.spareDiskBytes(),
-        view.descriptor().getCurrentNodes().stream()
-            .map(node -> createNode(health, node, shards))
-            .toList(),
-        shards,
-        health.stuckKeys().stream().map(ObjectName::toString).toList(),
+        status.formatSummary(),
+        StatusReport.create(status, connectionOptions),
+        resources,
+        RankingReport.create(
+            rankings.stream().map(AdminReply.Ranked::rankings).toList(), RANKING_LENGTH),
+        rankings.stream().flatMap(reply -> reply.shards().stream()).distinct().count(),
         history);
   }
 
-  private static Shard createShard(
-      NodeView view, ShardRoute route, @Nullable ReplicaStatus replica) {
-    return new Shard(
-        route.shard(),
-        view.findLiveLeader(route),
-        route.replicas().stream().sorted().toList(),
-        route.term(),
-        replica == null ? null : replica.role(),
-        replica == null ? null : replica.statistics());
-  }
-
-  private static Node createNode(
-      NodeHealth health, ClusterDescriptor.NodeDescriptor node, List<Shard> shards) {
-    Integer nodeId = node.nodeId();
-    Shortage shortage = health.findShortage(nodeId);
-    return new Node(
-        nodeId,
-        node.address().toString(),
-        node.zone(),
-        health.liveNodeIds().contains(nodeId),
-        node.state() == ClusterDescriptor.NodeState.DRAINING,
-        shortage == null ? null : shortage.describeResource(),
-        shards.stream().filter(shard -> shard.replicas().contains(nodeId)).count(),
-        shards.stream().filter(shard -> Objects.equals(shard.leader(), nodeId)).count());
+  String formatJson() {
+    return new GsonBuilder()
+        .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+        .serializeNulls()
+        .create()
+        .toJson(this);
   }
 }

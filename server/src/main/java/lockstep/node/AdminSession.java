@@ -3,6 +3,7 @@ package lockstep.node;
 import java.util.List;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminRequest;
+import lockstep.protocol.Handshake;
 import lockstep.replica.Leadership;
 import lockstep.replica.ShardHost;
 import lockstep.shard.inspection.ShardQuery;
@@ -11,25 +12,29 @@ import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
-/** Answers an administrator's requests. */
+/** Answers the requests of an administrator or a monitor. */
 final class AdminSession implements InboundSession {
   private static final Codec<AdminRequest> REQUEST_CODEC = Codec.of(AdminRequest.class);
   private static final Codec<AdminReply> REPLY_CODEC = Codec.of(AdminReply.class);
 
   private final Connection connection;
   private final Node node;
+  private final Handshake.Role role;
   private @Nullable RecoverySession recovery;
 
-  AdminSession(Connection connection, Node node) {
+  AdminSession(Connection connection, Node node, Handshake.Role role) {
     this.connection = connection;
     this.node = node;
+    this.role = role;
   }
 
   @Override
   public void handleFrame(WireReader frame) {
     AdminRequest request = REQUEST_CODEC.read(frame);
     ClusterNode cluster = node.getCluster();
-    if (request instanceof AdminRequest.CreateCluster create) {
+    if (role != Handshake.Role.ADMINISTRATOR && !request.isMonitoring()) {
+      sendOutcome(request.getClass().getSimpleName() + " needs the role administrator");
+    } else if (request instanceof AdminRequest.CreateCluster create) {
       node.getEnvironment()
           .controlLoop()
           .execute(() -> sendOutcome(node.joinCluster(create.descriptor())));
@@ -48,6 +53,10 @@ final class AdminSession implements InboundSession {
                 cluster.getControl().mergeNodes(List.of(update.node()));
                 sendOutcome(null);
               });
+    } else if (request instanceof AdminRequest.GetCounters) {
+      ActivityCollector.collectCounters(node, cluster, this::send);
+    } else if (request instanceof AdminRequest.GetRankings rankings) {
+      ActivityCollector.collectRankings(node, cluster, Math.max(0, rankings.limit()), this::send);
     } else if (request instanceof AdminRequest.Inspect inspect) {
       cluster
           .getOwner(inspect.shard())

@@ -109,9 +109,9 @@ final class InboundConnection implements ConnectionHandler {
           "this server belongs to cluster %x, not %x".formatted(clusterId, handshake.clusterId()));
     } else if (handshake.role() == Handshake.Role.NODE) {
       session = next -> handlePeerHello(PeerHello.CODEC.read(next));
-    } else if (handshake.role() == Handshake.Role.ADMINISTRATOR) {
+    } else if (handshake.role() != Handshake.Role.CLIENT) {
       accept();
-      session = new AdminSession(getConnection(), node);
+      session = new AdminSession(getConnection(), node, handshake.role());
     } else if (cluster == null) {
       refuse(Node.NO_CLUSTER_MESSAGE);
     } else if (lane == ControlMessage.LANE) {

@@ -173,6 +173,11 @@ public final class Leadership implements LeaderContext {
     finishInput();
   }
 
+  /** As {@link #inspect}, but includes uncommitted changes. Any thread may use the result. */
+  public Supplier<ShardReport> captureReport(ShardQuery query) {
+    return shardLeader.inspect(query);
+  }
+
   /** Releases the outputs that Raft's progress allows, and resumes the inputs that waited. */
   void advance() {
     announceRoute();

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.client.LockstepClient;
@@ -72,6 +73,25 @@ class InspectCommandTest {
           .containsPattern("127.0.0.1 +1 +0");
       runCommand(cluster, "inspect", "channel", "absent")
           .assertFailure(1, "there is no channel absent");
+
+      for (int size = 0; size < 8; size++) {
+        RemoteChannel<Long> other =
+            client
+                .getChannels()
+                .openChannel(
+                    "{" + size % 2 + "}" + size, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+        LongStream.range(0, size).forEach(other::put);
+      }
+      assertThat(
+              runCommand(cluster, "inspect", "backlog", "--limit", 3, "--json")
+                  .parseJson()
+                  .getAsJsonArray("channels"))
+          .extracting(row -> row.getAsJsonObject().get("name").getAsString())
+          .containsExactly("{1}7", "{0}6", "{1}5");
+      assertThat(runCommand(cluster, "inspect", "backlog").output())
+          .containsPattern("NAME\n +7 +0 +0 +0 +\\d+ s  \\{1}7\n")
+          .contains("tasks")
+          .doesNotContain("{0}0");
 
       List<String> names =
           IntStream.range(0, 4000)

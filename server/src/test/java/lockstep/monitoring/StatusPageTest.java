@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import lockstep.admin.client.Polling;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import lockstep.client.LockstepClient;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.StuckKeys;
 import lockstep.testing.TestCluster;
 import lockstep.transport.Address;
@@ -15,65 +19,111 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks the document that Chromium builds from the status page. */
-@Timeout(240)
+/** Checks what an open status page shows in Chromium, at the width of a phone. */
+@Timeout(300)
 class StatusPageTest {
+  private static final String MARKUP = "<img src=x><script>alert(1)</script>&amp;";
+  private static final int PHONE_WIDTH = 360;
+
   @TempDir Path directory;
 
-  private String renderPage(Address address) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory.resolve("profile"),
-                "--virtual-time-budget=1000",
-                "--dump-dom",
-                "http://" + address + "/"));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add(1, "--no-sandbox");
-    }
-    try {
-      return Programs.runProgram(directory, "", command);
-    } catch (InterruptedException interrupted) {
-      throw new AssertionError(interrupted);
+  private static void openPage(Browser browser, Address address) {
+    browser.sendCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", PHONE_WIDTH, "height", 740, "deviceScaleFactor", 1, "mobile", true));
+    browser.sendCommand("Page.navigate", Map.of("url", "http://" + address + "/"));
+  }
+
+  private static void assertWellFormed(Browser browser) {
+    assertThat(browser.evaluateScript("document.body.innerHTML"))
+        .doesNotContain("<img", "<script", "NaN", "undefined", "null");
+    assertThat(browser.evaluateScript("document.documentElement.scrollWidth"))
+        .isEqualTo(Integer.toString(PHONE_WIDTH));
+  }
+
+  private static void readRepeatedly(LockstepClient client, String name) {
+    Stream.generate(() -> client.atom(name).getValueAsync())
+        .limit(100)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void showsTheLoadOfOtherNodesAndNamesAsText() throws IOException {
+    try (Browser browser = new Browser(directory);
+        TestCluster cluster =
+            TestCluster.start(options -> options.enableHttp().setNodeCount(2).setReplicaCount(1))) {
+      // This node has no replica of the objects below.
+      openPage(browser, cluster.findHttpAddress(1 - cluster.findLeader("{a}")));
+      try (LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+        ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10);
+        client.getChannels().openChannel("{a}", buffer).put(1L);
+        RemoteChannel<Long> largest = client.getChannels().openChannel("{a}" + MARKUP, buffer);
+        List.of(1L, 2L, 3L).forEach(largest::put);
+        browser.awaitText(
+            "#backlogs", Pattern.quote(MARKUP) + "\\s+3\\s+0\\s+0\\s[^{]+\\{a}\\s+1\\s");
+
+        String busyName = "{a}" + "x".repeat(100) + MARKUP;
+        client.atom(busyName).create(0L);
+        browser.awaitText("#keys", Pattern.quote(busyName), () -> readRepeatedly(client, busyName));
+        browser.awaitText("#rates", "reads [1-9]", () -> readRepeatedly(client, busyName));
+        assertWellFormed(browser);
+      }
+
+      int survivor = StuckKeys.makeKeyStuck(cluster, MARKUP);
+      openPage(browser, cluster.findHttpAddress(survivor));
+      browser.awaitText("#stuck-keys", Pattern.quote(MARKUP));
+      browser.awaitText(".coverage", "only 4 of 8 shards");
+      assertWellFormed(browser);
     }
   }
 
   @Test
-  void showsNodesShardsChartsAndNamesAsText() throws IOException {
-    Programs.requireProgram("chromium", "chromium");
-    try (TestCluster cluster =
-        TestCluster.start(options -> options.enableHttp().setNodeCount(2).setReplicaCount(1))) {
-      assertThat(renderPage(cluster.findHttpAddress(0)))
-          .contains(
-              "2 of 2 nodes up, 8 of 8 shards with a leader.",
-              "<td>" + cluster.getAddresses().get(1) + "</td>",
-              "<td>leader</td>",
-              "<section id=\"stuck\" hidden");
+  void reportsAnUnansweredRequestADownServerAndALostMajority() throws IOException {
+    try (Browser browser = new Browser(directory);
+        TestCluster cluster = TestCluster.start(options -> options.enableHttp())) {
+      openPage(browser, cluster.findHttpAddress(0));
+      browser.awaitText(
+          "#health.healthy",
+          "Healthy\\s+3 of 3 nodes up, 8 of 8 shards with a leader, 8 with all replicas");
 
-      Address address =
-          cluster.findHttpAddress(
-              StuckKeys.makeKeyStuck(cluster, "<img src=x><script>alert(1)</script>&amp;"));
-      Polling.waitUntil(
-          "the first sample",
-          Duration.ofSeconds(60),
-          () -> renderPage(address).contains("<path") ? null : "there is no chart");
-      assertThat(renderPage(address))
-          .contains(
-              "1 of 2 nodes up, 4 of 8 shards with a leader.",
-              "<td>down</td>",
-              "<td>none</td>",
-              "commit p99")
-          .contains("&lt;img src=x&gt;&lt;script&gt;alert(1)&lt;/script&gt;&amp;amp;</li>")
-          .containsPattern("<path d=\"M[\\d.]+ [\\d.]+h0")
-          .doesNotContain("<img", "NaN", "undefined");
+      // Chromium holds each intercepted request until it is told to continue.
+      browser.sendCommand("Fetch.enable", Map.of());
+      browser.awaitText("#stale", "No current status\\s+The server at \\S+ does not answer");
+      browser.awaitText("#age", "Updated ([7-9]|\\d\\d) s ago");
+      assertThat(browser.readText("body")).doesNotContain("Healthy");
+      browser.sendCommand("Fetch.disable", Map.of());
+      browser.awaitText("#health.healthy", "Healthy");
+      browser.awaitText("#rates", "requests 0");
+
+      cluster.kill(2);
+      browser.awaitText(
+          "#health.warning",
+          "(?s)Unhealthy.*Node 2 at "
+              + cluster.getAddresses().get(2)
+              + " is down.*8 shards have a replica that is missing");
+
+      cluster.kill(1);
+      browser.awaitText(
+          "#health.outage",
+          "(?s)8 of 8 shards have no majority without the replicas of nodes \\[1, 2].*lockstep force --servers "
+              + cluster.getAddresses().get(0)
+              + " --dry-run");
+      browser.awaitText("#rates", "requests –");
+      assertWellFormed(browser);
+      long segmentCount = countChartSegments(browser);
+
+      cluster.restart(1);
+      browser.awaitText("#rates", "requests 0");
+      assertThat(segmentCount).isPositive().isLessThan(countChartSegments(browser));
     }
+  }
+
+  private static long countChartSegments(Browser browser) {
+    return browser
+        .evaluateScript("document.querySelector('#rates path').getAttribute('d')")
+        .chars()
+        .filter(command -> command == 'M')
+        .count();
   }
 }

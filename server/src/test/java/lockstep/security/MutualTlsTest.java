@@ -280,7 +280,9 @@ class MutualTlsTest {
     for (Handshake.Role requested : Handshake.Role.values()) {
       for (CredentialRole held : CredentialRole.values()) {
         assertThat(Authorization.findRefusal(held.formatPrincipal("node"), requested) == null)
-            .isEqualTo(held.name().equals(requested.name()));
+            .isEqualTo(
+                held.name()
+                    .equals(requested == Handshake.Role.MONITOR ? "NODE" : requested.name()));
       }
       assertThat(Authorization.findRefusal("CN=a\\,OU=node,OU=other", requested)).isNotNull();
       assertThat(Authorization.findRefusal(null, requested)).isNull();

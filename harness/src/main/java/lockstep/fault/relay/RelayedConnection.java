@@ -56,7 +56,7 @@ final class RelayedConnection {
     initiator =
         switch (Handshake.CODEC.decode(copyFrame(input, copy)).role()) {
           case CLIENT -> Relay.CLIENTS;
-          case ADMINISTRATOR -> Relay.ADMINISTRATORS;
+          case ADMINISTRATOR, MONITOR -> Relay.ADMINISTRATORS;
           case NODE -> PeerHello.CODEC.decode(copyFrame(input, copy)).boot().nodeId();
         };
     return opening.toByteArray();

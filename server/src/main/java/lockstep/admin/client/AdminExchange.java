@@ -19,11 +19,26 @@ public final class AdminExchange implements ConnectionHandler {
   private static final Codec<AdminRequest> REQUEST_CODEC = Codec.of(AdminRequest.class);
   private static final Codec<AdminReply> REPLY_CODEC = Codec.of(AdminReply.class);
 
+  private final Handshake handshake;
   private byte @Nullable [] unsentRequest;
   private @Nullable CompletableFuture<AdminReply> reply;
   private @Nullable Connection connection;
   private @Nullable String closeReason;
   private boolean isAccepted;
+
+  /** Connects as an administrator. */
+  public AdminExchange() {
+    this(Handshake.Role.ADMINISTRATOR, 0);
+  }
+
+  /** A {@code clusterId} of 0 accepts a server of any cluster. */
+  AdminExchange(Handshake.Role role, long clusterId) {
+    handshake = new Handshake(Limits.PROTOCOL_VERSION, role, clusterId);
+  }
+
+  boolean isClosed() {
+    return closeReason != null;
+  }
 
   /** Sends {@code request} once the connection is open. The previous reply must have arrived. */
   public void sendRequest(AdminRequest request, CompletableFuture<AdminReply> result) {
@@ -50,10 +65,8 @@ public final class AdminExchange implements ConnectionHandler {
       opened.close();
       return;
     }
-    byte[] handshake =
-        Handshake.CODEC.encode(
-            new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.ADMINISTRATOR, 0));
-    opened.send(handshake, handshake.length);
+    byte[] frame = Handshake.CODEC.encode(handshake);
+    opened.send(frame, frame.length);
     flushRequest();
   }
 

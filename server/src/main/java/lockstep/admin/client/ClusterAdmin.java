@@ -25,7 +25,9 @@ import lockstep.transport.Network;
 
 /** A blocking client for administration. Thread-safe. */
 public final class ClusterAdmin implements Closeable {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  /** A server that does not report its status in this time counts as down. */
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
 

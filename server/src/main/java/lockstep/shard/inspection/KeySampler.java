@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -67,9 +68,16 @@ public final class KeySampler {
         : List.of();
   }
 
-  List<ShardReport.KeyRate> estimateRates() {
+  /** Copies the samples. The result, which any thread may use, computes the rates. */
+  Supplier<List<ShardReport.KeyRate>> captureRates() {
     long nowNanos = clock.getAsLong();
     double seconds = Math.max(1, Math.min(WINDOW_NANOS, nowNanos - startNanos)) / 1e9;
+    List<Sample> copy = List.copyOf(samples);
+    return () -> estimateRates(copy, nowNanos, seconds);
+  }
+
+  private static List<ShardReport.KeyRate> estimateRates(
+      List<Sample> samples, long nowNanos, double seconds) {
     Map<ObjectName, Double> rates = new LinkedHashMap<>();
     for (Sample sample : samples) {
       if (nowNanos - sample.nanos() <= WINDOW_NANOS) {

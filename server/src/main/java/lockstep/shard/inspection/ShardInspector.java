@@ -8,6 +8,8 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lockstep.protocol.ObjectKind;
+import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.object.ObjectSummary;
 import lockstep.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +35,39 @@ public final class ShardInspector {
               .toList();
       return () -> listObjects(Stream.concat(objects.get(), channels.stream()), list);
     }
-    ShardReport report;
     if (query instanceof ShardQuery.DescribeName describe) {
       var channel = state.channels.findChannel(describe.name());
-      report =
+      ShardReport report =
           new ShardReport.Description(
               state.objects.findObject(describe.name()),
               channel == null ? null : channel.createSummary(hostFinder));
-    } else {
-      report = new ShardReport.KeyRates(keySampler.estimateRates());
+      return () -> report;
     }
-    return () -> report;
+    List<ShardReport.Backlog> backlogs =
+        findLargestBacklogs(state.channels, ((ShardQuery.Rank) query).maxBacklogCount());
+    Supplier<List<ShardReport.KeyRate>> keyRates = keySampler.captureRates();
+    return () -> new ShardReport.Rankings(backlogs, keyRates.get());
+  }
+
+  private static List<ShardReport.Backlog> findLargestBacklogs(ChannelTable table, int limit) {
+    Comparator<Channel> bySize =
+        Comparator.comparingLong(Channel::countAllValues)
+            .thenComparing(Channel::getName, Comparator.reverseOrder());
+    PriorityQueue<Channel> largest = new PriorityQueue<>(bySize);
+    for (Channel channel : table.getChannels()) {
+      if (channel.countAllValues() == 0) {
+        continue;
+      }
+      if (largest.size() < Math.min(limit, ShardQuery.MAX_LIMIT)) {
+        largest.add(channel);
+      } else if (limit > 0 && bySize.compare(channel, largest.element()) > 0) {
+        largest.remove();
+        largest.add(channel);
+      }
+    }
+    return largest.stream()
+        .map(channel -> new ShardReport.Backlog(channel.getName(), table.createStatistics(channel)))
+        .toList();
   }
 
   private static ShardReport listObjects(

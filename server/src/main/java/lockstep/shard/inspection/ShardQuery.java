@@ -15,7 +15,7 @@ public sealed interface ShardQuery {
   @Tag(1)
   record DescribeName(ObjectName name) implements ShardQuery {}
 
-  /** Asks for the names in the most recent requests. */
+  /** Asks for the largest backlogs, and for all names in the sample of recent requests. */
   @Tag(2)
-  record GetKeyRates() implements ShardQuery {}
+  record Rank(int maxBacklogCount) implements ShardQuery {}
 }

@@ -1,4 +1,4 @@
-package lockstep.cli;
+package lockstep.admin.client;
 
 import java.util.HexFormat;
 import java.util.List;
@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import lockstep.admin.AdminReply.NodeStatus;
-import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.Shortage;
@@ -14,14 +13,18 @@ import lockstep.protocol.ObjectName;
 import lockstep.shard.ShardStatistics;
 import org.jspecify.annotations.Nullable;
 
-/** The output of {@code status}. Component names are the JSON keys; unknown counts are null. */
-record StatusReport(
+/**
+ * What {@code status} and the status page report. Component names are the JSON keys; unknown counts
+ * are null.
+ */
+public record StatusReport(
     boolean healthy,
     String clusterId,
+    List<Problem> problems,
     List<Node> nodes,
     List<Shard> shards,
     List<String> stuckKeys) {
-  record Node(
+  public record Node(
       int id,
       String address,
       String zone,
@@ -33,7 +36,7 @@ record StatusReport(
       long leaderCount,
       @Nullable Long walBytes) {}
 
-  record Shard(
+  public record Shard(
       int id,
       @Nullable Integer leader,
       List<Integer> replicas,
@@ -48,10 +51,12 @@ record StatusReport(
       @Nullable Long heldDeliveryCount,
       @Nullable Long pendingTransactionCount) {}
 
-  static StatusReport create(ClusterStatus status) {
+  /** {@code connectionOptions} are inserted into the commands that the problems suggest. */
+  public static StatusReport create(ClusterStatus status, String connectionOptions) {
     return new StatusReport(
         status.isHealthy() && status.acceptsWrites(),
         HexFormat.of().toHexDigits(status.descriptor().clusterId()),
+        new ProblemFinder(status, connectionOptions).findProblems(),
         status.descriptor().getCurrentNodes().stream()
             .map(node -> createNode(node, status))
             .toList(),

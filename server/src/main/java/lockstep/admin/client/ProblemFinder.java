@@ -1,0 +1,159 @@
+package lockstep.admin.client;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.client.ClusterStatus.Shard;
+import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
+import lockstep.cluster.Shortage;
+import org.jspecify.annotations.Nullable;
+
+/** Explains a {@link ClusterStatus} to an operator. */
+final class ProblemFinder {
+  private final ClusterStatus status;
+  private final String forceCommand;
+  private final List<Problem> problems = new ArrayList<>();
+
+  ProblemFinder(ClusterStatus status, String connectionOptions) {
+    this.status = status;
+    forceCommand = "lockstep force " + connectionOptions;
+  }
+
+  /** Returns the outages first. An unhealthy cluster has at least one problem. Call it once. */
+  List<Problem> findProblems() {
+    checkLeaders();
+    status.descriptor().getCurrentNodes().forEach(this::checkNode);
+    checkReplicas();
+    return problems.stream().sorted(Comparator.comparing(Problem::isOutage).reversed()).toList();
+  }
+
+  private void checkLeaders() {
+    List<List<Integer>> missingVoters = new ArrayList<>();
+    List<List<Integer>> awaitedNodes = new ArrayList<>();
+    int electingCount = 0;
+    for (Shard shard : status.shards()) {
+      if (shard.leader() != null) {
+        continue;
+      }
+      List<Integer> voters =
+          shard.replicas().stream()
+              .filter(nodeId -> findRole(nodeId, shard) != ReplicaRole.LEARNER)
+              .toList();
+      List<Integer> missing =
+          voters.stream().filter(nodeId -> findRole(nodeId, shard) == null).toList();
+      List<Integer> awaited = status.findAwaitedNodeIds(shard);
+      if (!missing.isEmpty() && 2 * missing.size() >= voters.size()) {
+        missingVoters.add(missing);
+      } else if (!awaited.isEmpty()) {
+        awaitedNodes.add(awaited);
+      } else {
+        electingCount++;
+      }
+    }
+    if (!missingVoters.isEmpty()) {
+      problems.add(
+          new Problem(
+              true,
+              "%d of %d shards have no majority without the replicas of nodes %s, and serve no requests."
+                  .formatted(missingVoters.size(), status.shards().size(), mergeIds(missingVoters)),
+              "Start or reconnect those servers. If their data is lost, plan a recovery with:",
+              forceCommand + " --dry-run"));
+    }
+    if (!awaitedNodes.isEmpty()) {
+      problems.add(
+          new Problem(
+              true,
+              "%d shards wait for nodes %s, which may have writes that the restarted replicas lack."
+                  .formatted(awaitedNodes.size(), mergeIds(awaitedNodes)),
+              "Start those servers. If they will never return, accept that risk with:",
+              forceCommand + " --accept-data-loss"));
+    }
+    if (electingCount > 0) {
+      problems.add(
+          new Problem(
+              true,
+              electingCount + " shards are electing a leader.",
+              "If this lasts, check the network between the servers, and their logs.",
+              null));
+    }
+  }
+
+  private void checkNode(NodeDescriptor node) {
+    int nodeId = node.nodeId();
+    if (!status.isNodeUp(nodeId)) {
+      String subject = "Node " + nodeId + " at " + node.address();
+      List<Integer> peerIds = findNodesThatReach(nodeId);
+      if (peerIds.isEmpty()) {
+        addWarning(
+            subject + " is down.", "Start it, or see \"Replace a node\" in docs/operations.md.");
+      } else {
+        addWarning(
+            subject + " did not report its status, but nodes " + peerIds + " reach it.",
+            "Check the network path to it, and its log.");
+      }
+    }
+    Shortage shortage = status.findShortage(nodeId);
+    if (shortage != null) {
+      problems.add(
+          new Problem(
+              true,
+              "Node %d is %s: its shards refuse writes that add data."
+                  .formatted(nodeId, shortage.describeResource()),
+              "See \"Full disk or heap\" in docs/operations.md.",
+              null));
+    }
+    List<Integer> divergedShards = status.findDivergedShards(nodeId);
+    if (!divergedShards.isEmpty()) {
+      addWarning(
+          "Node %d has committed writes that the leaders of shards %s lack."
+              .formatted(nodeId, divergedShards),
+          "It keeps them until you choose a history: see \"Diverged replicas\" in docs/recovery.md.");
+    }
+  }
+
+  private void checkReplicas() {
+    long degradedCount =
+        status.shards().stream()
+            .filter(shard -> shard.leader() != null && !shard.isHealthy())
+            .count();
+    if (degradedCount > 0) {
+      addWarning(
+          degradedCount + " shards have a replica that is missing, a learner or behind its leader.",
+          "They serve requests. Stop no further server until they have caught up.");
+    } else if (problems.isEmpty() && !status.isHealthy()) {
+      addWarning(
+          "The peers of a restarted server have not confirmed its disk yet.",
+          "Stop no further server until they have.");
+    }
+  }
+
+  private void addWarning(String description, String nextStep) {
+    problems.add(new Problem(false, description, nextStep, null));
+  }
+
+  /** Returns null if the node is down, or has no replica of {@code shard}. */
+  private @Nullable ReplicaRole findRole(int nodeId, Shard shard) {
+    NodeStatus answer = status.nodeStatuses().get(nodeId);
+    return answer == null
+        ? null
+        : answer.replicas().stream()
+            .filter(replica -> replica.shard() == shard.id())
+            .map(ReplicaStatus::role)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private List<Integer> findNodesThatReach(int nodeId) {
+    return status.nodeStatuses().values().stream()
+        .filter(answer -> answer.health() != null && answer.health().liveNodeIds().contains(nodeId))
+        .map(NodeStatus::nodeId)
+        .toList();
+  }
+
+  private static List<Integer> mergeIds(List<List<Integer>> idLists) {
+    return idLists.stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+}

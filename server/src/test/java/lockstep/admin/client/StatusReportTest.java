@@ -1,0 +1,91 @@
+package lockstep.admin.client;
+
+import static lockstep.admin.AdminReply.ReplicaRole.FOLLOWER;
+import static lockstep.admin.AdminReply.ReplicaRole.LEADER;
+import static lockstep.admin.AdminReply.ReplicaRole.LEARNER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lockstep.admin.AdminReply.MemberStatus;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.ClusterDescriptor.Founder;
+import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
+import lockstep.cluster.Route;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
+import lockstep.shard.ShardStatistics;
+import lockstep.transport.Address;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
+import org.junit.jupiter.api.Test;
+
+class StatusReportTest {
+  private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
+  private static final ClusterDescriptor DESCRIPTOR =
+      new ClusterDescriptor(
+          1,
+          1,
+          3,
+          NODE_IDS.stream().map(id -> new Founder(id, 1, "zone")).toList(),
+          NODE_IDS.stream()
+              .map(id -> new NodeDescriptor(id, new Address("127.0.0.1", 7400 + id), "zone"))
+              .toList());
+
+  /** {@code roles} has the role of each node in the only shard, or null if the node is down. */
+  private static StatusReport createReport(ReplicaRole... roles) {
+    List<MemberStatus> members =
+        NODE_IDS.stream().map(id -> new MemberStatus(id, roles[id] != LEARNER, true)).toList();
+    List<NodeStatus> answers =
+        NODE_IDS.stream()
+            .filter(id -> roles[id] != null)
+            .map(id -> createStatus(id, roles[id], members))
+            .toList();
+    return StatusReport.create(ClusterStatus.merge(DESCRIPTOR, answers), "--servers S");
+  }
+
+  private static NodeStatus createStatus(int nodeId, ReplicaRole role, List<MemberStatus> members) {
+    ShardStatistics statistics =
+        Codec.of(ShardStatistics.class).read(new WireReader(new byte[256]));
+    Membership membership =
+        new Membership(
+            members.stream()
+                .map(member -> new Member(member.nodeId(), member.nodeId(), 0, member.isVoter()))
+                .toList(),
+            0);
+    return new NodeStatus(
+        nodeId,
+        1,
+        "zone",
+        DESCRIPTOR,
+        0,
+        List.of(new Route(0, 1, 0, null, membership).toShardRoute()),
+        List.of(new ReplicaStatus(0, role, 1, 1, 1, 1, members, List.of(), true, statistics)),
+        null);
+  }
+
+  @Test
+  void learnerIsAProblemButNoOutage() {
+    assertThat(createReport(LEADER, FOLLOWER, FOLLOWER).problems()).isEmpty();
+    StatusReport report = createReport(LEADER, FOLLOWER, LEARNER);
+    assertThat(report.healthy()).isFalse();
+    assertThat(report.problems())
+        .noneMatch(Problem::isOutage)
+        .singleElement()
+        .asString()
+        .contains("a learner");
+  }
+
+  @Test
+  void suggestsRecoveryOnlyWithoutAMajorityOfVoters() {
+    assertThat(createReport(FOLLOWER, FOLLOWER, null).problems())
+        .allMatch(problem -> problem.command() == null)
+        .extracting(Problem::description)
+        .containsExactly("1 shards are electing a leader.", "Node 2 at 127.0.0.1:7402 is down.");
+    Problem problem = createReport(FOLLOWER, LEARNER, null).problems().get(0);
+    assertThat(problem.description()).contains("no majority without the replicas of nodes [2]");
+    assertThat(problem.command()).isEqualTo("lockstep force --servers S --dry-run");
+  }
+}
