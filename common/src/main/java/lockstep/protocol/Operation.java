@@ -182,6 +182,10 @@ public sealed interface Operation {
   @Tag(19)
   record CancelDemand(ObjectName channel) implements ChannelOperation {}
 
+  /** Withdraws up to {@code count} units of demand. Result: {@link Result.DemandReduced}. */
+  @Tag(60)
+  record ReduceDemand(ObjectName channel, int count) implements ChannelOperation {}
+
   /**
    * Takes one value without waiting. Result: {@link Result.Taken}, {@link Result.WouldBlock}, or
    * {@link Result.Closed} under the condition of {@link ServerMessage.ChannelDrained}.

@@ -80,6 +80,10 @@ public sealed interface Result {
   @Tag(30)
   record Notified(int noticeCount, boolean hasMoreValues) implements Result {}
 
+  /** {@code count} units of demand were withdrawn. Deliveries had used any others. */
+  @Tag(60)
+  record DemandReduced(int count) implements Result {}
+
   /** The channel exists with {@code buffer}, which is the one that it was first created with. */
   @Tag(7)
   record ChannelOpened(ChannelBuffer buffer) implements Result {}

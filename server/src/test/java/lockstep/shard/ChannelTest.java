@@ -105,6 +105,21 @@ class ChannelTest {
   }
 
   @Test
+  void reducedDemandLeavesTheRestForOffers() {
+    createChannel(ChannelBuffer.Kind.UNBUFFERED, 0);
+    worker.demand(channel, 3);
+    Operation offer = new Operation.Offer(channel, new byte[] {1});
+    assertThat(worker.call(new Operation.ReduceDemand(channel, -1)))
+        .isEqualTo(new Result.DemandReduced(0));
+    assertThat(worker.call(new Operation.ReduceDemand(channel, 1)))
+        .isEqualTo(new Result.DemandReduced(1));
+    assertThat(producer.call(offer)).isEqualTo(DONE);
+    assertThat(worker.call(new Operation.ReduceDemand(channel, 2)))
+        .isEqualTo(new Result.DemandReduced(1));
+    assertThat(producer.call(offer)).isEqualTo(new Result.WouldBlock());
+  }
+
+  @Test
   void promiseGivesFirstValueToEveryTake() {
     createChannel(ChannelBuffer.Kind.PROMISE, 1, "a", "b");
     producer.call(new Operation.CloseChannel(channel));

@@ -75,6 +75,14 @@ final class Takers {
     }
   }
 
+  private void renewDemand(ObjectName channel) {
+    Taker taker = takers.get(channel);
+    if (taker != null) {
+      taker.hasStaleDemand = true;
+      markChanged(taker);
+    }
+  }
+
   private void markChanged(Taker taker) {
     if (!taker.isChanged) {
       if (changedTakers.isEmpty()) {
@@ -90,7 +98,7 @@ final class Takers {
     if (operation instanceof Operation.Nack nack && !nack.isFailure()) {
       // A value that is under way would overtake the one that is given back.
       Taker taker = takers.get(nack.channel());
-      if (taker != null && taker.demand > 0) {
+      if (taker != null && taker.demand + taker.withdrawnCount > 0) {
         taker.startGivingBack();
       }
     }
@@ -126,7 +134,7 @@ final class Takers {
     }
     Taker taker = takers.get(delivery.id().channel());
     if (taker != null) {
-      taker.demand = Math.max(0, taker.demand - 1);
+      taker.demand = Math.max(-taker.withdrawnCount, taker.demand - 1);
       taker.lastValueBytes = delivery.value().length;
       if (!delivery.id().isPromised() && (taker.isGivingBack || memory.isFull())) {
         taker.startGivingBack();
@@ -188,7 +196,7 @@ final class Takers {
     epoch.end();
     epoch = new TakerEpoch(number);
     for (Taker taker : takers.values()) {
-      taker.demand = 0;
+      taker.resetDemand();
       markChanged(taker);
     }
   }
@@ -228,8 +236,16 @@ final class Takers {
     final ObjectName channel;
     final ArrayDeque<Take> takes = new ArrayDeque<>();
 
-    /** Units of demand that were submitted in this epoch, less the deliveries received. */
+    /**
+     * Units of demand that were submitted in this epoch, less those withdrawn and the deliveries
+     * received. Negative if deliveries have used units of {@link #withdrawnCount}.
+     */
     int demand;
+
+    /** The units of each unanswered {@link Operation.ReduceDemand}. */
+    int withdrawnCount;
+
+    long resetCount;
 
     /** Whether the shard may have demand for takes that have ended. */
     boolean hasStaleDemand;
@@ -257,8 +273,13 @@ final class Takers {
       if (isCancelling) {
         return;
       }
-      if (takes.size() < demand || hasStaleDemand) {
+      if (hasStaleDemand || (isPromise && takes.size() < demand)) {
         cancelDemand();
+      } else if (takes.size() < demand) {
+        reduceDemand(demand - takes.size());
+      } else if (demand < 0) {
+        // The result of the withdrawal follows the deliveries that it missed.
+        return;
       } else if (takes.size() > demand) {
         int expectedDemand = (int) Math.min(takes.size(), memory.countFreeItems(lastValueBytes));
         while (expectedDemand > demand) {
@@ -267,7 +288,7 @@ final class Takers {
         if (demand == 0) {
           awaitBudget();
         }
-      } else if (takes.isEmpty()) {
+      } else if (takes.isEmpty() && withdrawnCount == 0) {
         takers.remove(channel, this);
       }
     }
@@ -341,6 +362,40 @@ final class Takers {
           });
     }
 
+    /** Unlike a cancellation, this leaves the other takes visible to an offer. */
+    private void reduceDemand(int count) {
+      demand -= count;
+      withdrawnCount += count;
+      long initialResetCount = resetCount;
+      session.submitInternal(
+          new Operation.ReduceDemand(channel, count),
+          ClientScheduler.NEVER,
+          new ResultHandler() {
+            @Override
+            public void handleResult(Result result) {
+              boolean isCurrent = resetCount == initialResetCount;
+              if (isCurrent && result instanceof Result.DemandReduced reduced) {
+                withdrawnCount -= count;
+                demand = Math.max(-withdrawnCount, demand + count - reduced.count());
+                markChanged(Taker.this);
+              } else {
+                // The channel is absent, or the request may have withdrawn a later session's demand.
+                renewDemand(channel);
+              }
+            }
+
+            /** The session ended, which resets all demand. */
+            @Override
+            public void handleFailure(RequestFailure failure) {}
+          });
+    }
+
+    void resetDemand() {
+      demand = 0;
+      withdrawnCount = 0;
+      resetCount++;
+    }
+
     private void cancelDemand() {
       isCancelling = true;
       session.submitInternal(
@@ -353,7 +408,7 @@ final class Takers {
       isCancelling = false;
       isGivingBack = false;
       hasStaleDemand = false;
-      demand = 0;
+      resetDemand();
       markChanged(this);
     }
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
   private static final Operation CANCEL_DEMAND = new Operation.CancelDemand(CHANNEL);
+  private static final Operation REDUCE_DEMAND = new Operation.ReduceDemand(CHANNEL, 1);
   private static final Result DONE = new Result.Done();
   private static final Result PROMISE_RESULT =
       new Result.ChannelOpened(new ChannelBuffer(ChannelBuffer.Kind.PROMISE, 1));
@@ -163,10 +164,44 @@ class TakersTest {
     leader.acceptAttach();
     leader.drain();
     take.cancel();
-    assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
+    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
     leader.send(createDelivered(1));
     assertThat(leader.drainOperations()).containsExactly(createGiveBack(1));
     assertThat(handler.events).containsExactly("empty");
+  }
+
+  /** Leaves request 2, which withdraws a take, unanswered. */
+  private void withdrawTake() {
+    Cancellable take = client.take(CHANNEL, new RecordingHandler());
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    leader.drain();
+    take.cancel();
+    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
+  }
+
+  @Test
+  void aWithdrawnTakeHidesNoEarlierOrLaterTakeFromAnOffer() {
+    client.take(CHANNEL, handler);
+    withdrawTake();
+    client.take(CHANNEL, handler);
+    client.submit(new Operation.Offer(CHANNEL, new byte[0]), null, NO_TIMEOUT, handler);
+    assertThat(leader.drainOperations())
+        .hasSize(2)
+        .startsWith(new Operation.AddDemand(CHANNEL, 1, 1));
+    leader.reply(2, new Result.DemandReduced(1));
+    assertThat(leader.drainOperations()).isEmpty();
+  }
+
+  @Test
+  void countsDemandThatADeliveryUsedBeforeItsWithdrawalOnce() {
+    withdrawTake();
+    client.take(CHANNEL, handler);
+    leader.drain();
+    leader.send(createDelivered(1));
+    leader.reply(2, new Result.DemandReduced(0));
+    assertThat(handler.events).containsExactly("value 1");
+    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
   }
 
   @Test

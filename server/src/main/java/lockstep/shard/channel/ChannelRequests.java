@@ -66,6 +66,8 @@ public final class ChannelRequests {
       return addDemand(channel, session, demand);
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, channel.name);
+    } else if (operation instanceof Operation.ReduceDemand reduction) {
+      return reduceDemand(channel, session, reduction.count());
     } else if (operation instanceof Operation.Poll) {
       endNotices(channel, session, 1);
       return pollValue(channel, session);
@@ -196,6 +198,16 @@ public final class ChannelRequests {
     return channel.isPromise() && table.getLogFormatVersion() > 1
         ? new Result.ChannelOpened(channel.buffer)
         : DONE;
+  }
+
+  private static Result reduceDemand(Channel channel, Session session, int maxCount) {
+    Subscription subscription = channel.subscriptions.get(session.getId());
+    if (subscription == null || maxCount <= 0) {
+      return new Result.DemandReduced(0);
+    }
+    int count = Math.min(maxCount, subscription.getDemand());
+    subscription.addDemand(-count);
+    return new Result.DemandReduced(count);
   }
 
   private Result cancelDemand(Session session, ObjectName name) {
