@@ -4,7 +4,8 @@
             [clojure.core.async.impl.buffers]
             [clojure.core.async.impl.channels :as channels]
             [clojure.core.async.impl.dispatch :as dispatch]
-            [clojure.core.async.impl.protocols :as impl])
+            [clojure.core.async.impl.protocols :as impl]
+            [lockstep.async.callers :as callers])
   (:import [clojure.core.async.impl.buffers DroppingBuffer FixedBuffer PromiseBuffer SlidingBuffer]
            [java.util.concurrent.locks Lock]
            [lockstep.client.channel ChannelPort ChannelPort$Completed PortCallback PortHandler RemoteChannel]
@@ -16,14 +17,14 @@
 (defn- wrap-callback
   "Returns a PortCallback that runs callback where core.async would: a go block resumes on the
   dispatch pool, and a callback marked :on-caller? runs on the completing thread. An error goes to
-  on-error, or to the uncaught exception handler if that is nil."
+  on-error, or else to a waiting caller, or else to the uncaught exception handler."
   ^PortCallback [callback on-error]
   (let [metadata (meta callback)]
     (reify PortCallback
       (handleResult [_ result]
         (dispatch/run (with-meta #(callback result) metadata)))
       (handleError [_ error]
-        (if on-error
+        (if-let [on-error (or on-error (callers/find-error-handler callback))]
           (dispatch/run (with-meta #(on-error error) metadata))
           (UncaughtErrors/reportError error))))))
 

@@ -8,7 +8,8 @@
             [clojure.core.async.impl.dispatch :as dispatch]
             [clojure.core.async.impl.ioc-macros :as ioc]
             [clojure.core.async.impl.protocols :as impl]
-            [lockstep.async.adapter :as adapter])
+            [lockstep.async.adapter :as adapter]
+            [lockstep.async.callers :refer [resume-go-block throw-in-go-block]])
   (:import [java.util.concurrent CompletableFuture]
            [lockstep.client.channel ChannelPort RemoteChannel]))
 
@@ -55,18 +56,6 @@
         (throw result)
         result))
     (apply original clauses options)))
-
-(defn- resume-go-block [state block value]
-  (ioc/aset-all! state ioc/VALUE-IDX value ioc/STATE-IDX block)
-  (ioc/run-state-machine-wrapped state))
-
-(defn- throw-in-go-block
-  "Continues the parked go block as its state machine does after an exception."
-  [state error]
-  (if-let [catch-block (first (ioc/aget-object state ioc/EXCEPTION-FRAMES))]
-    (resume-go-block state catch-block error)
-    (do (impl/close! (ioc/aget-object state ioc/USER-START-IDX))
-        (throw error))))
 
 (defn- park-go-block
   "Calls start with a callback that resumes the go block. start returns a box if it has a result."
