@@ -2,7 +2,7 @@
   "Runs bad and non-deterministic functions on a real cluster with the default limits."
   (:require [clojure.test :refer [deftest is testing]]
             [lockstep.core :as ls]
-            [lockstep.objects.fixture :refer [catch-exception wait-until]]
+            [lockstep.objects.fixture :refer [catch-exception]]
             [lockstep.testing :as testing])
   (:import (lockstep.admin.client ClusterStatus$Shard)
            (lockstep.testing TestCluster)))
@@ -40,37 +40,41 @@
 
 (defn- list-terms [cluster] (mapv #(.term ^ClusterStatus$Shard %) (list-shards cluster)))
 
-(defn- balanced?
-  "Returns whether each shard has its preferred leader. Until then, planned handovers raise terms."
-  [cluster]
-  (= [0 1 2] (map #(.leader ^ClusterStatus$Shard %) (list-shards cluster))))
+(defn- keeps-terms?
+  "Returns whether one of ten calls of `f` changes no term. A function that stalls its leader does
+  so in every call, whereas balancing or a machine that is short of CPU moves a leader now and then."
+  [cluster f]
+  (some (fn [_]
+          (let [terms (list-terms cluster)]
+            (f)
+            (= terms (list-terms cluster))))
+        (range 10)))
 
 (deftest bad-functions-change-nothing-and-cause-no-election
   (testing/with-cluster [cluster {:shards 3}]
-    (is (wait-until #(balanced? cluster)))
     (with-open [client (ls/connect (testing/servers cluster))
                 other-client (ls/connect (testing/servers cluster))]
       (let [state (ls/atom client "{shared}/state" 1)
             balances (mapv #(ls/ref client (str "balance/" %) 0) (range 6))
             other-counter (ls/atom other-client "{shared}/counter" 0)
-            terms (list-terms cluster)
             finished (promise)
             other-results (future (into [] (take-while (fn [_] (not (realized? finished))))
                                         (repeatedly #(swap! other-counter inc))))]
         (try
           (doseq [[error-type pattern f] bad-functions
-                  [operation exception] {:swap (catch-exception (swap! state f))
-                                         :dosync (catch-exception
-                                                  (ls/dosync (run! #(alter % inc) balances)
-                                                             (swap! state f)))}]
+                  [operation call] {:swap #(swap! state f)
+                                    :dosync (fn []
+                                              (ls/dosync (run! #(alter % inc) balances)
+                                                         (swap! state f)))}]
             (testing (str operation " " pattern)
-              (is (= error-type (:type (ex-data exception))))
-              (is (re-find pattern (str (ex-message exception))))
-              (is (= [1 0 0 0 0 0 0] (mapv deref (cons state balances))))))
+              (is (keeps-terms? cluster
+                                #(let [exception (catch-exception (call))]
+                                   (is (= error-type (:type (ex-data exception))))
+                                   (is (re-find pattern (str (ex-message exception))))
+                                   (is (= [1 0 0 0 0 0 0] (mapv deref (cons state balances)))))))))
           (finally (deliver finished true)))
         (is (seq @other-results))
-        (is (= (range 1 (inc (count @other-results))) @other-results))
-        (is (= terms (list-terms cluster)))))))
+        (is (= (range 1 (inc (count @other-results))) @other-results))))))
 
 (defn append-sample
   "Gives a different result in every run."

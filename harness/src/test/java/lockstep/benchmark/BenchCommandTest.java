@@ -36,8 +36,12 @@ class BenchCommandTest {
   }
 
   private BenchRun runBench(String arguments, String... pathArguments) {
+    return runBench(cluster, arguments, pathArguments);
+  }
+
+  private BenchRun runBench(TestCluster target, String arguments, String... pathArguments) {
     return BenchRun.execute(
-        arguments + " --warmup-s 0 --duration-s 1 --json --servers " + cluster.getServerList(),
+        arguments + " --warmup-s 0 --duration-s 1 --json --servers " + target.getServerList(),
         Stream.concat(Stream.of("--work-dir=" + directory), Stream.of(pathArguments))
             .toArray(String[]::new));
   }
@@ -110,17 +114,19 @@ class BenchCommandTest {
 
   @Test
   void everyClientOfEveryMachineReconnects() throws Exception {
-    String arguments =
-        SMALL_DISPATCH
-            + " --reconnect-at 0.5 --run-id reconnect --machine-count 2 --machine-index ";
-    CompletableFuture<BenchRun> second =
-        CompletableFuture.supplyAsync(() -> runBench(arguments + 1));
-    JsonObject result = runBench(arguments + 0).assertExitCode(0).parseResult();
-    second.get().assertExitCode(0);
-    assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(50);
-    assertThat(result.get("closed_connection_count").getAsInt())
-        .isBetween(8 * Math.min(2, cluster.getNodeCount()), 8 * cluster.getNodeCount());
-    assertThat(result.get("events").toString()).contains("closed all client", "calm_p99_ms");
+    // With more servers, the number of connections of a client depends on the shards that it uses.
+    try (TestCluster server = TestCluster.start(options -> options.setNodeCount(1))) {
+      String arguments =
+          SMALL_DISPATCH
+              + " --reconnect-at 0.5 --run-id reconnect --machine-count 2 --machine-index ";
+      CompletableFuture<BenchRun> second =
+          CompletableFuture.supplyAsync(() -> runBench(server, arguments + 1));
+      JsonObject result = runBench(server, arguments + 0).assertExitCode(0).parseResult();
+      second.get().assertExitCode(0);
+      assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(50);
+      assertThat(result.get("closed_connection_count").getAsInt()).isEqualTo(8);
+      assertThat(result.get("events").toString()).contains("closed all client", "calm_p99_ms");
+    }
   }
 
   @Test

@@ -139,8 +139,9 @@ class RaftReplicaTest {
   void limitsTheCatchUpOfAVoterWhileTheOthersCommit() {
     RaftGroup group = startGroupWithLaggingVoter();
     proposeForTicks(group, 40);
-    assertThat(getLag(group, 2)).isBetween(100L, 180L);
-    proposeForTicks(group, 170);
+    assertThat(getLag(group, 2)).isEqualTo(165);
+    // Each tick sends the new entry and one old one, and 165 old ones remain.
+    proposeForTicks(group, 165);
     assertThat(getLag(group, 2)).isZero();
   }
 
@@ -181,6 +182,15 @@ class RaftReplicaTest {
     assertThat(getLag(group, 2)).isGreaterThan(100);
     group.fail(1);
     proposeForTicks(group, 2);
+    assertThat(group.get(0).getCommitIndex()).isEqualTo(group.get(0).getLog().getLastIndex());
+  }
+
+  @Test
+  void catchesAVoterUpAtFullSpeedOneFailureTimeoutAfterTheOtherIsCutOff() {
+    RaftGroup group = startGroupWithLaggingVoter();
+    proposeForTicks(group, 10);
+    group.isolate(1);
+    proposeForTicks(group, 6);
     assertThat(group.get(0).getCommitIndex()).isEqualTo(group.get(0).getLog().getLastIndex());
   }
 

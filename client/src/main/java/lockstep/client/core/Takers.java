@@ -379,7 +379,8 @@ final class Takers {
                 demand = Math.max(-withdrawnCount, demand + count - reduced.count());
                 markChanged(Taker.this);
               } else {
-                // The channel is absent, or the request may have withdrawn a later session's demand.
+                // The channel is absent, or the request may have withdrawn a later session's
+                // demand.
                 renewDemand(channel);
               }
             }

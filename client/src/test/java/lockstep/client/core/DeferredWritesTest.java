@@ -34,6 +34,13 @@ class DeferredWritesTest {
     }
   }
 
+  /** Checks that no retry is early. Deadlines are scanned at most every 10 ms. */
+  private void advancePastRetryDelay(int delayMillis) {
+    cluster.advanceMillis(delayMillis - 1);
+    assertThat(drainRequests(leader)).isEmpty();
+    cluster.advanceMillis(11);
+  }
+
   /** Returns each request as "sequence: operation after precedingPut". */
   private static List<String> drainRequests(ScriptedCluster.Server server) {
     return server.drainRequests().stream().map(DeferredWritesTest::describeRequest).toList();
@@ -60,10 +67,10 @@ class DeferredWritesTest {
     assertThat(drainRequests(leader)).containsExactly("3: Ack after 0");
 
     leader.reply(2, NOT_APPLIED);
-    cluster.advanceMillis(30);
+    advancePastRetryDelay(20);
     assertThat(drainRequests(leader)).containsExactly("4: put 1 after 0");
     leader.reply(4, SHORTAGE);
-    cluster.advanceMillis(50);
+    advancePastRetryDelay(40);
     assertThat(drainRequests(leader)).containsExactly("5: put 1 after 0");
     assertThat(handler.events).isEmpty();
 

@@ -31,6 +31,8 @@ import lockstep.simulation.environment.Host;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.transport.Address;
+import lockstep.transport.ConnectionHandler;
 
 /** Whole production nodes in virtual time, with no random fault. */
 final class ScriptedNodes {
@@ -139,6 +141,14 @@ final class ScriptedNodes {
 
   Client connectClient() {
     return new Client();
+  }
+
+  /** Connects a new host to {@code server} on a client's lane. */
+  void openConnection(SimulatedServer server, ConnectionHandler handler) {
+    Host host = network.addHost("client" + clientCount++);
+    SimulatedProcess process = new SimulatedProcess(scheduler, host.toString(), 20 * MICROSECOND);
+    Address address = cluster.getAddresses().get(server.getOptions().nodeId());
+    network.attachProcess(host, process).connect(address, 1, process.createLoop(), handler);
   }
 
   private ObjectName getKeyName(int shard) {
