@@ -34,6 +34,12 @@ public final class KeyLoadTracker {
   /** The share of its time in hand-over from which a key is busy, or follows another. */
   private static final float BUSY_SHARE = 0.05f;
 
+  /**
+   * Following moves all attempts of a key to one shard, so its threshold grows with the attempts
+   * that move per shared one, up to this factor. See journal/transaction-cost.md.
+   */
+  private static final float MAX_FOLLOWING_COST = 6;
+
   /** The share from which a change does not wait for the end of the round. */
   private static final float URGENT_SHARE = 0.5f;
 
@@ -186,7 +192,9 @@ public final class KeyLoadTracker {
       }
       // A threshold that a key has passed counts half, so that keys near it do not alternate.
       boolean isFollowing = load.announced != null && load.announced.coordinator() != shard;
-      boolean isShared = load.sharedCount >= (isFollowing ? threshold / 2 : threshold);
+      float sharedThreshold =
+          threshold * Math.min(MAX_FOLLOWING_COST, load.count / Math.max(1, load.sharedCount));
+      boolean isShared = load.sharedCount >= (isFollowing ? sharedThreshold / 2 : sharedThreshold);
       boolean isBusy =
           load.announced == null
               ? index < maxBusyCount
