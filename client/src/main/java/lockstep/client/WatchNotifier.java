@@ -117,6 +117,17 @@ final class WatchNotifier implements WatchHandler {
   }
 
   @Override
+  public void handleSuspension(RequestFailure reason) {
+    runtime
+        .getPortExecutor()
+        .execute(
+            () ->
+                UncaughtErrors.reportError(
+                    ClientRuntime.createException(
+                        reason, "keeping a watch of " + target + " up to date")));
+  }
+
+  @Override
   public void handleAbsent() {
     end(() -> Handles.createNotFoundException(target, null));
   }

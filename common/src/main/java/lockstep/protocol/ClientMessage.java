@@ -173,6 +173,10 @@ public sealed interface ClientMessage {
     }
   }
 
+  /** Lets the shard drop the watch events up to {@code positions}. Not answered. */
+  @Tag(40)
+  record ConfirmEvents(int shard, List<WatchPosition> positions) implements ShardMessage {}
+
   /** 128 random bits. */
   record SessionNonce(long high, long low) {}
 

@@ -75,13 +75,26 @@
     (println "last event:" @last-index)
     (repeat-until-refused "watches:" #(add-watch (ls/atom client (str %) large-value) :key (fn [& _])))))
 
+(defn- overload-watched-values [client]
+  (let [handler (Thread/getDefaultUncaughtExceptionHandler)
+        outcomes (java.util.concurrent.LinkedBlockingQueue.)
+        atoms (mapv #(ls/atom client (str "growing/" %) 0) (range 200))]
+    (Thread/setDefaultUncaughtExceptionHandler
+     (reify Thread$UncaughtExceptionHandler
+       (uncaughtException [_ _ error] (.add outcomes (:type (ex-data error) :unexpected)))))
+    (run! #(add-watch % :key (fn [& _] (.add outcomes :event))) atoms)
+    (run! #(reset! % large-value) atoms)
+    (println "grown values:" (into (sorted-set) (repeatedly (count atoms) #(.take outcomes))))
+    (run! ls/delete! atoms)
+    (Thread/setDefaultUncaughtExceptionHandler handler)))
+
 (defn- list-used-bytes []
   (let [budget ClientRuntime/PROCESS_BUDGET]
     (mapv #(.getUsedBytes ^ClientMemoryBudget$Share %)
           [(.puts budget) (.requests budget) (.deliveries budget) (.watches budget)])))
 
 (doseq [overload [overload-puts overload-takes overload-deliveries overload-decoded-values
-                  overload-consumer overload-bundles overload-watches]]
+                  overload-consumer overload-bundles overload-watches overload-watched-values]]
   (with-open [^Closeable client (ls/connect servers)]
     (overload client))
   (let [deadline (+ (System/nanoTime) (* 30 1000000000))]

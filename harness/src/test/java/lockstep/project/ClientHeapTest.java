@@ -32,6 +32,7 @@ class ClientHeapTest {
               "last table: 400003",
               "last event: 1500",
               "watches: :lockstep/limit-exceeded",
+              "grown values: #{:event :lockstep/limit-exceeded}",
               "used after closing: [0 0 0 0]");
     }
   }

@@ -152,6 +152,7 @@ class ArbitraryMessagesTest {
           client.sendMessage(
               new ClientMessage.Attach(
                   shard, client.takeAttachId(), client.nonce, 0, 0, generateNumber(), positions));
+          client.sendMessage(new ClientMessage.ConfirmEvents(shard, positions));
         }
         case 8 -> client.read(choose(names));
         case 9, 10, 11 -> sendRequest(client, generateOldSequence(sender));

@@ -15,6 +15,7 @@ class TakerTimeoutTest {
   private ShardFixture fixture;
   private TestClient holder;
   private TestClient successor;
+  private ObjectName channel;
 
   private void holdValue(long failureMillis, long takerMillis) {
     ShardOptions defaults = ShardOptions.DEFAULTS;
@@ -28,7 +29,7 @@ class TakerTimeoutTest {
                 Duration.ofMillis(failureMillis)));
     holder = fixture.connect(0);
     successor = fixture.connect(0);
-    ObjectName channel = fixture.createName("tasks", 0);
+    channel = fixture.createName("tasks", 0);
     holder.call(
         new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
     holder.put(channel, "task");
@@ -65,5 +66,54 @@ class TakerTimeoutTest {
     assertThat(successor.deliveries).isEmpty();
     fixture.advanceTime(Duration.ofMillis(200));
     assertThat(successor.getDeliveredValues()).containsExactly("task");
+  }
+
+  /**
+   * Checks that the holder keeps its value for {@code keptMillis}, and loses it in two more ticks.
+   */
+  private void assertRedeliveryAfter(long keptMillis, long tickMillis) {
+    fixture.advanceTime(Duration.ofMillis(keptMillis));
+    assertThat(successor.deliveries).isEmpty();
+    fixture.advanceTime(Duration.ofMillis(2 * tickMillis));
+    assertThat(successor.getDeliveredValues()).containsExactly("task");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250,5000", "5000,20000"})
+  void waitsForATakerWhoseGatewayIsLostToFindAnother(long failureMillis, long keptMillis) {
+    holdValue(failureMillis, 5000);
+    holder.connection.loseGateway();
+    assertRedeliveryAfter(keptMillis, failureMillis / 5);
+  }
+
+  private TestClient disconnectAnotherTaker(String host) {
+    TestClient taker = fixture.connect(0);
+    taker.host = host;
+    taker.demand(channel, 1);
+    fixture.settle();
+    taker.connection.close();
+    return taker;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,500", "4,2000", "20,5000"})
+  void grantsTheReconnectTimeoutOncePerDisconnectedHost(int hostCount, long keptMillis) {
+    holdValue(250, 5000);
+    holder.host = "host-0";
+    holder.connection.close();
+    for (int index = 0; index < 20; index++) {
+      disconnectAnotherTaker("host-" + index % hostCount);
+    }
+    assertRedeliveryAfter(keptMillis, 50);
+  }
+
+  @Test
+  void restartsTheReconnectTimeoutWhileOtherClientsReconnect() {
+    holdValue(250, 5000);
+    holder.connection.close();
+    TestClient other = disconnectAnotherTaker(holder.host);
+    fixture.advanceTime(Duration.ofMillis(400));
+    other.reconnect();
+    assertRedeliveryAfter(500, 50);
   }
 }

@@ -30,7 +30,9 @@ final class TestClient {
   final class Connection implements ClientEndpoint {
     private Long silentSinceNanos;
     private boolean isOpen = true;
+    private boolean isGatewayLost;
     boolean isCongested;
+    boolean losesOutput;
 
     void freeze() {
       silentSinceNanos = fixture.nowNanos;
@@ -41,8 +43,24 @@ final class TestClient {
       isOpen = false;
     }
 
+    /** Ends the connection as the failure of its gateway does. */
+    void loseGateway() {
+      close();
+      isGatewayLost = true;
+    }
+
+    @Override
+    public boolean hasDisconnected() {
+      return !isOpen && !isGatewayLost;
+    }
+
+    @Override
+    public String getHost() {
+      return host;
+    }
+
     void receive(ServerMessage message) {
-      if (isOpen) {
+      if (isOpen && !losesOutput) {
         handleMessage(SERVER_CODEC.decode(SERVER_CODEC.encode(message)));
       }
     }
@@ -87,6 +105,7 @@ final class TestClient {
   final Map<ObjectName, Long> watchVersions = new LinkedHashMap<>();
   final TreeMap<Long, ClientMessage.ShardMessage> unanswered = new TreeMap<>();
   Connection connection = new Connection();
+  String host = "client-host";
   boolean isDetached;
   long sessionId;
   long takerEpoch;
@@ -119,11 +138,19 @@ final class TestClient {
     connection.close();
     connection = new Connection();
     isDetached = false;
-    List<WatchPosition> positions = new ArrayList<>();
-    watchVersions.forEach((name, version) -> positions.add(new WatchPosition(name, version)));
     sendMessage(
         new ClientMessage.Attach(
-            shard, takeAttachId(), nonce, sessionId, 0, lastDeliveryNumber, positions));
+            shard, takeAttachId(), nonce, sessionId, 0, lastDeliveryNumber, listWatchPositions()));
+  }
+
+  void confirmEvents() {
+    sendMessage(new ClientMessage.ConfirmEvents(shard, listWatchPositions()));
+  }
+
+  private List<WatchPosition> listWatchPositions() {
+    List<WatchPosition> positions = new ArrayList<>();
+    watchVersions.forEach((name, version) -> positions.add(new WatchPosition(name, version)));
+    return positions;
   }
 
   private long getSentMillis() {

@@ -204,20 +204,78 @@ class WatchTest {
   void disconnectedWatchBeyondItsBacklogGetsOneEvent() {
     startWatch();
     watcher.connection.close();
-    String[] values = writeLargeValues(400);
+    String[] values = writeLargeValues(700);
     assertThat(getBacklogBytes()).isLessThan(1024);
     watcher.reconnect();
-    assertThat(getEvents().equals(List.of(values[399]))).as("only the last value").isTrue();
+    assertThat(getEvents().equals(List.of(values[699]))).as("only the last value").isTrue();
   }
 
   @Test
   void backlogEndsWithItsSession() {
     startWatch();
     watcher.connection.close();
-    writeLargeValues(100);
+    writeLargeValues(400);
     assertThat(getBacklogBytes()).isPositive();
     fixture.advanceTime(Duration.ofMinutes(4));
     assertThat(getBacklogBytes()).isZero();
+  }
+
+  @Test
+  void eventsInFlightAreSentAgainOnAnotherConnection() {
+    startWatch();
+    watcher.connection.losesOutput = true;
+    String[] values = writeLargeValues(300);
+    assertThat(getEvents()).isEmpty();
+
+    watcher.reconnect();
+    assertThat(getEvents().equals(List.of(values))).as("all events, in order").isTrue();
+  }
+
+  @Test
+  void nextLeaderHasTheEventsThatOneWatcherHasNotConfirmed() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    TestClient currentWatcher = fixture.connect(0);
+    currentWatcher.call(new Operation.Watch(key));
+    String[] values = writeLargeValues(300);
+    confirmEvents(currentWatcher);
+
+    fixture.checkReplicas();
+    fixture.failOver(0);
+    watcher.reconnect();
+    assertThat(getEvents().equals(List.of(values))).as("all events, in order").isTrue();
+
+    currentWatcher.reconnect();
+    confirmEvents(watcher);
+    assertThat(fixture.shards.get(0).getStatistics().stateBytes()).isLessThan(300_000);
+  }
+
+  @Test
+  void confirmedEventsOfOneObjectDoNotEvictThoseOfAnother() {
+    ObjectName quietKey = fixture.createName("quiet", 0);
+    writer.transact(List.of(quietKey), run -> run.write(quietKey, "0"));
+    watcher.call(new Operation.Watch(quietKey));
+    watcher.connection.close();
+    writer.transact(List.of(quietKey), run -> run.write(quietKey, "1"));
+    writer.transact(List.of(quietKey), run -> run.delete(quietKey));
+
+    writeValues("0");
+    TestClient busyWatcher = fixture.connect(0);
+    busyWatcher.call(new Operation.Watch(key));
+    for (int round = 0; round < 4; round++) {
+      writeLargeValues(100);
+      confirmEvents(busyWatcher);
+    }
+
+    fixture.failOver(0);
+    watcher.reconnect();
+    assertThat(getEvents()).containsExactly("1", "deleted");
+  }
+
+  private void confirmEvents(TestClient client) {
+    fixture.settle();
+    client.confirmEvents();
+    fixture.advanceTime(Duration.ofMillis(250));
   }
 
   /** A client removes a watch once a read has returned, and expects no further event for it. */

@@ -244,6 +244,7 @@ public final class ClientCore {
       if (isHeartbeatDue) {
         router.forEachSession(ClientSession::releaseIfIdle);
       }
+      router.forEachSession(ClientSession::confirmWatchEvents);
       router.pool.handleTick(isHeartbeatDue);
     }
   }

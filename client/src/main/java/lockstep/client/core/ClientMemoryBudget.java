@@ -19,12 +19,30 @@ public final class ClientMemoryBudget {
   public final Share deliveries;
   public final Share watches;
 
+  /**
+   * The part of {@link #watches} that is the objects' last values, which other clients can enlarge.
+   */
+  final Share watchedValues;
+
   public ClientMemoryBudget(long heapBytes) {
-    long shareBytes = heapBytes / SHARES_PER_HEAP;
-    puts = new Share(shareBytes, "pending puts", "wait for them to complete, as >!! and >! do");
-    requests = new Share(shareBytes, "pending operations and results", "wait for some to complete");
-    deliveries = new Share(shareBytes, "unacknowledged values", "acknowledge some");
-    watches = new Share(shareBytes, "watched values and their events", "remove some watches");
+    puts =
+        new Share(
+            heapBytes,
+            SHARES_PER_HEAP,
+            "pending puts",
+            "wait for them to complete, as >!! and >! do");
+    requests =
+        new Share(
+            heapBytes,
+            SHARES_PER_HEAP,
+            "pending operations and results",
+            "wait for some to complete");
+    deliveries = new Share(heapBytes, SHARES_PER_HEAP, "unacknowledged values", "acknowledge some");
+    watches =
+        new Share(
+            heapBytes, SHARES_PER_HEAP, "watched values and their events", "remove some watches");
+    watchedValues =
+        new Share(heapBytes, SHARES_PER_HEAP / 2, "watched values", "remove some watches");
   }
 
   /** One kind of use. Work is admitted while the share is not full, whatever its size. */
@@ -33,12 +51,12 @@ public final class ClientMemoryBudget {
     private final long limitBytes;
     private final RequestFailure refusal;
 
-    private Share(long limitBytes, String content, String remedy) {
-      this.limitBytes = limitBytes;
+    private Share(long heapBytes, int divisor, String content, String remedy) {
+      this.limitBytes = heapBytes / divisor;
       this.refusal =
           RequestFailure.createLimitExceeded(
               "the %s of this process exceed %d KiB, 1/%d of its maximum heap; %s, or raise -Xmx"
-                  .formatted(content, limitBytes >> 10, SHARES_PER_HEAP, remedy));
+                  .formatted(content, limitBytes >> 10, divisor, remedy));
     }
 
     /** Adds {@code byteCount}, which is negative to release memory. */

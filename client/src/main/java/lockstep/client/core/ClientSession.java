@@ -66,7 +66,7 @@ final class ClientSession {
     this.random = random;
     this.nonce = createNonce(random);
     this.takers = new Takers(this, scheduler, commands.budget.deliveries);
-    this.watches = new WatchSubscriptions(this, scheduler, commands.budget.watches);
+    this.watches = new WatchSubscriptions(this, scheduler, commands.budget);
   }
 
   private static ClientMessage.SessionNonce createNonce(RandomGenerator random) {
@@ -168,7 +168,7 @@ final class ClientSession {
       return;
     }
     state = State.ATTACHING;
-    shard.send(
+    shard.sendAttach(
         new ClientMessage.Attach(
             shard.index,
             ++attachId,
@@ -240,7 +240,7 @@ final class ClientSession {
     }
     state = State.ATTACHED;
     isCloseSent = false;
-    shard.resetRetryDelay();
+    shard.handleAttached();
     if (!hasResentRequests) {
       resendRequests();
     }
@@ -313,6 +313,13 @@ final class ClientSession {
     List<ClientMessage.SequenceRange> ranges = window.releaseAll();
     if (!ranges.isEmpty()) {
       shard.send(new ClientMessage.Release(shard.index, ranges));
+    }
+  }
+
+  /** Tells the shard which watch events have arrived since the last call. */
+  void confirmWatchEvents() {
+    if (state == State.ATTACHED && !isClosing && watches.hasAdvanced()) {
+      shard.send(new ClientMessage.ConfirmEvents(shard.index, watches.takeAdvancedPositions()));
     }
   }
 

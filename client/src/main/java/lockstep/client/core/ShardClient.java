@@ -2,10 +2,12 @@ package lockstep.client.core;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import lockstep.protocol.ClientMessage;
@@ -30,6 +32,12 @@ final class ShardClient {
   private final RandomGenerator random;
   private final Map<Long, Query> unansweredReads = new LinkedHashMap<>();
   private final ArrayDeque<Query> waitingReads = new ArrayDeque<>(0);
+
+  /**
+   * The connections to which the leader may have bound the session. They stay open until it
+   * confirms another, because it would take their closing for the end of this client.
+   */
+  private final Set<ServerConnection> boundConnections = new HashSet<>(2);
 
   /** The leader of the highest term that is known to have had one. It may have resigned since. */
   private @Nullable Integer leader;
@@ -97,6 +105,9 @@ final class ShardClient {
 
   /** Returns whether the client should be connected to node {@code nodeId} for this shard. */
   boolean needsNode(int nodeId) {
+    if (isInUse() && boundConnections.contains(pool.findConnection(nodeId))) {
+      return true;
+    }
     boolean isLeader = Objects.equals(leader, nodeId);
     return connection == null
         ? (isLeader && isInUse() && (pool.isDirect() || isSearching()))
@@ -106,6 +117,11 @@ final class ShardClient {
 
   private boolean isSearching() {
     return isRetryScheduled && retryDelayNanos >= SEARCH_DELAY_NANOS;
+  }
+
+  void sendAttach(ClientMessage.Attach attach) {
+    boundConnections.add(connection);
+    send(attach);
   }
 
   void send(ClientMessage message) {
@@ -238,11 +254,18 @@ final class ShardClient {
     return shards.size() < pool.getShardCount() && shards.contains(index) && !isReachable();
   }
 
-  void resetRetryDelay() {
+  /** Reports that the leader has bound the session to the current connection. */
+  void handleAttached() {
+    boundConnections.removeIf(bound -> !bound.equals(connection));
+    resetRetryDelay();
+  }
+
+  private void resetRetryDelay() {
     retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   }
 
   void handleConnectionClosed(ServerConnection closed) {
+    boundConnections.remove(closed);
     if (closed.equals(connection)) {
       dropConnection();
     }

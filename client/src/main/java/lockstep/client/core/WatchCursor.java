@@ -73,6 +73,10 @@ final class WatchCursor extends ClientCommand implements Cancellable {
             : () -> handler.handleChange(newVersion, oldValue, newValue));
   }
 
+  void reportSuspension(RequestFailure reason) {
+    commands.scheduler.callHandler(() -> handler.handleSuspension(reason));
+  }
+
   void reportAbsent() {
     commands.complete(this, handler::handleAbsent);
   }

@@ -8,6 +8,9 @@ public interface WatchHandler {
   /** One commit, or several if the watch fell too far behind or its session expired. */
   void handleChange(long version, byte[] oldValue, byte[] newValue);
 
+  /** The object's value has outgrown the client's memory. Changes resume once a value fits. */
+  default void handleSuspension(RequestFailure reason) {}
+
   /** Called last: the object was deleted or, before {@link #handleStart}, does not exist. */
   void handleAbsent();
 

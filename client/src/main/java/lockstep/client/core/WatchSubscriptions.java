@@ -21,18 +21,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A subscription has at most one request in flight, and never abandons it. After a failover the
  * shard repeats the events that follow a retained result, and with several requests for one object
  * the client could not tell which result they follow.
+ *
+ * <p>A subscription keeps the object's last value, which is the old value of the next event. While
+ * those values fill their share of the memory, it drops larger ones, and so falls behind.
  */
 final class WatchSubscriptions {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ClientSession session;
-  private final ClientMemoryBudget.Share memory;
+  private final ClientMemoryBudget budget;
   private final ClientScheduler scheduler;
   private final Map<ObjectName, Subscription> subscriptions = new LinkedHashMap<>();
 
-  WatchSubscriptions(
-      ClientSession session, ClientScheduler scheduler, ClientMemoryBudget.Share memory) {
-    this.memory = memory;
+  /** The positions that the shard has not been told. */
+  private final Map<ObjectName, WatchPosition> advancedPositions = new LinkedHashMap<>();
+
+  WatchSubscriptions(ClientSession session, ClientScheduler scheduler, ClientMemoryBudget budget) {
+    this.budget = budget;
     this.session = session;
     this.scheduler = scheduler;
   }
@@ -45,6 +50,16 @@ final class WatchSubscriptions {
             positions.add(new WatchPosition(name, subscription.version));
           }
         });
+    return positions;
+  }
+
+  boolean hasAdvanced() {
+    return !advancedPositions.isEmpty();
+  }
+
+  List<WatchPosition> takeAdvancedPositions() {
+    List<WatchPosition> positions = List.copyOf(advancedPositions.values());
+    advancedPositions.clear();
     return positions;
   }
 
@@ -116,14 +131,66 @@ final class WatchSubscriptions {
     /** Null unless the shard sends this session the events after {@link #version}. */
     byte @Nullable [] value;
 
+    /** The last version whose value did not fit in memory. */
+    private long droppedVersion;
+
+    private boolean isCatchUpScheduled;
+    private boolean needsUnwatch;
+
     Subscription(ObjectName name) {
       this.name = name;
     }
 
     void setValue(byte @Nullable [] newValue) {
-      memory.addUsage(
-          (newValue == null ? 0L : newValue.length) - (value == null ? 0 : value.length));
+      long addedBytes =
+          (newValue == null ? 0L : newValue.length) - (value == null ? 0 : value.length);
+      if (addedBytes != 0) {
+        budget.watches.addUsage(addedBytes);
+        budget.watchedValues.addUsage(addedBytes);
+      }
       value = newValue;
+      if (newValue == null) {
+        advancedPositions.remove(name);
+      }
+    }
+
+    private boolean isBehind() {
+      return droppedVersion > version;
+    }
+
+    /** Stores {@code newValue}, and returns false instead if there is no memory for its growth. */
+    private boolean tryAdvance(long newVersion, byte[] newValue) {
+      int freeBytes = Math.max(ClientMemoryBudget.OVERHEAD_BYTES, value == null ? 0 : value.length);
+      RequestFailure refusal =
+          newValue.length > freeBytes ? budget.watchedValues.findRefusal() : null;
+      if (refusal == null) {
+        version = newVersion;
+        setValue(newValue);
+        advancedPositions.put(name, new WatchPosition(name, newVersion));
+        return true;
+      }
+
+      droppedVersion = Math.max(droppedVersion, newVersion);
+      if (!isCatchUpScheduled) {
+        isCatchUpScheduled = true;
+        scheduler.loop.schedule(RETRY_DELAY_NANOS, this::catchUp);
+        confirmedWatches.forEach(watch -> watch.reportSuspension(refusal));
+        unconfirmedWatches.forEach(watch -> watch.reportSuspension(refusal));
+      }
+      return false;
+    }
+
+    /** Asks for the current value once there is memory, since no further event may bring it. */
+    private void catchUp() {
+      isCatchUpScheduled = isBehind() && equals(subscriptions.get(name));
+      if (!isCatchUpScheduled) {
+        return;
+      }
+      scheduler.loop.schedule(RETRY_DELAY_NANOS, this::catchUp);
+      if (value != null && requestingWatches == null && !budget.watchedValues.isFull()) {
+        requestingWatches = List.of();
+        session.submitInternal(new Operation.Watch(name), ClientScheduler.NEVER, this);
+      }
     }
 
     void sendNextRequest() {
@@ -133,7 +200,8 @@ final class WatchSubscriptions {
       if (!unconfirmedWatches.isEmpty()) {
         requestingWatches = List.copyOf(unconfirmedWatches);
         session.submitInternal(new Operation.Watch(name), ClientScheduler.NEVER, this);
-      } else if (confirmedWatches.isEmpty() && value != null) {
+      } else if (confirmedWatches.isEmpty() && needsUnwatch) {
+        needsUnwatch = false;
         requestingWatches = List.of();
         setValue(null);
         session.submitInternal(new Operation.Unwatch(name), ClientScheduler.NEVER, this);
@@ -144,6 +212,7 @@ final class WatchSubscriptions {
 
     /** Accounts for the end of the shard's subscription. */
     void restart() {
+      needsUnwatch = false;
       setValue(null);
       unconfirmedWatches.addAll(confirmedWatches);
       confirmedWatches.clear();
@@ -158,26 +227,27 @@ final class WatchSubscriptions {
         endedWatches.forEach(confirmedWatches::remove);
         endedWatches.forEach(WatchCursor::reportAbsent);
         restart();
-      } else if (newVersion > version) {
-        version = newVersion;
-        setValue(newValue);
+      } else if (newVersion > version && tryAdvance(newVersion, newValue)) {
         confirmedWatches.forEach(watch -> watch.advance(newVersion, newValue));
       }
     }
 
     @Override
     public void handleResult(Result result) {
+      boolean lacksMemory = false;
       if (result instanceof Result.Watching watching
           && value == null
           && equals(subscriptions.get(name))) {
-        version = watching.version();
-        setValue(watching.value());
+        needsUnwatch = true;
+        lacksMemory = !tryAdvance(watching.version(), watching.value());
+      } else if (result instanceof Result.Watching watching && value != null && isBehind()) {
+        handleEvent(watching.version(), watching.value());
       }
       boolean needsRetry = false;
       for (WatchCursor watch :
           requestingWatches == null ? List.<WatchCursor>of() : requestingWatches) {
-        if (result.isRefusal() && watch.hasStarted()) {
-          // Its caller has returned, so the watch waits for the shard to accept it again.
+        if (lacksMemory || (result.isRefusal() && watch.hasStarted())) {
+          // A watch whose caller has returned cannot fail, so it waits until it is accepted again.
           needsRetry = true;
         } else if (unconfirmedWatches.remove(watch)) {
           reportResult(watch, result);

@@ -103,6 +103,19 @@ class GatewayTest {
   }
 
   @Test
+  void keepsThePreviousGatewayUntilTheSessionIsAttachedElsewhere() {
+    cluster.client.watch(NAME, NO_TIMEOUT, handler);
+    gateway.acceptAttach();
+    gateway.send(new GatewayStatus(false, NODE_IDS, false));
+    cluster.advanceMillis(5000);
+    assertThat(gateway.isConnected()).isTrue();
+
+    standby.acceptAttach();
+    cluster.advanceMillis(3000);
+    assertThat(gateway.isConnected()).isFalse();
+  }
+
+  @Test
   void sendsAgainOnlyWhenItsOwnGatewayAnnouncesALeader() {
     ServerMessage route =
         new ServerMessage.RouteChanged(new ShardRoute(0, 2, getNodeId(standby), NODE_IDS));

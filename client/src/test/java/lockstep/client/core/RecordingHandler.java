@@ -63,6 +63,11 @@ final class RecordingHandler
   }
 
   @Override
+  public void handleSuspension(RequestFailure reason) {
+    events.add("suspended");
+  }
+
+  @Override
   public void handleAbsent() {
     events.add("absent");
   }

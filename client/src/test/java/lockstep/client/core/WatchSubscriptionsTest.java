@@ -4,6 +4,8 @@ import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.List;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -86,5 +88,62 @@ class WatchSubscriptionsTest {
     assertThat(leader.acceptAttach(SESSION_ID + 1, 1).watches()).isEmpty();
     leader.send(new ServerMessage.Reply(0, SESSION_ID + 1, 1, 1, createWatching(9)));
     assertThat(handler.events).containsExactly("start 1", "1 to 9");
+  }
+
+  @Test
+  void confirmsItsLastEventOnce() {
+    startWatch();
+    leader.send(createEvent(2), createEvent(3));
+    cluster.advanceMillis(900);
+    assertThat(leader.drain())
+        .containsExactly(
+            new ClientMessage.ConfirmEvents(0, List.of(new ClientMessage.WatchPosition(NAME, 3))));
+  }
+
+  private static byte[] createLargeValue(int version) {
+    return Arrays.copyOf(new byte[] {(byte) version}, 1000);
+  }
+
+  private void runWithoutMemory(Runnable action) {
+    client.getBudget().watchedValues.addUsage(Long.MAX_VALUE / 2);
+    try {
+      action.run();
+    } finally {
+      client.getBudget().watchedValues.addUsage(-(Long.MAX_VALUE / 2));
+    }
+  }
+
+  @Test
+  void fallsBehindWhileAGrownValueDoesNotFitAndThenCatchesUp() {
+    startWatch();
+    runWithoutMemory(
+        () -> {
+          leader.send(
+              createEvent(2),
+              new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 3, createLargeValue(3)),
+              new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 4, createLargeValue(4)));
+          cluster.advanceMillis(3000);
+          assertThat(leader.drainOperations()).isEmpty();
+        });
+
+    cluster.advanceMillis(1000);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Watch(NAME));
+    leader.reply(2, new Result.Watching(4, createLargeValue(4)));
+    leader.send(createEvent(5));
+    assertThat(handler.events)
+        .containsExactly("start 1", "1 to 2", "suspended", "2 to 4", "4 to 5");
+  }
+
+  @Test
+  void doesNotStoreAValueThatOutgrewItsMemoryBetweenSessions() {
+    Cancellable watch = startWatch();
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    leader.acceptAttach();
+    leader.drain();
+    runWithoutMemory(() -> leader.reply(1, new Result.Watching(9, createLargeValue(9))));
+    assertThat(handler.events).containsExactly("start 1", "suspended");
+
+    watch.cancel();
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Unwatch(NAME));
   }
 }

@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import lockstep.peer.PeerHello;
 import lockstep.transport.Address;
 
 /**
@@ -32,10 +34,13 @@ public final class Relay implements Closeable {
     boolean blocksTraffic(int source, int destination);
   }
 
+  private record TunnelEnds(int sourceNodeId, int targetNodeId) {}
+
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<RelayedConnection> connections = ConcurrentHashMap.newKeySet();
   private final AtomicLong discardedByteCount = new AtomicLong();
   private final Map<Integer, Long> clientBytesByNode = new ConcurrentHashMap<>();
+  private final Map<TunnelEnds, Integer> tunnelNodeIds = new ConcurrentHashMap<>();
   private volatile Cut cut = (source, destination) -> false;
 
   /** Starts to forward connections to {@code serverAddress}, and returns the address to use. */
@@ -121,6 +126,21 @@ public final class Relay implements Closeable {
       Thread.sleep(sampleDuration.toMillis());
     } while (clientBytesByNode.isEmpty());
     return Collections.max(clientBytesByNode.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  /**
+   * Returns the node that sent {@code hello} to node {@code receiverId}. The second half of a
+   * tunnel repeats the hello of the first, and comes from the node that received that.
+   */
+  int identifySender(PeerHello hello, int receiverId) {
+    TunnelEnds ends = new TunnelEnds(hello.boot().nodeId(), hello.targetNodeId());
+    if (hello.path() == PeerHello.Path.FROM_RELAY) {
+      return Objects.requireNonNull(tunnelNodeIds.get(ends));
+    }
+    if (hello.path() == PeerHello.Path.TO_RELAY) {
+      tunnelNodeIds.put(ends, receiverId);
+    }
+    return ends.sourceNodeId();
   }
 
   void addClientBytes(int nodeId, long byteCount) {

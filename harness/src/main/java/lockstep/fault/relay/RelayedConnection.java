@@ -57,7 +57,7 @@ final class RelayedConnection {
         switch (Handshake.CODEC.decode(copyFrame(input, copy)).role()) {
           case CLIENT -> Relay.CLIENTS;
           case ADMINISTRATOR, MONITOR -> Relay.ADMINISTRATORS;
-          case NODE -> PeerHello.CODEC.decode(copyFrame(input, copy)).boot().nodeId();
+          case NODE -> relay.identifySender(PeerHello.CODEC.decode(copyFrame(input, copy)), nodeId);
         };
     return opening.toByteArray();
   }

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The clients of a simulation, and the history that they record. */
 public final class SimulatedWorkload {
-  /** The watches of a shard share one buffer, so writes to other keys can evict a key's events. */
-  private static final long MIN_WATCH_SKIP_DISTANCE = 64;
-
   private static final int DRAIN_TAKES_PER_CHANNEL = 4;
 
   private final Scheduler scheduler;
@@ -54,9 +51,8 @@ public final class SimulatedWorkload {
 
   /** The {@link lockstep.checker.WatchSkipRule} of this workload. */
   public boolean allowsWatchSkip(long distance, List<Long> writerIds) {
-    return distance >= MIN_WATCH_SKIP_DISTANCE
-        || writerIds.stream().mapToLong(profile::getPaddingBytes).sum()
-            > WatchTable.MAX_BUFFERED_BYTES;
+    return writerIds.stream().mapToLong(profile::getPaddingBytes).sum()
+        > WatchTable.MAX_BUFFERED_BYTES;
   }
 
   public List<SimulatedClient> getActiveClients() {

@@ -89,6 +89,8 @@ public final class LeaderDispatcher implements ShardLeader {
         log.state.channels.replayEvents(session.getId(), attach.lastDeliveryNumber());
         watches.resumeWatches(session, attach.watches());
       }
+    } else if (message instanceof ClientMessage.ConfirmEvents confirmation) {
+      watches.confirmEvents(client, confirmation.positions());
     } else {
       admission.handleMessage(client, message);
     }

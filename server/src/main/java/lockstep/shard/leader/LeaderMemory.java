@@ -25,6 +25,9 @@ final class LeaderMemory {
   /** A client that holds more than this has a release on its way, or has failed. */
   private static final int MIN_THROTTLED_BYTES = 3 * Limits.RELEASE_THRESHOLD_BYTES;
 
+  /** One shard's watch events may take this many times the memory that their pool has left. */
+  private static final int WATCH_SHARE_FACTOR = 8;
+
   final MemoryAccount requests;
   final MemoryAccount transactionValues;
   final MemoryAccount watchEvents;
@@ -62,7 +65,12 @@ final class LeaderMemory {
 
   /** Returns whether the writes that watches resume from have more than their share. */
   boolean isWatchHistoryFull() {
-    return watchHistory.isFull();
+    return exceedsWatchShare(watchHistory);
+  }
+
+  static boolean exceedsWatchShare(MemoryAccount account) {
+    return account.isFull()
+        && account.getBytes() / WATCH_SHARE_FACTOR >= account.getPool().getFreeBytes();
   }
 
   /** Returns whether a session whose running transactions take {@code bytes} may start no more. */

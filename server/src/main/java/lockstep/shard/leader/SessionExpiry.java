@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.channel.Taker;
 import lockstep.shard.state.Command;
@@ -14,6 +16,11 @@ import lockstep.shard.state.Command;
  * alone would expire nothing on a shard whose leader keeps changing, so the silence is also summed
  * in the log, until the client is heard again. When memory for results is low, a session that holds
  * it expires with its taker.
+ *
+ * <p>A closed connection usually means a dead process, so its taker gets only the reconnect
+ * timeout. Connections of several hosts that close together, or whose clients return, indicate a
+ * network failure instead, and such clients delay each other's handshakes. So that timeout is
+ * granted once per host and restarts with each reconnection, up to the taker timeout.
  */
 final class SessionExpiry {
   /**
@@ -36,11 +43,18 @@ final class SessionExpiry {
 
   private static final int TAKER_STEP_DIVISOR = 10;
 
+  /**
+   * Failure timeouts in which a client without a path to this leader finds one. Its gateway needs
+   * one to give up the direct link, and another for a relay.
+   */
+  private static final int REROUTING_TIMEOUT_COUNT = 4;
+
   private final LeaderLog log;
   private final SessionGateway gateway;
   private final long sessionTimeoutNanos;
   private final long takerTimeoutNanos;
   private final long reconnectTimeoutNanos;
+  private final long reroutingTimeoutNanos;
   private final long sessionStepNanos;
   private final long maxTickGapNanos;
   private long graceStartNanos;
@@ -55,6 +69,7 @@ final class SessionExpiry {
     takerTimeoutNanos = Math.max(options.takerTimeout().toNanos(), MIN_TIMEOUT_NANOS + tickNanos);
     sessionTimeoutNanos = Math.max(options.sessionTimeout().toNanos(), takerTimeoutNanos);
     reconnectTimeoutNanos = options.reconnectTimeout().toNanos();
+    reroutingTimeoutNanos = REROUTING_TIMEOUT_COUNT * options.failureTimeout().toNanos();
     sessionStepNanos = Math.max(takerTimeoutNanos, sessionTimeoutNanos / SESSION_STEP_DIVISOR);
     nowNanos = log.context.nanoTime();
     graceStartNanos = nowNanos;
@@ -67,32 +82,65 @@ final class SessionExpiry {
       graceStartNanos = nowNanos;
     }
     LongList expiredIds = new LongArrayList();
+    List<LeaderSession> disconnectedSessions = new ArrayList<>();
     for (Taker taker : log.state.channels.getTakers()) {
-      if (checkTaker(taker)) {
-        expiredIds.add(taker.getSessionId());
+      LeaderSession session = requireNonNull(gateway.findSession(taker.getSessionId()));
+      if (checkTaker(taker, session)) {
+        expiredIds.add(session.getId());
+      } else if (SessionGateway.hasDisconnected(session) && taker.hasExpirableState()) {
+        disconnectedSessions.add(session);
       }
+    }
+    if (!disconnectedSessions.isEmpty()) {
+      expiredIds.addAll(findOverdueReconnections(disconnectedSessions));
     }
     expiredIds.forEach((long sessionId) -> log.appendCommand(new Command.ExpireTaker(sessionId)));
     gateway.sweepSessions(this::checkSession);
   }
 
-  /** Returns whether {@code taker} has failed. */
-  private boolean checkTaker(Taker taker) {
-    LeaderSession session = requireNonNull(gateway.findSession(taker.getSessionId()));
+  /** Returns whether {@code taker} has been silent for the taker timeout. */
+  private boolean checkTaker(Taker taker, LeaderSession session) {
     clearSilenceIfActive(session);
-    boolean isClosed = session.client != null && session.client.hasDisconnected();
-    long timeoutNanos = isClosed ? reconnectTimeoutNanos : takerTimeoutNanos;
     long silenceNanos = measureSilence(session);
-    if (silenceNanos <= Math.min(timeoutNanos, MIN_SILENCE_NANOS) || !taker.hasExpirableState()) {
+    if (silenceNanos <= Math.min(takerTimeoutNanos, MIN_SILENCE_NANOS)
+        || !taker.hasExpirableState()
+        || isRerouting(session)) {
       return false;
     }
-    return silenceNanos > timeoutNanos
+    return silenceNanos > takerTimeoutNanos
         || sumSilence(session, takerTimeoutNanos / TAKER_STEP_DIVISOR)
             > takerTimeoutNanos + MIN_SILENCE_NANOS;
   }
 
+  /** Returns the ids of the {@code disconnectedSessions} whose reconnect timeout has passed. */
+  private List<Long> findOverdueReconnections(List<LeaderSession> disconnectedSessions) {
+    long hostCount =
+        disconnectedSessions.stream()
+            .map(session -> requireNonNull(session.client).getHost())
+            .distinct()
+            .count();
+    long sinceReconnectionNanos = nowNanos - gateway.getLastReconnectionNanos();
+    return disconnectedSessions.stream()
+        .filter(
+            session ->
+                Math.min(measureSilence(session), sinceReconnectionNanos)
+                    > hostCount * reconnectTimeoutNanos)
+        .map(LeaderSession::getId)
+        .toList();
+  }
+
+  /** Returns whether a server's failure, and not its client's, may still explain the silence. */
+  private boolean isRerouting(LeaderSession session) {
+    boolean hasGateway =
+        SessionGateway.isConnected(session) || SessionGateway.hasDisconnected(session);
+    return !hasGateway && measureSilence(session) <= reroutingTimeoutNanos;
+  }
+
   private void checkSession(LeaderSession session) {
     clearSilenceIfActive(session);
+    if (isRerouting(session)) {
+      return;
+    }
     long silenceNanos = measureSilence(session);
     if (silenceNanos > sessionTimeoutNanos
         || (silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS)

@@ -44,12 +44,29 @@ final class SessionGateway {
   /** See {@link #appendCompletion}. */
   private @Nullable RequestId decidedRequest;
 
+  private long lastReconnectionNanos;
+
   SessionGateway(LeaderLog log) {
     this.log = log;
+    lastReconnectionNanos = log.context.nanoTime();
 
     for (Session session : log.state.sessions.getSessions()) {
       sessions.put(session.getId(), new LeaderSession(session, log.memory, log.context.nanoTime()));
     }
+  }
+
+  static boolean isConnected(LeaderSession session) {
+    return session.client != null && session.client.isOpen();
+  }
+
+  /** Returns whether a gateway has reported that the connection of {@code session} closed. */
+  static boolean hasDisconnected(LeaderSession session) {
+    return session.client != null && session.client.hasDisconnected();
+  }
+
+  /** Returns when a session last attached after its connection had closed, or the term began. */
+  long getLastReconnectionNanos() {
+    return lastReconnectionNanos;
   }
 
   /** Returns the host of the connection that a session last used in this term, or null. */
@@ -114,6 +131,9 @@ final class SessionGateway {
     if (attach.attachId() < session.attachId) {
       notifiedClients.add(client);
       return null;
+    }
+    if (hasDisconnected(session)) {
+      lastReconnectionNanos = log.context.nanoTime();
     }
     unbindClient(session.client);
     unbindClient(client);

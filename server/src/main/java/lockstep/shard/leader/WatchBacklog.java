@@ -1,6 +1,7 @@
 package lockstep.shard.leader;
 
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,29 +15,22 @@ final class WatchBacklog {
   /** The memory of a watch position, or of a watch that is marked as stale. */
   static final int POSITION_BYTES = 128;
 
-  private static final int MAX_EVENT_COUNT = 65_536;
-  private static final long MAX_EVENT_BYTES = 32L << 20;
   private static final int REFERENCE_BYTES = 8;
 
-  /** An event in any number of backlogs, whose memory is counted once. */
-  static final class SharedEvent {
-    private final WatchTable.Event event;
-    private int referenceCount;
-
-    SharedEvent(WatchTable.Event event) {
-      this.event = event;
-    }
-  }
-
   private final MemoryAccount account;
-  private final ArrayDeque<SharedEvent> events = new ArrayDeque<>();
+
+  /** The number of a shard's backlogs that hold each event, whose memory is counted once. */
+  private final IdentityHashMap<WatchTable.Event, Integer> referenceCounts;
+
+  private final ArrayDeque<WatchTable.Event> events = new ArrayDeque<>();
 
   /** The watches that have lost events, and get one event with the current value instead. */
   private final Set<ObjectName> staleNames = new LinkedHashSet<>();
 
   private long eventBytes;
 
-  WatchBacklog(MemoryAccount account) {
+  WatchBacklog(MemoryAccount account, IdentityHashMap<WatchTable.Event, Integer> referenceCounts) {
+    this.referenceCounts = referenceCounts;
     this.account = account;
   }
 
@@ -49,31 +43,34 @@ final class WatchBacklog {
   }
 
   List<WatchTable.Event> getEvents() {
-    return events.stream().map(shared -> shared.event).toList();
+    return List.copyOf(events);
   }
 
-  void addEvent(SharedEvent shared) {
-    if (staleNames.contains(shared.event.name())) {
+  void addEvent(WatchTable.Event event) {
+    if (staleNames.contains(event.name())) {
       return;
     }
-    events.add(shared);
-    eventBytes += shared.event.countBytes();
+    events.add(event);
+    eventBytes += event.countBytes();
     account.addBytes(
-        REFERENCE_BYTES + (shared.referenceCount++ == 0 ? shared.event.estimateHeapBytes() : 0));
-    if (events.size() > MAX_EVENT_COUNT || eventBytes > MAX_EVENT_BYTES) {
+        REFERENCE_BYTES
+            + (referenceCounts.merge(event, 1, Integer::sum) == 1 ? event.estimateHeapBytes() : 0));
+    if (events.size() > WatchTable.MAX_BUFFERED_EVENTS
+        || eventBytes > WatchTable.MAX_BUFFERED_BYTES) {
       collapseEvents();
     }
   }
 
   WatchTable.@Nullable Event pollEvent() {
-    SharedEvent shared = events.poll();
-    if (shared == null) {
+    WatchTable.Event event = events.poll();
+    if (event == null) {
       return null;
     }
-    eventBytes -= shared.event.countBytes();
-    account.addBytes(
-        -REFERENCE_BYTES - (--shared.referenceCount == 0 ? shared.event.estimateHeapBytes() : 0));
-    return shared.event;
+    eventBytes -= event.countBytes();
+    referenceCounts.merge(event, -1, Integer::sum);
+    boolean isLastReference = referenceCounts.remove(event, 0);
+    account.addBytes(-REFERENCE_BYTES - (isLastReference ? event.estimateHeapBytes() : 0));
+    return event;
   }
 
   void markStale(ObjectName name) {

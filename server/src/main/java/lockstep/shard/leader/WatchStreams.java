@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,6 @@ import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
-import lockstep.shard.leader.WatchBacklog.SharedEvent;
 import lockstep.shard.object.WatchTable;
 
 /**
@@ -23,12 +23,12 @@ import lockstep.shard.object.WatchTable;
  * buffer drops.
  */
 final class WatchStreams implements WatchTable.Listener {
-  /** One shard's backlogs may take this many times the memory that the pool has left. */
-  private static final int SHARE_FACTOR = 8;
-
   private final LeaderLog log;
   private final SessionGateway gateway;
   private final MemoryAccount account;
+  private final WatchConfirmations confirmations;
+  private final IdentityHashMap<WatchTable.Event, Integer> referenceCounts =
+      new IdentityHashMap<>();
   private final Map<LeaderSession, WatchBacklog> backlogs = new LinkedHashMap<>();
   private final List<EventWaiter> waiters = new ArrayList<>();
 
@@ -40,9 +40,18 @@ final class WatchStreams implements WatchTable.Listener {
     this.log = log;
     this.gateway = gateway;
     account = log.memory.watchEvents;
+    confirmations = new WatchConfirmations(log);
+  }
+
+  void confirmEvents(ClientEndpoint client, List<WatchPosition> positions) {
+    LeaderSession session = gateway.findAttachedSession(client);
+    if (session != null) {
+      confirmations.confirmPositions(session.getId(), positions);
+    }
   }
 
   void resumeWatches(LeaderSession session, List<WatchPosition> positions) {
+    confirmations.confirmPositions(session.getId(), positions);
     for (WatchPosition position : positions) {
       session.watchVersions.put(position.name(), position.version());
     }
@@ -66,11 +75,10 @@ final class WatchStreams implements WatchTable.Listener {
 
   @Override
   public void onWrite(WatchTable.Event event, LongSet sessionIds) {
-    SharedEvent shared = new SharedEvent(event);
     for (LongIterator iterator = sessionIds.iterator(); iterator.hasNext(); ) {
       LeaderSession session = gateway.findSession(iterator.nextLong());
       if (session == null
-          || !isConnected(session)
+          || !SessionGateway.isConnected(session)
           || (session.isAttached && !session.watchVersions.containsKey(event.name()))) {
         continue;
       }
@@ -78,7 +86,7 @@ final class WatchStreams implements WatchTable.Listener {
         sendEvent(session, event);
       } else {
         WatchBacklog backlog = getBacklog(session);
-        backlog.addEvent(shared);
+        backlog.addEvent(event);
         if (sendBacklog(session, backlog)) {
           backlogs.remove(session);
         }
@@ -89,11 +97,10 @@ final class WatchStreams implements WatchTable.Listener {
 
   @Override
   public void onEviction(WatchTable.Event event, LongSet sessionIds) {
-    SharedEvent shared = new SharedEvent(event);
     for (LongIterator iterator = sessionIds.iterator(); iterator.hasNext(); ) {
       LeaderSession session = gateway.findSession(iterator.nextLong());
-      if (session != null && !isConnected(session)) {
-        getBacklog(session).addEvent(shared);
+      if (session != null && !SessionGateway.isConnected(session)) {
+        getBacklog(session).addEvent(event);
       }
     }
   }
@@ -117,7 +124,7 @@ final class WatchStreams implements WatchTable.Listener {
   }
 
   private boolean isUnsent(LeaderSession session, ObjectName name, long version) {
-    return isConnected(session)
+    return SessionGateway.isConnected(session)
         && backlogs.containsKey(session)
         && session.watchVersions.getOrDefault(name, version) < version;
   }
@@ -134,20 +141,17 @@ final class WatchStreams implements WatchTable.Listener {
         waiter.action.run();
       }
     }
+    confirmations.handleTick();
     log.scheduleHistoryTrim();
   }
 
   private WatchBacklog getBacklog(LeaderSession session) {
-    return backlogs.computeIfAbsent(session, unused -> new WatchBacklog(account));
-  }
-
-  private static boolean isConnected(LeaderSession session) {
-    return session.client != null && session.client.isOpen();
+    return backlogs.computeIfAbsent(session, unused -> new WatchBacklog(account, referenceCounts));
   }
 
   private static boolean canSend(LeaderSession session) {
     return session.isAttached
-        && isConnected(session)
+        && SessionGateway.isConnected(session)
         && !requireNonNull(session.client).isCongested();
   }
 
@@ -166,7 +170,7 @@ final class WatchStreams implements WatchTable.Listener {
   }
 
   private boolean isOverShare() {
-    return account.isOverShare(account.getBytes() / SHARE_FACTOR);
+    return LeaderMemory.exceedsWatchShare(account);
   }
 
   private void sendMissedEvents(
@@ -174,7 +178,10 @@ final class WatchStreams implements WatchTable.Listener {
     WatchTable.MissedEvents missed =
         log.state.watches.findEventsAfter(session.getId(), versions, queuedEvents);
     WatchBacklog backlog = getBacklog(session);
-    missed.events().forEach(event -> backlog.addEvent(new SharedEvent(event)));
+    for (WatchTable.Event event : missed.events()) {
+      backlog.addEvent(event);
+      sendBacklog(session, backlog);
+    }
     missed.staleNames().forEach(backlog::markStale);
     if (sendBacklog(session, backlog)) {
       backlogs.remove(session);

@@ -9,28 +9,34 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
-/** The watches of a shard, and the latest writes to watched objects, from which a watch resumes. */
+/**
+ * The watches of a shard, and the writes that their clients have not confirmed, from which a watch
+ * resumes.
+ */
 public final class WatchTable {
-  public static final int MAX_BUFFERED_EVENTS = 16_384;
-  public static final int MAX_BUFFERED_BYTES = 4 << 20;
+  public static final int MAX_BUFFERED_EVENTS = 65_536;
+  public static final int MAX_BUFFERED_BYTES = 32 << 20;
 
   /** The objects that record one session's watch, here and on the leader. */
-  private static final int WATCH_OVERHEAD_BYTES = 160;
+  private static final int WATCH_OVERHEAD_BYTES = 192;
 
   /** The objects that record a watched object, besides its name. */
-  private static final int OBJECT_OVERHEAD_BYTES = 224;
+  private static final int OBJECT_OVERHEAD_BYTES = 352;
 
   private static final int EVENT_OVERHEAD_BYTES = 96;
 
@@ -110,6 +116,53 @@ public final class WatchTable {
     while (!events.isEmpty() && estimateHistoryBytes() > maxBytes) {
       evictOldestEvent();
     }
+  }
+
+  /**
+   * Returns, for each object, its last buffered event up to {@code findConfirmedVersion} that
+   * {@link #releaseEvents} would drop.
+   */
+  public List<WatchPosition> findReleasablePositions(
+      ToLongFunction<ObjectName> findConfirmedVersion) {
+    List<WatchPosition> positions = new ArrayList<>();
+    Map<ObjectName, Long> versions = new HashMap<>();
+    for (Iterator<Event> iterator = events.descendingIterator(); iterator.hasNext(); ) {
+      Event event = iterator.next();
+      if (event.value() == null) {
+        versions.put(event.name(), 0L);
+      } else if (event.version()
+          <= versions.computeIfAbsent(event.name(), findConfirmedVersion::applyAsLong)) {
+        positions.add(new WatchPosition(event.name(), event.version()));
+        versions.put(event.name(), 0L);
+      }
+    }
+    return positions;
+  }
+
+  /**
+   * Drops the buffered events up to {@code positions}. A deletion and the events before it stay
+   * until they are evicted, because their watchers are no longer known.
+   */
+  public void releaseEvents(List<WatchPosition> positions) {
+    Map<ObjectName, Long> versions = new HashMap<>();
+    positions.forEach(position -> versions.put(position.name(), position.version()));
+    for (int count = events.size(); count > 0; count--) {
+      Event event = events.removeLast();
+      if (event.value() == null) {
+        versions.remove(event.name());
+      }
+      if (event.version() <= versions.getOrDefault(event.name(), 0L)) {
+        bufferedBytes -= event.countBytes();
+      } else {
+        events.addFirst(event);
+      }
+    }
+  }
+
+  /** Returns the sessions that watch {@code name}. The caller must not change the set. */
+  public LongSet getSessionIds(ObjectName name) {
+    WatchedObject watched = watchedObjects.get(name);
+    return watched == null ? LongSet.of() : watched.sessionIds;
   }
 
   private void evictOldestEvent() {

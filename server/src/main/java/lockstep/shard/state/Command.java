@@ -6,6 +6,7 @@ import java.util.List;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -154,6 +155,15 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       state.watches.trimHistory(maxBytes);
+    }
+  }
+
+  /** Drops the writes up to {@code positions}, which all their watchers have received. */
+  @Tag(90)
+  record ReleaseWatchEvents(List<WatchPosition> positions) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.watches.releaseEvents(positions);
     }
   }
 

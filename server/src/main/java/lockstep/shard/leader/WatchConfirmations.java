@@ -1,0 +1,80 @@
+package lockstep.shard.leader;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lockstep.protocol.ClientMessage.WatchPosition;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.object.WatchTable;
+import lockstep.shard.state.Command;
+
+/**
+ * Releases the replicated watch events that all their watchers have confirmed. The others stay, so
+ * any leader can repeat them on any connection.
+ */
+final class WatchConfirmations {
+  /** A release scans the buffered events on every replica. */
+  private static final long RELEASE_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final LeaderLog log;
+  private final WatchTable watches;
+
+  /** For each object, the versions that its watchers have confirmed in this term, by session id. */
+  private final Map<ObjectName, Long2LongMap> versionsByName = new HashMap<>();
+
+  private boolean hasNewConfirmation;
+  private long lastReleaseNanos;
+
+  WatchConfirmations(LeaderLog log) {
+    this.log = log;
+    watches = log.state.watches;
+    lastReleaseNanos = log.context.nanoTime();
+  }
+
+  void confirmPositions(long sessionId, List<WatchPosition> positions) {
+    for (WatchPosition position : positions) {
+      long version = Math.min(position.version(), watches.getVersion(sessionId, position.name()));
+      if (version > 0) {
+        versionsByName
+            .computeIfAbsent(position.name(), unused -> new Long2LongOpenHashMap(1))
+            .put(sessionId, version);
+        hasNewConfirmation = true;
+      }
+    }
+  }
+
+  void handleTick() {
+    if (!hasNewConfirmation || log.context.nanoTime() - lastReleaseNanos < RELEASE_INTERVAL_NANOS) {
+      return;
+    }
+    hasNewConfirmation = false;
+    lastReleaseNanos = log.context.nanoTime();
+
+    Set<ObjectName> bufferedNames = new HashSet<>();
+    List<WatchPosition> positions =
+        watches.findReleasablePositions(
+            name -> {
+              bufferedNames.add(name);
+              return findConfirmedVersion(name);
+            });
+    if (!positions.isEmpty()) {
+      log.appendCommand(new Command.ReleaseWatchEvents(positions));
+    }
+
+    versionsByName.keySet().retainAll(bufferedNames);
+    versionsByName.forEach(
+        (name, versions) -> versions.keySet().retainAll(watches.getSessionIds(name)));
+  }
+
+  /** Returns the highest version of {@code name} that no watcher needs. */
+  private long findConfirmedVersion(ObjectName name) {
+    Long2LongMap versions = versionsByName.getOrDefault(name, Long2LongMaps.EMPTY_MAP);
+    return watches.getSessionIds(name).longStream().map(versions::get).min().orElse(Long.MAX_VALUE);
+  }
+}
