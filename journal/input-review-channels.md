@@ -22,7 +22,7 @@ documents, before it read the implementation. Rows marked "code" came from readi
 | A client frozen past its session timeout, with `>!!`, `>!`, `<!!`, both kinds of `alts!!`, a consumer and a watch | the puts throw `outcome-unknown`; the others continue |
 | A watch that throws an `Error` and interrupts its thread; a record unknown to the watcher; 100 writes each followed by `remove-watch` | no event lost |
 | 200 commits of 100 KB through a leader kill, 6 watchers | 200 events each, in 3 of 3 runs |
-| Code: the same, with the watcher attaching after the writer | **skipped beyond 4 MiB; fixed.** The leader keeps what the resume buffer drops for disconnected sessions. A larger buffer was rejected: it would be in every replica and snapshot, always |
+| Code: the same, with the watcher attaching after the writer | **skipped beyond 4 MiB; fixed.** The leader keeps what the resume buffer drops for disconnected sessions. A larger buffer was rejected: it would be in every replica and snapshot, always. [Confirmations](watch-confirmation.md) later removed that objection |
 | Code: `remove-watch` while events wait in the leader's backlog | **its read overtook them, so they were dropped; fixed.** 6 bursts on real processes did not hit the race |
 | `alts!` on a client that closes, with core.async 1.6.681 | **stayed blocked; fixed** |
 | All six waiting operations, compiled before `lockstep.async` loads, ahead of time, or with core.async 1.10.864-alpha1 | throw |
@@ -61,7 +61,7 @@ Each input put failing values ahead of 50 valid ones, with one handler.
 | 300 values of 1 MB for `:prefetch 300`, `:concurrency 300` or 300 waiting `take!`s | **out of memory; fixed.** Demand had no limit in bytes |
 | Held vectors of 20,000 small maps | **out of memory; fixed.** They counted with their encoded size |
 | A Var of 0.5 MB, redefined 400 times | **out of memory; fixed.** The bundle cache had a fixed 64 MiB |
-| 200 watched atoms that later grow to 1 MB each | out of memory; left. A watch needs the old value, so the only remedy is to end it |
+| 200 watched atoms that later grow to 1 MB each | **out of memory; [fixed later](watch-confirmation.md).** The review saw no remedy but to end the watch |
 
 ## Memory of servers: three, with heaps of 384 MiB
 

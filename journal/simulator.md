@@ -113,13 +113,21 @@ run; at this rate it takes about 35 minutes.
 - **The simulator declared quiescence too early** (1 seed). A client that was closing behind a partition
   delivered its requests after the final drain. The wait now includes closing clients; no check changed.
 
-## Open failures
+## Found by a sweep of 100,100 seeds with gateways
 
-Seeds 1 to 100,100 on 1a4e333: 100,093 pass. None of the other seven reports a lost, doubled or reordered write.
+Seven seeds failed on 6124b7d. The first guess for all four redeliveries was that the taker timeout must grow with the
+failure timeout. The traces refuted it for two: their takers expired about 3 and 4 s after the fault, so not by the timeout of 5 s.
 
-| Seeds | Report | What the traces show |
-|---|---|---|
-| 5261, 9669, 24398, 58539 | A value is redelivered although its holder had no fault | Failure timeouts of 3.7 to 5.8 s beside a taker timeout of 5 s, with a partition or a power loss. The leader expires the taker, probably before its gateway has a path again. The taker timeout should grow with the failure timeout |
-| 15679 | A watch skips 9 versions | Its session, with a timeout of 5.2 s, expires during a partition under a failure timeout of 4.5 s |
-| 24630 | A watch skips 38 versions | On 0cd167a: the client changes its gateway with more events in flight than the resume buffer holds. The fix needs watch positions that the client confirms |
-| 57118 | A watch skips 39 versions | Not traced |
+| Seeds | Report | Cause | Fix and test |
+|---|---|---|---|
+| 5261, 24398 | A live taker's value is redelivered | By the times in the traces, the client moved to a gateway whose link to the leader was cut, and 2 s later closed its old connection as unneeded. The leader still had the session on that one | The connection stays until the leader confirms the next attach. `GatewayTest` of the client |
+| 9669, 58539 | The same | The clients' gateways had no path to the leader, and did not know yet. In 58539 rerouting took 2.2 failure timeouts of 5.8 s | A session without a gateway gets at least 4 failure timeouts. `TakerTimeoutTest` |
+| 15679 | A watch skips 9 versions | The same, for a session timeout of 5.2 s | The same |
+| 24630, 57118 | A watch skips 38 and 39 versions | In 24630, more events were in flight at a change of gateway than the resume buffer held. 57118 looks alike, and was not traced | [Confirmed positions](watch-confirmation.md). `WatchTest` |
+
+The fixes give every seed a new execution, so the scripted tests, not these seeds, are the regression tests.
+Raising the taker timeout for every session was rejected: a frozen worker behind a gateway that still reports is known to be silent.
+
+On real machines, a reconnection of 400 clients delayed tasks by 1.8 s and revoked a delivery, since the reconnect timeout is 500 ms.
+A longer timeout would delay the tasks of every killed worker, and a message before closing would not help after a real reset.
+So the timeout now grows with the hosts that are disconnected together, and restarts with each reconnection. That has scripted tests only.
