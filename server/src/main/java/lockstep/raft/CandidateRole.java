@@ -61,6 +61,12 @@ final class CandidateRole implements Role {
         >= membership.getQuorumSize();
   }
 
+  /** Returns whether this replica has won the election of the current term, not just a pre-vote. */
+  boolean isElected() {
+    CandidateRole election = findOpenElection();
+    return election != null && election.hasWon();
+  }
+
   boolean hasWon() {
     Membership membership = state.getMembership();
     return state.isVoteSynced()

@@ -1,6 +1,7 @@
 package lockstep.raft;
 
 import java.util.Objects;
+import java.util.function.Supplier;
 import lockstep.raft.RaftMessage.Append;
 import lockstep.raft.RaftMessage.AppendRejected;
 import lockstep.raft.RaftMessage.LeaderMessage;
@@ -201,10 +202,7 @@ public final class RaftReplica {
 
   /** Gives up leadership or candidacy within the current term. */
   public void stepDown() {
-    if (role instanceof LeaderRole leader) {
-      leader.stop();
-    }
-    role = new FollowerRole(state);
+    becomeFollower();
     electionCause = NO_LEADER_CAUSE;
     undecidedVote = null;
     electionTimer.scheduleAfterVote();
@@ -234,6 +232,29 @@ public final class RaftReplica {
     return message instanceof AppendRejected rejected && rejected.previousIndex() == 0;
   }
 
+  private FollowerRole becomeFollower() {
+    return changeRole(FollowerRole.class, () -> new FollowerRole(state));
+  }
+
+  /** The only change of role. It checks first, because a role's constructor already sends. */
+  private <T extends Role> T changeRole(Class<T> type, Supplier<T> constructor) {
+    if (!role.canChangeTo(type)) {
+      throw new IllegalStateException(
+          "replica %d cannot change from %s to %s in term %d"
+              .formatted(
+                  state.replicaId,
+                  role.getClass().getSimpleName(),
+                  type.getSimpleName(),
+                  getTerm()));
+    }
+    if (role instanceof LeaderRole leader) {
+      leader.stop();
+    }
+    T next = constructor.get();
+    role = next;
+    return next;
+  }
+
   private void enterTerm(long term) {
     state.setVote(term, 0);
     stepDown();
@@ -244,9 +265,7 @@ public final class RaftReplica {
       throw new IllegalStateException(
           "replicas " + state.replicaId + " and " + source.replicaId() + " lead term " + getTerm());
     }
-    FollowerRole follower =
-        role instanceof FollowerRole current ? current : new FollowerRole(state);
-    role = follower;
+    FollowerRole follower = role instanceof FollowerRole current ? current : becomeFollower();
     undecidedVote = null;
     follower.recordContact(source);
     if (message instanceof Append append) {
@@ -276,7 +295,9 @@ public final class RaftReplica {
     boolean isPreferred = state.getMembership().precedes(source.replicaId(), state.replicaId);
     if (isPreferred && (isUpToDate || suffixRelay.tryRelay(source, request))) {
       // Two pre-votes that both succeed would split the vote.
-      role = isPreVoting ? new FollowerRole(state) : role;
+      if (isPreVoting) {
+        becomeFollower();
+      }
       if (!isUpToDate) {
         electionTimer.scheduleAfterPreVote();
       }
@@ -360,7 +381,7 @@ public final class RaftReplica {
   private void startElection(boolean isPreVote) {
     CandidateRole openElection =
         isPreVote && role instanceof CandidateRole previous ? previous.findOpenElection() : null;
-    role = new CandidateRole(state, isPreVote, openElection);
+    changeRole(CandidateRole.class, () -> new CandidateRole(state, isPreVote, openElection));
     if (isPreVote) {
       electionTimer.scheduleAfterPreVote();
     } else {
@@ -372,9 +393,8 @@ public final class RaftReplica {
 
   private void advanceElection() {
     if (role instanceof CandidateRole candidate) {
-      CandidateRole election = candidate.findOpenElection();
-      if (election != null && election.hasWon()) {
-        role = new LeaderRole(state);
+      if (candidate.isElected()) {
+        changeRole(LeaderRole.class, () -> new LeaderRole(state));
       } else if (candidate.hasWon()) {
         startElection(false);
       }
