@@ -155,7 +155,7 @@ function drawNodes({status, resources}) {
     ['Zone', node => node.zone, 'text optional'],
     ['Replicas', node => node.replica_count, 'optional'],
     ['Leaders', node => node.leader_count],
-    ['Clients', ({usage}) => usage?.client_count],
+    ['Clients', ({usage}) => usage?.client_count, 'optional'],
     ['State size', ({usage}) => usage && `${formatBytes(usage.state_heap_bytes)} of ${formatBytes(usage.max_state_bytes)}`, 'optional'],
     ['Spare disk', ({usage}) => usage && formatBytes(usage.spare_disk_bytes), 'optional'],
   ]);
