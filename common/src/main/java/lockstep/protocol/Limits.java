@@ -56,4 +56,49 @@ public final class Limits {
   public static final int MAX_CLIENT_LIST_LENGTH = 2 * MAX_WATCHES;
 
   private Limits() {}
+
+  /** Throws if two limits contradict each other. A server calls it at its start. */
+  public static void checkRelations() {
+    requireBelow("two values", 2L * MAX_VALUE_BYTES, "MAX_RESULT_BYTES", MAX_RESULT_BYTES);
+    requireBelow(
+        "MAX_VALUE_BYTES", MAX_VALUE_BYTES, "MAX_TRANSACTION_BYTES", MAX_TRANSACTION_BYTES);
+    requireBelow(
+        "MAX_CALL_BYTES",
+        MAX_CALL_BYTES,
+        "MAX_UNANSWERED_REQUEST_BYTES",
+        MAX_UNANSWERED_REQUEST_BYTES);
+    requireBelow(
+        "a call with its bundle",
+        MAX_CALL_BYTES + MAX_BUNDLE_BYTES,
+        "MAX_FRAME_BYTES",
+        MAX_FRAME_BYTES);
+    requireBelow(
+        "a transaction's writes and result",
+        MAX_TRANSACTION_BYTES + MAX_RESULT_BYTES,
+        "MAX_FRAME_BYTES",
+        MAX_FRAME_BYTES);
+    requireBelow(
+        "RELEASE_THRESHOLD_BYTES",
+        RELEASE_THRESHOLD_BYTES,
+        "MAX_RETAINED_RESULT_BYTES",
+        MAX_RETAINED_RESULT_BYTES);
+    requireBelow(
+        "MAX_PARKED_REQUESTS",
+        MAX_PARKED_REQUESTS,
+        "MAX_UNRELEASED_REQUESTS",
+        MAX_UNRELEASED_REQUESTS);
+    requireBelow(
+        "MAX_TRANSACTION_KEYS",
+        MAX_TRANSACTION_KEYS,
+        "MAX_CLIENT_LIST_LENGTH",
+        MAX_CLIENT_LIST_LENGTH);
+  }
+
+  /** Throws unless the limit {@code lowerName} is below the limit {@code upperName}. */
+  public static void requireBelow(String lowerName, long lower, String upperName, long upper) {
+    if (lower >= upper) {
+      throw new IllegalStateException(
+          "expected %s (%d) < %s (%d)".formatted(lowerName, lower, upperName, upper));
+    }
+  }
 }

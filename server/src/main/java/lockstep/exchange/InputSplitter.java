@@ -3,6 +3,7 @@ package lockstep.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import lockstep.memory.QueueLimits;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
@@ -10,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies envelopes to the input of their loops, without decoding them. */
 final class InputSplitter {
-  /** Unread input above which a loop, which must be stuck, loses the messages that may be lost. */
-  private static final long MAX_INPUT_BYTES = 64L << 20;
 
   private static final int NO_NODE = -1;
 
@@ -71,7 +70,7 @@ final class InputSplitter {
       if (kind.recipient == MessageKind.Recipient.SHARD_LOOP) {
         Input input = inputs.get(getLoopIndex.applyAsInt(address));
         if (kind != MessageKind.REPLICA_MESSAGE
-            || input.port.input.getQueuedBytes() < MAX_INPUT_BYTES) {
+            || input.port.input.getQueuedBytes() < QueueLimits.MAX_LOOP_INPUT_BYTES) {
           input.selectSource(sourceNodeId).writeRaw(buffer, startOffset, length);
         }
       } else if (kind.recipient == MessageKind.Recipient.ALL_LOOPS) {

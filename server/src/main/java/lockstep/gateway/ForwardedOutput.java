@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import lockstep.exchange.MessageKind;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.QueueLimits;
 import lockstep.protocol.ServerMessage;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ForwardedOutput {
   /** Unread bytes above which messages wait unencoded, and reads and watch events wait. */
   private static final long CONGESTED_BYTES = 8L << 20;
-
-  /** Waiting bytes above which the client's further messages are not handled. */
-  private static final long OVERLOADED_BYTES = 32L << 20;
-
-  /** Waiting bytes above which the client is disconnected; it then attaches again. */
-  private static final long MAX_WAITING_BYTES = 256L << 20;
 
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
@@ -66,7 +61,7 @@ final class ForwardedOutput {
   }
 
   boolean isOverloaded() {
-    return waiting.getBytes() > OVERLOADED_BYTES
+    return waiting.getBytes() > QueueLimits.CLIENT_OVERLOAD_BYTES
         || (waiting.isFull() && waiting.getPool().isExhausted());
   }
 
@@ -100,7 +95,7 @@ final class ForwardedOutput {
     Output output = new Output(shard, message);
     backlog.add(output);
     waiting.addBytes(output.countBytes());
-    if (waiting.getBytes() > MAX_WAITING_BYTES) {
+    if (waiting.getBytes() > QueueLimits.MAX_CLIENT_OUTPUT_BYTES) {
       requestDisconnect();
     }
   }

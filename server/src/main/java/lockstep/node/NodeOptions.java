@@ -1,6 +1,7 @@
 package lockstep.node;
 
 import java.time.Duration;
+import lockstep.shard.ShardOptions;
 import lockstep.transport.Address;
 
 /**
@@ -28,7 +29,7 @@ public record NodeOptions(
     int logCacheBytes,
     int maxDirectClients,
     ResourceLimits limits) {
-  public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMillis(250);
+  public static final Duration DEFAULT_FAILURE_TIMEOUT = ShardOptions.DEFAULTS.failureTimeout();
   public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofMinutes(5);
   public static final int DEFAULT_WAL_SEGMENT_BYTES = 64 << 20;
   public static final long DEFAULT_MIN_WAL_BYTES = 512L << 20;

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.function.LongConsumer;
 import lockstep.exchange.Exchange;
+import lockstep.memory.QueueLimits;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class DataConnections {
   /** The lane of these connections, and of clients. */
   public static final int LANE = 1;
-
-  /** Unsent bytes at which a connection is closed; Raft, the links and clients then resend. */
-  static final long MAX_QUEUED_BYTES = 256L << 20;
 
   private static final Codec<Boot> BOOT_CODEC = Codec.of(Boot.class);
 
@@ -109,7 +107,8 @@ public final class DataConnections {
     void closeIfOutdated() {
       if (epoch != peer.getConnectionEpoch()
           || !peer.equals(directory.findPeer(peer.getNodeId()))
-          || (connection != null && connection.getQueuedBytes() > MAX_QUEUED_BYTES)) {
+          || (connection != null
+              && connection.getQueuedBytes() > QueueLimits.MAX_PEER_OUTPUT_BYTES)) {
         handleClose();
       }
     }

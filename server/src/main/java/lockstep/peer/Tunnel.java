@@ -1,6 +1,7 @@
 package lockstep.peer;
 
 import java.util.Arrays;
+import lockstep.memory.QueueLimits;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
@@ -70,7 +71,7 @@ public final class Tunnel implements ConnectionHandler {
 
   private void send(Connection connection, byte[] frame, int length) {
     connection.send(frame, length);
-    if (connection.getQueuedBytes() > DataConnections.MAX_QUEUED_BYTES) {
+    if (connection.getQueuedBytes() > QueueLimits.MAX_PEER_OUTPUT_BYTES) {
       close();
     }
   }

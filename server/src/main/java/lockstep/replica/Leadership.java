@@ -11,6 +11,7 @@ import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
 import lockstep.gateway.ClientScheduler;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.QueueLimits;
 import lockstep.protocol.ClientMessage.ShardMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
@@ -33,12 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership implements LeaderContext {
   /** An entry is closed early at this size, so that its replication overlaps further work. */
   private static final int TARGET_ENTRY_BYTES = 64 * 1024;
-
-  /** Size of held outputs and uncommitted entries above which inputs wait. */
-  private static final long MAX_HELD_BYTES = 32L << 20;
-
-  /** Size of the node's unsynced log above which inputs wait. */
-  private static final long MAX_UNSYNCED_BYTES = 256L << 20;
 
   /** Time without a handled input after which link messages are dropped; senders repeat them. */
   private static final long MAX_LINK_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -362,9 +357,9 @@ public final class Leadership implements LeaderContext {
   private boolean isBlocked() {
     return leader.isTransferring()
         || backupPause != null
-        || outputs.getHeldBytes() > MAX_HELD_BYTES
+        || outputs.getHeldBytes() > QueueLimits.MAX_HELD_BYTES
         || context.isGrowthPaused()
-        || context.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
+        || context.getUnsyncedBytes() > QueueLimits.MAX_UNSYNCED_BYTES;
   }
 
   @SuppressWarnings("ReferenceEquality") // The log returns one instance per membership entry.

@@ -13,9 +13,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import lockstep.admin.client.Polling;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.QueueLimits;
 import lockstep.monitoring.MonitoringServer;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
+import lockstep.protocol.Limits;
 import lockstep.sandbox.SandboxEvaluator;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.storage.FileDisk;
@@ -64,7 +66,8 @@ public final class Server implements Closeable {
    */
   public static Server start(ServerConfiguration configuration, Consumer<Throwable> failureHandler)
       throws IOException {
-
+    Limits.checkRelations();
+    QueueLimits.checkRelations();
     Network network = configuration.createNetwork();
     FileDisk disk = FileDisk.open(configuration.dataDirectory());
     Server server = new Server(configuration, network, disk, failureHandler);

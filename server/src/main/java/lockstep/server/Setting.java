@@ -9,8 +9,24 @@ public enum Setting {
   CLUSTER_NAME,
   ZONE,
   LISTEN_ADDRESS,
+
+  /**
+   * Serves metrics, probes and the status page. Off, because it opens a second port, which shows
+   * object names. Set it in production. See journal/status-page.md.
+   */
   HTTP_ADDRESS,
+
+  /**
+   * Encrypts and authenticates every connection. Off, because it needs the cluster's own
+   * certificates. Set it for any address but loopback. See journal/tls.md.
+   */
   TLS_CREDENTIAL_FILE,
+
+  /**
+   * Lets servers on several machines run without certificates and encryption. Off, because whoever
+   * can connect can then read and change all data. Turn it on only for tests on an isolated
+   * network. See journal/tls.md.
+   */
   ALLOW_INSECURE_NETWORK,
   PID_FILE,
   EVENT_LOOP_COUNT,
@@ -20,6 +36,12 @@ public enum Setting {
   TAKER_TIMEOUT_MS,
   RECONNECT_TIMEOUT_MS,
   DISK_RESERVE,
+
+  /**
+   * Refuses growth before the data directory fills its file system. Off, because free space is the
+   * right limit on a volume of its own. Set it on a shared volume. See
+   * journal/resource-exhaustion.md.
+   */
   DISK_QUOTA,
   MAX_STATE_SIZE,
   MAX_CLIENT_CONNECTIONS,
