@@ -27,7 +27,7 @@ public final class CyclePacer {
   /**
    * Most clients have no message in a given cycle, so beyond this they gain little from waiting.
    */
-  private static final long BASE_LIMIT_NANOS = 500_000;
+  private static final long BASE_LIMIT_NANOS = 650_000;
 
   /** Every peer has messages in every cycle. This keeps their frames below 8,000 per second. */
   private static final long LIMIT_NANOS_PER_PEER = 125_000;
@@ -102,7 +102,7 @@ public final class CyclePacer {
     long limitNanos =
         Math.min(
             (connectionCount - FREE_CONNECTION_COUNT) * NANOS_PER_CONNECTION,
-            BASE_LIMIT_NANOS + peerCount * LIMIT_NANOS_PER_PEER);
+            Math.max(BASE_LIMIT_NANOS, peerCount * LIMIT_NANOS_PER_PEER));
     long queueingNanos = commitLatencyNanos.getAsLong() - FREE_COMMIT_NANOS;
     return Math.max(0, Math.min(limitNanos, queueingNanos / COMMIT_LATENCY_DIVISOR));
   }
