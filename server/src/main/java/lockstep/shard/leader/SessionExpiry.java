@@ -104,7 +104,7 @@ final class SessionExpiry {
     long silenceNanos = measureSilence(session);
     if (silenceNanos <= Math.min(takerTimeoutNanos, MIN_SILENCE_NANOS)
         || !taker.hasExpirableState()
-        || isRerouting(session)) {
+        || isRerouting(session, silenceNanos)) {
       return false;
     }
     return silenceNanos > takerTimeoutNanos
@@ -130,18 +130,18 @@ final class SessionExpiry {
   }
 
   /** Returns whether a server's failure, and not its client's, may still explain the silence. */
-  private boolean isRerouting(LeaderSession session) {
+  private boolean isRerouting(LeaderSession session, long silenceNanos) {
     boolean hasGateway =
         SessionGateway.isConnected(session) || SessionGateway.hasDisconnected(session);
-    return !hasGateway && measureSilence(session) <= reroutingTimeoutNanos;
+    return !hasGateway && silenceNanos <= reroutingTimeoutNanos;
   }
 
   private void checkSession(LeaderSession session) {
     clearSilenceIfActive(session);
-    if (isRerouting(session)) {
+    long silenceNanos = measureSilence(session);
+    if (isRerouting(session, silenceNanos)) {
       return;
     }
-    long silenceNanos = measureSilence(session);
     if (silenceNanos > sessionTimeoutNanos
         || (silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS)
             && log.memory.isWorthReclaiming(session.session))
