@@ -27,6 +27,9 @@ final class ConnectionPool {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The seeds that a new client tries at once, however many it has. */
+  private static final int INITIAL_ATTEMPT_COUNT = 3;
+
   /** Lane 0 is reserved for the servers' failure detectors. */
   private static final int LANE = 1;
 
@@ -167,10 +170,10 @@ final class ConnectionPool {
    * clients have probably lost theirs too, and surplus TLS handshakes would delay them all.
    */
   private boolean canStartAttempt() {
-    return shardCount == 0
-        || !readyConnectionsByNode.isEmpty()
+    int minAttemptCount = shardCount == 0 ? INITIAL_ATTEMPT_COUNT : 1;
+    return !readyConnectionsByNode.isEmpty()
         || dialersByAddress.values().stream().filter(dialer -> dialer.connection != null).count()
-            < Math.max(1, disconnectedTickCount);
+            < Math.max(minAttemptCount, disconnectedTickCount);
   }
 
   private boolean needsNode(int nodeId) {
