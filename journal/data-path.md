@@ -20,8 +20,6 @@ Three servers, 400 clients, 30,000 tasks/s. The unit costs are estimates from th
 | Bytes | 4 KB | 8 copies | 4 | 7.2 KB |
 | In all | | | about 135 | 203 to 241 µs |
 
-Allocation was not measured.
-
 ## Design
 
 - One network thread owns all sockets, with one connection per peer. Threads pass bytes in envelopes.
@@ -58,7 +56,7 @@ One 32-core machine, 30,000/s, single runs unless several figures are given. Blo
 | The window alone | 322 | 11 | 29 |
 | Neither (1a4e333; another machine, steal 1.1%) | 338 | 15 | 64 |
 
-So few clients get neither: their median matters more than the CPU. The last row does not confirm that the window was a cost.
+So few clients got neither, until [pacing by commit latency](#pacing-by-commit-latency). The last row does not confirm that the window was a cost.
 
 | Pinned, 1,024 in flight, per second | Counter | Zipf | One at a time, p50 |
 |---|---|---|---|
@@ -83,12 +81,53 @@ followed (messages per cycle) did not stop the spinning in this workload: 19 µs
 
 The floor there had 34 and 65 ms. The window of one round trip, with the sleep of the client's loop, gave 0.75 packets per task on 1a4e333.
 
+## Pacing by commit latency
+
+Single runs on one 32-core machine with a quarter of the data, after 6124b7d. Its steal varied from 0.3% to 26%; runs above 4% are left out.
+Temporary probes timed each stage. The first three changes were only measured together; the shares are from profiles.
+
+| Change | Cause | Effect |
+|---|---|---|
+| Followers apply 128 KiB or 5 ticks at a time, not 16 KiB or 1 tick | Each batch woke another thread, whose cache lacked the shard | Applying and its wake-ups: 16% to 11% of the CPU |
+| Mailboxes copy in bulk, and keep 4 spare buffers | Codecs waited for lines in other cores' caches. Growing new buffers was 11% of all allocation | `readVarLong` stayed at 7% of the counter's leader, so the first cause is unconfirmed |
+| Clients give way to other input after 200 µs, not 2 ms | The acknowledgements of a burst queued behind its requests, so 1,024 swaps moved as one convoy and the loop was 62% busy | Counter, with the two above: 352,000 to 414,000/s |
+| Clients' frames are written while the loops work | Reading, working and writing in sequence stretched a cycle | 400 clients, with the three above: p50 44 ms and 244 µs. Before, with full data: 80 ms and 268 µs |
+| Cycles follow the commit latency, not the number of clients | 16 clients were never paced, so saturated servers ran 6,000 to 9,000 cycles a second | See below |
+
+| Highest rate, `--mode async`, pinned | Per second | Server µs |
+|---|---|---|
+| 4f8c142 | 62,800 | 158 |
+| 6124b7d | 47,200 | 183 |
+| The same with the parallel collector | 56,600 | 150 |
+| The first four changes | 47,500; 50,300 without the third | 178; 157 |
+| With fixed cycles of 0.7 ms | 63,000; 68,300 on JDK 25 | 112; 107 |
+| The same with 6 loops on 4 cores | 58,000 | 133 |
+| With cycles by commit latency (chosen) | 67,200 | 116 |
+
+At 30,000/s with 16 clients that rule trades a p50 of 13 ms and 332 µs for 22 ms and 253 µs. With 400 clients, cycles of 0.4 ms gave 41 ms and 260 µs, and
+two loops 204 µs with a backlog. No setting reaches 150 µs or a p99 of 25 ms there. A commit takes about four cycles, and a read or swap about nine.
+On five machines, halving the cycles cut a commit by a fifth, so their limit fell from 1 to 0.65 ms. A client window of a half or a quarter of the round trip changed nothing.
+
+Servers allocate 40 to 58 KB per task. Young pauses take 12 ms on 8 cores, and 15 to 36 ms every second on 4 saturated ones.
+
+| 1,024 in flight, per second | Counter | Zipf |
+|---|---|---|
+| 4f8c142 | 672,000 | 490,000 |
+| All five changes | 524,000 | 426,000 |
+| With 150 µs of spinning after each unpaced cycle (rejected) | 512,000 | 465,000, for 29% more CPU |
+
+Before JDK 23, checking a class against two interfaces in turn writes a field that all threads read (JDK-8180450). An agent counted 60 such writes per task
+in the servers, and the counter ran 21% faster on JDK 25. One site on the path of every request is gone; its gain was not measured.
+
+On 30 servers, 2,400 clients that were given every address took 80 s to start, with 72,000 TLS handshakes. A client now tries three seeds at a time.
+
 ## Wrong guesses
 
 - A window that opens at any frame from the server saves nothing: a client with a stream of replies sends as many frames as it receives.
 - A hop was expected to cost half a cycle. A commit takes about seven cycles, because a loop that misses the flush and a sync each wait for the next.
 - Cycles were expected to last their minimum. With 400 clients the network thread's system calls make them last 2 ms on one machine.
 - The client's window was blamed for the counter's lower rate. Removing it changed nothing.
+- The channel's loop was blamed for the highest rate. The saturated loop is the one that coordinates the busy keys, on 3 servers and on 30.
 - With a twentieth of the data, whose keys are hotter, 9ca5f6c built a backlog with 16 and with 400 clients. Those runs had timing probes, and were not repeated.
 
 ## Not built
