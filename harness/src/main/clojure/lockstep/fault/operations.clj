@@ -63,3 +63,19 @@
   "Passes each new version of `handle` to `listener`."
   [handle ^java.util.function.Consumer listener]
   (add-watch handle ::version (fn [_ _ _ version] (.accept listener version))))
+
+(defn set-ttl
+  "Sets the TTL of the atom `handle`, in a transaction that also reads `other-handle`. The atom's
+  value is whether it has a TTL."
+  [other-handle handle ttl-ms create?]
+  (ls/dosync
+   @other-handle
+   (if create?
+     (ls/create! handle (some? ttl-ms) :ttl-ms ttl-ms)
+     (do (reset! handle (some? ttl-ms))
+         (ls/set-ttl! handle ttl-ms)))))
+
+(defn create-validator
+  "Returns a validator that accepts every value by returning `generation`."
+  [generation]
+  (fn [_] generation))

@@ -3,12 +3,13 @@ package lockstep.checker;
 import java.util.Collection;
 import java.util.List;
 
-/** Checks a recorded history against every guarantee, in O(n log n) time for n events. */
+/** Checks a recorded history against every guarantee. */
 public final class HistoryChecker {
   private HistoryChecker() {}
 
   /**
-   * Checks linearizability, exactly-once, atomicity, strict serializability, watches and channels.
+   * Checks linearizability, exactly-once, atomicity, strict serializability, watches, channels,
+   * TTLs and scans.
    *
    * @throws ViolationException describing the first violation found
    */
@@ -22,6 +23,7 @@ public final class HistoryChecker {
     keys.forEach(LinearizabilityChecker::checkKey);
     StrictSerializabilityChecker.checkHistory(history, keys);
     WatchChecker.checkHistory(history, keys, watchSkipRule);
+    LifecycleChecker.checkHistory(history);
     StrictSerializabilityChecker.checkPutOrder(history, keys, channelChecker.checkChannels());
   }
 }

@@ -97,6 +97,25 @@ public sealed interface HistoryEvent {
   @Tag(20)
   record ClockFault(long startTime, long endTime) implements HistoryEvent {}
 
+  /**
+   * Recorded before a request that sets the TTL of {@code key}; the first one creates it. The next
+   * request for a key follows only a {@link TtlAnswered} that found it present. These keys have no
+   * {@link Version}, and the negative ones are channels.
+   *
+   * @param ttlNanos 0 for no limit
+   */
+  @Tag(70)
+  record TtlRequested(long key, long time, long ttlNanos) implements HistoryEvent {}
+
+  /** The request of {@code requestTime} set its TTL or, unless {@code isPresent}, found no key. */
+  @Tag(71)
+  record TtlAnswered(long key, long requestTime, long time, boolean isPresent)
+      implements HistoryEvent {}
+
+  /** A complete scan of the objects of {@link TtlRequested} found {@code keys}. */
+  @Tag(72)
+  record Scanned(long startTime, long endTime, List<Long> keys) implements HistoryEvent {}
+
   /** A value of {@code key}. Number 0, with writer 0, is the initial value. */
   record Version(long key, long number, long writerId) {}
 

@@ -123,10 +123,10 @@ public final class SequencingChecker {
     require(executedRequests.add(execute.request()), "one position", "is repeated", execute);
     executions.put(new AttemptKey(shard, execute.attemptId()), execute);
     Effects effects = execute.outcome().effects();
-    effects
-        .selectShard(shard, shardCount)
-        .writes()
-        .forEach(write -> useKey(write.name(), execute.position()));
+    effects.selectShard(shard, shardCount).writes().stream()
+        .map(ObjectWrite::name)
+        .distinct()
+        .forEach(name -> useKey(name, execute.position()));
     effects
         .puts()
         .forEach(put -> putPositions.put(ByteBuffer.wrap(put.value()), execute.position()));

@@ -77,6 +77,7 @@ public final class Simulation {
 
   private void checkProgress() {
     workload.finishOperations();
+    workload.waitForExpiry();
     // The nodes answer at different times, so one round can miss work that moves between shards.
     for (int round = 0; round < 2; round++) {
       cluster.waitForStatus(

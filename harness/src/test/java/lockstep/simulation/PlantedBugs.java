@@ -125,6 +125,31 @@ final class PlantedBugs {
             "if (releaseWaiters.isGranted(single.name())) {",
             "if (false) {"),
         new PlantedBug(
+            "a scan ignores keys that are granted to a coordinator",
+            "shard.leader.ReadResponder",
+            "if (heldName != null) {",
+            "if (false) {"),
+        new PlantedBug(
+            "a scan omits records that are not at their first probe",
+            "shard.object.RecordTable",
+            "if ((hashes[slot] & mask) == bucket) {",
+            "if ((hashes[slot] & mask) == bucket && slot == bucket) {"),
+        new PlantedBug(
+            "an object expires while it is granted to a coordinator",
+            "shard.leader.ExpiryTimer",
+            "if (scheduler.isAvailable(name, null)) {",
+            "if (true) {"),
+        new PlantedBug(
+            "a TTL ends early",
+            "shard.expiry.ExpiryTable",
+            "clockMillis + 1 + entry.millis()",
+            "clockMillis + entry.millis() / 2"),
+        new PlantedBug(
+            "a snapshot omits TTLs",
+            "shard.expiry.ExpiryTable",
+            ".forEach(this::addStartedEntry)",
+            ""),
+        new PlantedBug(
             "a read waits for only one of the attempts that share a key",
             "shard.leader.ReleaseWaiters",
             "scheduler.isHeldSince(key, waiter.holdCount)",

@@ -36,4 +36,11 @@ public sealed interface Activity {
   /** Watches each key. */
   @Tag(5)
   record Watch(Keys keys) implements Activity {}
+
+  /**
+   * Creates and renews atoms and channels with a TTL. Also scans {@code keys}, which are the only
+   * names with {@code prefix}, and replaces their validators.
+   */
+  @Tag(70)
+  record Lifecycle(Keys keys, String prefix) implements Activity {}
 }

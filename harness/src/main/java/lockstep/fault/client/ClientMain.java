@@ -89,6 +89,8 @@ public final class ClientMain {
       return new WorkDriver(client, work);
     } else if (activity instanceof Activity.Watch watch) {
       return new WatchDriver(client, watch.keys());
+    } else if (activity instanceof Activity.Lifecycle lifecycle) {
+      return new LifecycleDriver(client, lifecycle);
     } else if (activity instanceof Activity.CreateAll create) {
       runBatch(create.keys().streamKeys(), client::createKey);
     } else if (activity instanceof Activity.ReadAll read) {

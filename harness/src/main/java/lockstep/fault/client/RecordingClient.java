@@ -67,7 +67,7 @@ final class RecordingClient {
   private record Unresolved(Pending operation, OutcomeUnknownException exception) {}
 
   final int clientId;
-  private final LockstepClient client;
+  final LockstepClient client;
   private final OutputStream history;
   private final AtomicLong lastId;
   private final AtomicInteger inFlightCount = new AtomicInteger();
@@ -81,7 +81,7 @@ final class RecordingClient {
     lastId = new AtomicLong((long) clientId << Integer.SIZE);
   }
 
-  private static IFn loadFunction(String name) {
+  static IFn loadFunction(String name) {
     return ClojureApi.loadFunction("lockstep.fault.operations", name);
   }
 
@@ -105,7 +105,7 @@ final class RecordingClient {
     }
   }
 
-  private Object getHandle(long key) {
+  Object getHandle(long key) {
     return GET_HANDLE.invoke(client, Keys.getObjectName(key), Keys.isRef(key));
   }
 
@@ -237,7 +237,7 @@ final class RecordingClient {
         .toList();
   }
 
-  private static Version convertVersion(long key, Object version) {
+  static Version convertVersion(long key, Object version) {
     List<?> fields = (List<?>) version;
     return new Version(key, (Long) fields.get(0), (Long) fields.get(1));
   }

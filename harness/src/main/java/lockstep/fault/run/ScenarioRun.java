@@ -186,6 +186,7 @@ public final class ScenarioRun {
   public CheckedHistory finishAndCheck() throws IOException {
     runAction(Activity.Load.class, ClientCommand.Action.STOP);
     awaitHealthy();
+    runAction(Activity.Lifecycle.class, ClientCommand.Action.FINISH);
     int resolvedCount = runAction(Activity.Load.class, ClientCommand.Action.FINISH);
     awaitEmptyChannels();
     List<HistoryEvent> events = new ArrayList<>();

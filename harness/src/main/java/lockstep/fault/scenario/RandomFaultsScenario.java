@@ -1,8 +1,12 @@
 package lockstep.fault.scenario;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import lockstep.fault.client.Activity;
+import lockstep.fault.client.Keys;
+import lockstep.fault.client.OperationKind;
 import lockstep.fault.relay.Relay;
 import lockstep.fault.run.ClientProcess;
 import lockstep.fault.run.ScenarioRun;
@@ -40,6 +44,7 @@ public final class RandomFaultsScenario implements Scenario {
     Relay relay = run.addResource(new Relay());
     LocalCluster cluster = run.startCluster(settings.selectSize(3, 5), relay);
     Injector injector = new Injector(run, cluster, relay);
+    startLifecycleClients(run);
     long endTime =
         System.nanoTime() + TimeUnit.SECONDS.toNanos(settings.selectDurationSeconds(20, 240));
     int roundCount = 0;
@@ -48,6 +53,17 @@ public final class RandomFaultsScenario implements Scenario {
     }
     run.getReport().addFigure("%d rounds of faults", roundCount);
     MixedWorkload.finishAndCheck(run);
+  }
+
+  /** Adds TTLs, and the scans and validator replacements of refs that transactions write. */
+  private static void startLifecycleClients(ScenarioRun run) throws IOException {
+    Keys keys = run.createKeys(Keys.ofRefs(100_000, 40));
+    String firstName = Keys.getObjectName(keys.firstKey());
+    String prefix = firstName.substring(0, firstName.length() - 2);
+    run.getStableProcess().startClient(new Activity.Lifecycle(keys, prefix));
+    run.getStableProcess()
+        .startClient(
+            new Activity.Load(20, List.of(OperationKind.TRANSACTION), List.of(keys, keys)));
   }
 
   private static final class Injector {

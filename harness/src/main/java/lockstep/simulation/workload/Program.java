@@ -4,6 +4,7 @@ import java.util.List;
 import lockstep.checker.HistoryEvent.Access;
 import lockstep.checker.HistoryEvent.Version;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.TimeToLive;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 
@@ -47,6 +48,10 @@ record Program(long operationId, List<Step> steps, int paddingBytes) {
 
   @Tag(6)
   record Throw() implements Step {}
+
+  /** Sets a TTL. The value of the object is one byte, which is 1 if that is limited. */
+  @Tag(70)
+  record SetTtl(ObjectName name, TimeToLive ttl, boolean isCreation) implements Step {}
 
   /**
    * The value of a key.

@@ -106,6 +106,8 @@ final class ProgramRun {
     } else if (step instanceof Program.WriteSelected write) {
       int index = (int) (readKey(write.selector()).number() % write.candidates().size());
       writeKey(write.candidates().get(index), ValidatorChange.KEEP);
+    } else if (step instanceof Program.SetTtl setTtl) {
+      setTtl(setTtl);
     } else if (step instanceof Program.SetMetadata setMetadata) {
       setMetadata(setMetadata.key());
     } else if (step instanceof Program.Acknowledge acknowledge) {
@@ -213,6 +215,17 @@ final class ProgramRun {
           new StoredObject(object.kind(), object.value(), object.validator(), metadata),
           false);
     }
+  }
+
+  private void setTtl(Program.SetTtl step) throws EarlyExit {
+    StoredObject previous = getObject(step.name());
+    if (previous == null && !step.isCreation()) {
+      throw new EarlyExit(FailureKind.NOT_FOUND, "no object " + step.name());
+    }
+    byte[] value = {(byte) (step.ttl().isLimited() ? 1 : 0)};
+    StoredObject object = new StoredObject(ObjectKind.ATOM, value, null, null);
+    boolean isValueChanged = previous == null || !Arrays.equals(previous.value(), value);
+    writes.put(step.name(), new Evaluation.Write(step.name(), object, isValueChanged, step.ttl()));
   }
 
   private void addWrite(ObjectName name, @Nullable StoredObject object, boolean isValueChanged) {

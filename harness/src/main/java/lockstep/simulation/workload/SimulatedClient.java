@@ -19,6 +19,7 @@ public final class SimulatedClient {
   final ClientContext context;
   final ObjectActions objects;
   final ChannelActions channels;
+  final LifecycleActions lifecycle;
   private final Scheduler scheduler;
   private final Host host;
   private final SimulatedProcess process;
@@ -43,6 +44,7 @@ public final class SimulatedClient {
     context = new ClientContext(clientId, core, loop, scheduler, profile, history);
     objects = new ObjectActions(context);
     channels = new ChannelActions(context);
+    lifecycle = new LifecycleActions(context);
     var unused = core.connect(ClientCore.NO_TIMEOUT);
   }
 

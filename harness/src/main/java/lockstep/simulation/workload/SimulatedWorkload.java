@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.checker.HistoryEvent;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.object.WatchTable;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -77,6 +78,7 @@ public final class SimulatedWorkload {
     profile.channels.forEach(first.channels::createChannel);
     waitForOperations();
     first.scheduleBursts();
+    first.lifecycle.scheduleActions();
     for (int count = 1; count < profile.clientCount; count++) {
       addClient();
     }
@@ -89,6 +91,7 @@ public final class SimulatedWorkload {
   public SimulatedClient addClient() {
     SimulatedClient client = createClient();
     client.scheduleBursts();
+    client.lifecycle.scheduleActions();
     return client;
   }
 
@@ -137,6 +140,22 @@ public final class SimulatedWorkload {
       }
     }
     waitForOperations();
+  }
+
+  /** Runs the simulation until every object and channel with a TTL has been deleted. */
+  public void waitForExpiry() {
+    long deadline = scheduler.getTime() + progressTimeout;
+    while (true) {
+      List<ObjectName> names = new ArrayList<>();
+      scheduler.drawElement(getActiveClients()).lifecycle.findExpiringNames(names::add);
+      waitForOperations();
+      if (names.isEmpty()) {
+        return;
+      } else if (scheduler.getTime() > deadline) {
+        throw new SimulationFailure("progress: these names have not expired: " + names);
+      }
+      scheduler.runUntil(() -> false, SECOND);
+    }
   }
 
   /** Reads every key and lets the watches catch up. The shards must have no work left. */

@@ -71,6 +71,11 @@ final class TransactionBuilder {
     }
   }
 
+  void addTtl(Program.SetTtl step) {
+    steps.add(step);
+    predictedKeys.add(step.name());
+  }
+
   void addRandomSteps() {
     for (int count = scheduler.getRandom().nextInt(1, 5); count > 0; count--) {
       switch (scheduler.getRandom().nextInt(16)) {
@@ -179,7 +184,9 @@ final class TransactionBuilder {
       case THROWN -> isThrowing || id % ProgramRun.REJECTED_WRITER_DIVISOR == 0;
       case FUNCTION_REJECTED -> isRefused;
       case DELIVERY_REVOKED -> !deliveries.isEmpty();
-      case NOT_FOUND -> putChannels.stream().anyMatch(Channel::isTemporary);
+      case NOT_FOUND ->
+          steps.stream().anyMatch(Program.SetTtl.class::isInstance)
+              || putChannels.stream().anyMatch(Channel::isTemporary);
       case LIMIT_EXCEEDED -> false;
     };
   }
