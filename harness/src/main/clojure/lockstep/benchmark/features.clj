@@ -6,6 +6,7 @@
             [lockstep.benchmark.features.channels :as channels]
             [lockstep.benchmark.features.fixture :as fixture]
             [lockstep.benchmark.features.hot-objects :as hot-objects]
+            [lockstep.benchmark.features.lifecycle :as lifecycle]
             [lockstep.benchmark.features.objects :as objects])
   (:import (lockstep.benchmark.feature Feature Trial Trial$Load)
            (lockstep.benchmark.measurement LoadGenerator$Operation)
@@ -17,16 +18,24 @@
 (def ^:private kibibyte 1024)
 (def ^:private mebibyte (* 1024 1024))
 
+(defn- prepare-unrelated-swap [fixture]
+  (objects/prepare-uniform-swap fixture 1000 100))
+
 (def ^:private rows
   "Name, APIs, operations in flight unless the API blocks, and the function that prepares a fixture."
   [["swap" all-apis 256 #(objects/prepare-swap % 100)]
    ["swap-hot" [async java] 256 #(objects/prepare-hot-swap % 100)]
    ["swap-hot-watched-map" [async] 1024 #(hot-objects/prepare-watched-map % 4)]
    ["swap-100000-atoms" [async] 256 #(objects/prepare-uniform-swap % 100000 100)]
+   ["unrelated-atoms" [blocking] 1 prepare-unrelated-swap]
    ["deref" all-apis 256 #(objects/prepare-deref % 100)]
    ["reset" all-apis 256 #(objects/prepare-reset % 100)]
    ["compare-and-set" all-apis 256 objects/prepare-compare-and-set]
    ["create-and-delete" all-apis 256 objects/prepare-create-and-delete]
+   ["create-and-expire" [async] 256 lifecycle/prepare-create-and-expire]
+   ["set-ttl" [async] 256 lifecycle/prepare-ttl-renewal]
+   ["scan-100000-atoms" [blocking] 1 #(lifecycle/prepare-scan % 100000)]
+   ["set-validators-10000-atoms" [blocking] 1 #(lifecycle/prepare-validator-replacement % 10000)]
    ["validator" all-apis 256 #(objects/prepare-swap % 100 :operation :create-validated)]
    ["validator-refusal" all-apis 256 objects/prepare-refused-swap]
    ["watch" all-apis 256 #(objects/prepare-watched-swap % 1)]
@@ -38,6 +47,7 @@
    ["deref-10KiB" all-apis 64 #(objects/prepare-deref % (* 10 kibibyte))]
    ["swap-1MiB" all-apis 4 #(objects/prepare-swap % mebibyte)]
    ["update-1MiB" [blocking async] 4 #(objects/prepare-update % mebibyte)]
+   ["swap-void-1MiB" [blocking async] 4 #(objects/prepare-void-swap % mebibyte)]
    ["reset-1MiB" all-apis 4 #(objects/prepare-reset % mebibyte)]
    ["deref-1MiB" all-apis 4 #(objects/prepare-deref % mebibyte)]
    ["transaction-2" all-apis 256 #(objects/prepare-transaction % 2)]
@@ -62,13 +72,16 @@
 
 (def ^:private neighbours
   "Name, operations in flight and preparation of the load beside a quiet caller's blocking swaps, and
-  what the two share: `:shard`, or also the `:client`."
+  what the two share: `:shard`, or also the `:client`. With `:all-shards` the caller has atoms on
+  every shard, as in the row unrelated-atoms."
   [["beside-hot-atom" 4096 #(objects/prepare-hot-swap % 100) #{:shard}]
    ["beside-hot-atom-same-client" 4096 #(objects/prepare-hot-swap % 100) #{:shard :client}]
    ["beside-busy-channel" 4096 #(channels/prepare-round-trip % 0) #{:shard}]
    ["beside-busy-client" 4096 #(objects/prepare-swap % 100) #{}]
    ["beside-1MiB-swaps" 16 #(objects/prepare-swap % mebibyte) #{:shard}]
    ["beside-40000-id-set" 16 hot-objects/prepare-large-set #{:shard}]
+   ["unrelated-atoms-40000-id-set" 16 hot-objects/prepare-large-set #{:all-shards}]
+   ["unrelated-atoms-scan" 1 #(lifecycle/prepare-scan % 100000) #{:all-shards}]
    ["beside-slow-functions" 256 objects/prepare-slow-swap #{:shard}]
    ["beside-200-ref-transactions" 16 #(objects/prepare-transaction % 200) #{}]])
 
@@ -112,7 +125,8 @@
   (let [prefix (cond->> (:prefix fixture) (:shard shared) (format "{%s}"))
         busy-fixture (cond-> (assoc fixture :prefix (str prefix "busy/") :api async :in-flight in-flight)
                        (not (:client shared)) fixture/connect!)]
-    [(create-load (assoc fixture :prefix (str prefix "quiet/")) #(objects/prepare-swap % 100))
+    [(create-load (assoc fixture :prefix (str prefix "quiet/"))
+                  (if (:all-shards shared) prepare-unrelated-swap #(objects/prepare-swap % 100)))
      (create-load busy-fixture prepare)]))
 
 (defn- prepare-command [launcher get-arguments expected-text {:keys [access prefix] :as fixture}]

@@ -44,6 +44,13 @@
   (increment-own-atom (create-caller-atoms! fixture byte-count)
                       #(then ((:increment-and-get-count api) client %) (partial hash-map "count"))))
 
+(defn prepare-void-swap [{:keys [api] :as fixture} byte-count]
+  (let [{:keys [handles] :as atoms} (create-caller-atoms! fixture byte-count)
+        swap-void! (if (= apis/blocking api) ls/swap-void! ls/swap-void-async!)]
+    (fn [caller]
+      (record-increment! atoms caller)
+      (swap-void! (handles caller) update "count" inc))))
+
 (defn prepare-deref [{{:keys [read]} :api :as fixture} byte-count]
   (let [value (fixture/create-value fixture byte-count)
         {:keys [handles]} (fixture/create-objects! fixture (:in-flight fixture) :value value)

@@ -46,7 +46,7 @@ public record FeatureTimer(long warmupMicros, long durationMicros, List<ProcessH
           feature.api(),
           trial.load().inFlight(),
           count / run.elapsedSeconds,
-          latency.p50Ms(),
+          latency.p50Ms(), latency.p90Ms(),
           latency.p99Ms(),
           latency.maxMs(),
           isOwnLoad ? clientMeter.getUsage().getCpuMicros() / count : null,

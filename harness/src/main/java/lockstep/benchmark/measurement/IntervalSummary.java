@@ -11,7 +11,7 @@ public record IntervalSummary(
     double endS,
     long operationCount,
     double throughput,
-    double p50Ms,
+    double p50Ms, double p90Ms,
     double p99Ms,
     double p999Ms,
     double maxMs,

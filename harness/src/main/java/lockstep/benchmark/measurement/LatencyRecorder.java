@@ -119,6 +119,7 @@ public final class LatencyRecorder {
         completionCount,
         Math.round(completionCount * 10 / RunClock.toSeconds(endMicros - startMicros)) / 10.0,
         histogram.getValueAtPercentile(50) / 1000.0,
+        histogram.getValueAtPercentile(90) / 1000.0,
         histogram.getValueAtPercentile(99) / 1000.0,
         histogram.getValueAtPercentile(99.9) / 1000.0,
         histogram.getMaxValue() / 1000.0,
