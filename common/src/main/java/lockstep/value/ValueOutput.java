@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -21,6 +22,10 @@ public final class ValueOutput implements AutoCloseable {
   private static final ThreadLocal<ValueOutput> REUSED = ThreadLocal.withInitial(ValueOutput::new);
 
   private byte[] buffer = new byte[INITIAL_CAPACITY];
+
+  /** The last buffer that was too large to retain. A series of large values shares it. */
+  private WeakReference<byte[]> largeBuffer = new WeakReference<>(null);
+
   private int size;
   private int maxSize;
   private boolean isInUse;
@@ -44,6 +49,7 @@ public final class ValueOutput implements AutoCloseable {
   public void close() {
     isInUse = false;
     if (buffer.length > MAX_RETAINED_CAPACITY) {
+      largeBuffer = new WeakReference<>(buffer);
       buffer = new byte[INITIAL_CAPACITY];
     }
   }
@@ -176,6 +182,12 @@ public final class ValueOutput implements AutoCloseable {
     long maxCapacity = (long) maxSize + MAX_UNUSED_RESERVATION;
     if (requiredCapacity > maxCapacity) {
       throw createLimitException();
+    }
+    byte[] reused = requiredCapacity > MAX_RETAINED_CAPACITY ? largeBuffer.get() : null;
+    if (reused != null && reused.length >= requiredCapacity && reused.length <= maxCapacity) {
+      System.arraycopy(buffer, 0, reused, 0, size);
+      buffer = reused;
+      return;
     }
     long capacity = Math.min(maxCapacity, Math.max(requiredCapacity, 2L * buffer.length));
     buffer = Arrays.copyOf(buffer, (int) capacity);

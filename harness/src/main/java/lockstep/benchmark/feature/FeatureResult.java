@@ -12,7 +12,8 @@ public record FeatureResult(
     String api,
     int inFlight,
     double throughput,
-    double p50Ms, double p90Ms,
+    double p50Ms,
+    double p90Ms,
     double p99Ms,
     double maxMs,
     @Nullable Double clientCpuUsPerOperation,
@@ -20,7 +21,8 @@ public record FeatureResult(
     @Nullable Double clientPacketsPerOperation,
     @Nullable Double neighbourThroughput,
     double setUpS) {
-  private static final String ROW_FORMAT = "%-28s %-8s %6s %9s %8s %8s %8s %8s %9s %9s %7s %11s %7s";
+  private static final String ROW_FORMAT =
+      "%-28s %-8s %6s %9s %8s %8s %8s %8s %9s %9s %7s %11s %7s";
 
   public static final String HEADER =
       ROW_FORMAT.formatted(
@@ -28,7 +30,8 @@ public record FeatureResult(
           "API",
           "FLIGHT",
           "OPS/S",
-          "P50 ms", "P90 ms",
+          "P50 ms",
+          "P90 ms",
           "P99 ms",
           "MAX ms",
           "CLIENT us",
@@ -47,7 +50,8 @@ public record FeatureResult(
         api,
         inFlight,
         formatNumber(throughput, 0),
-        formatNumber(p50Ms, 2), formatNumber(p90Ms, 2),
+        formatNumber(p50Ms, 2),
+        formatNumber(p90Ms, 2),
         formatNumber(p99Ms, 2),
         formatNumber(maxMs, 1),
         formatNumber(clientCpuUsPerOperation, 1),

@@ -73,7 +73,7 @@ final class ObjectRecords {
   /** Applies {@code delta} to its base in {@code record}, or returns false if it does not fit. */
   static boolean tryApplyInPlace(byte[] record, ValueDelta delta) {
     int valueOffset = getValueOffset(record);
-    if (!delta.canApplyInPlace() || !canEndAt(record, valueOffset + delta.length())) {
+    if (!canEndAt(record, valueOffset + delta.length())) {
       return false;
     }
     delta.applyInPlace(record, valueOffset);

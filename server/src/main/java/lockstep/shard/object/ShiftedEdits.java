@@ -1,5 +1,6 @@
 package lockstep.shard.object;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
@@ -27,6 +28,12 @@ final class ShiftedEdits {
 
   /** The offsets of the anchors to try, in quarters of the new range. */
   private static final int[] ANCHOR_QUARTERS = {2, 1, 3};
+
+  private record Copy(byte[] source, int sourceOffset, int targetOffset, int byteCount) {
+    void copyTo(byte[] target) {
+      System.arraycopy(source, sourceOffset, target, targetOffset, byteCount);
+    }
+  }
 
   private final byte[] base;
   private final byte[] value;
@@ -59,18 +66,28 @@ final class ShiftedEdits {
     return length > maxBytes ? null : Arrays.copyOf(edits.toByteArray(), length);
   }
 
-  /** Fills {@code value} from {@code edits} and the base, which is in {@code source}. */
-  static void apply(byte[] edits, byte[] source, int baseStart, byte[] value) {
+  /**
+   * Writes the value, of {@code length} bytes, to {@code target}. That may be where the base is in
+   * {@code source}: kept ranges are in the order of the base, so none is overwritten before it
+   * moves if those that move toward the end are copied last, in reverse.
+   */
+  static void apply(
+      byte[] edits, int length, byte[] source, int sourceStart, byte[] target, int targetStart) {
+    ArrayDeque<Copy> deferredCopies = new ArrayDeque<>();
     WireReader reader = new WireReader(edits);
-    for (int offset = 0; offset < value.length; ) {
+    for (int offset = targetStart; offset < targetStart + length; ) {
       int newCount = reader.readVarInt();
-      System.arraycopy(edits, reader.skip(newCount), value, offset, newCount);
+      deferredCopies.addFirst(new Copy(edits, reader.skip(newCount), offset, newCount));
       offset += newCount;
-      int baseOffset = reader.readVarInt();
-      int keptCount = reader.readVarInt();
-      System.arraycopy(source, baseStart + baseOffset, value, offset, keptCount);
-      offset += keptCount;
+      Copy kept = new Copy(source, sourceStart + reader.readVarInt(), offset, reader.readVarInt());
+      if (source != target || offset < kept.sourceOffset()) {
+        kept.copyTo(target);
+      } else if (offset > kept.sourceOffset()) {
+        deferredCopies.addFirst(kept);
+      }
+      offset += kept.byteCount();
     }
+    deferredCopies.forEach(copy -> copy.copyTo(target));
   }
 
   private void matchRanges(int baseStart, int baseEnd, int start, int end) {

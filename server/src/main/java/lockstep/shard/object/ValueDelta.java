@@ -105,18 +105,18 @@ public record ValueDelta(int baseLength, int baseChecksum, int length, byte[] ed
       System.arraycopy(source, start, value, 0, Math.min(baseLength, length));
       applySmallEdits(source, start, value, 0);
     } else {
-      ShiftedEdits.apply(edits, source, start, value);
+      ShiftedEdits.apply(edits, length, source, start, value, 0);
     }
     return value;
   }
 
-  boolean canApplyInPlace() {
-    return isSmall(baseLength, length);
-  }
-
   /** Replaces the base, which is in {@code bytes} at {@code start}, by the value. */
   void applyInPlace(byte[] bytes, int start) {
-    applySmallEdits(bytes, start, bytes, start);
+    if (isSmall(baseLength, length)) {
+      applySmallEdits(bytes, start, bytes, start);
+    } else {
+      ShiftedEdits.apply(edits, length, bytes, start, bytes, start);
+    }
   }
 
   /** {@code target} already has the bytes that keep their offset. It may be {@code source}. */
