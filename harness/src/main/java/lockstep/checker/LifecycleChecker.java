@@ -60,7 +60,8 @@ final class LifecycleChecker {
     for (Observation absence : observations) {
       if (absence.isPresent() || absence.startTime() <= creationTime) {
         continue;
-      } else if (absence.endTime() < lastPresenceTime) {
+      }
+      if (absence.endTime() < lastPresenceTime) {
         throw new ViolationException(
             "expiry", "key " + key + " was present again after " + absence);
       } else if (candidates.stream()
