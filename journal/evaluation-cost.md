@@ -70,6 +70,26 @@ instead of all of it. The cost is still linear, at the speed of copying memory: 
 A difference is padded because batches, backpressure and checkpoints all count bytes. Without padding, 30 bytes of log could take
 milliseconds to apply.
 
+### What remains linear
+
+Large differences are now applied in place if the size changes by a few bytes, and the encoder reuses its large buffer through a weak reference.
+That leaves two of four arrays per change on the leader, and none on a follower. `swap-void!` omits the result. The median change of one entry, with a cold cluster, in ms:
+
+| | Map of 64 KB | Map of 4 MB |
+|---|---|---|
+| `swap!`, before | 2.0 | 31.8 |
+| `swap-void!`, before | 1.4 | 7.5 |
+| `swap!`, after, on a busier machine | 8.8 | 43.7 |
+| `swap-void!`, after, on a busier machine | 4.9, 7.2 | 12.8, 11.5 |
+
+The load of the machine hides the gain of the two changes, if there is one.
+
+A `swap!` whose cost does not grow with the value needs three further changes, none of which is built: a stored value in chunks, a reply that is a difference from the
+client's last one, and a decoder that shares nodes with the previous value. A lazily decoded map was rejected, because it would not be a `PersistentHashMap`.
+
+`bench features --only 'unrelated-atoms(/|-40000)'` changed the set of 40,000 ids 7,335 times a second, in one run before those two changes. The p90 of atoms on all shards
+was 0.88 ms, against 0.84 ms alone. On the set's own shard it was 4.5 ms, because the 16 changes in flight keep that loop busy.
+
 ## G1
 
 A few thousand cards of the tables are modified constantly, and concurrent refinement cleaned them after every write. JDK 17 starts
