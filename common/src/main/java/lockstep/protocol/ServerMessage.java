@@ -95,6 +95,14 @@ public sealed interface ServerMessage {
   record Reply(int shard, long sessionId, long sequence, long index, Result result)
       implements ServerMessage {}
 
+  /**
+   * A transaction with code {@code bundleId} was forwarded to the shard of {@code key}, which had
+   * {@code keyIndex} in its prediction. It is sent for a sample of them, and waits for no commit.
+   */
+  @Tag(60)
+  record OriginHint(@Nullable BundleId bundleId, ObjectName key, int keyIndex)
+      implements ServerMessage {}
+
   /** Answers {@link ClientMessage.Read}; {@code object} is null if the name is absent. */
   @Tag(8)
   record ReadReply(int shard, long readId, long index, @Nullable StoredObject object)

@@ -11,6 +11,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,18 @@ class HotKeyTest {
     assertThat(client.getReturned(client.lastSequence)).isEqualTo("a");
     fixture.advanceTime(Duration.ofSeconds(10));
     assertThat(findForwardTargets(() -> client.append("b", cold, hot))).isEmpty();
+  }
+
+  @Test
+  void originNamesTheCoordinatorsKeyForASampleOfForwardedTransactions() {
+    heatKeys(10, hot);
+    assertThat(
+            findForwardTargets(
+                () -> IntStream.range(0, 32).forEach(index -> client.append("a", cold, hot))))
+        .hasSize(32);
+    assertThat(client.findMessages(ServerMessage.OriginHint.class))
+        .hasSize(2)
+        .allMatch(hint -> hint.key().equals(hot) && hint.keyIndex() == 1);
   }
 
   @Test

@@ -17,6 +17,7 @@ final class Router implements ConnectionPool.Listener {
   private final CommandQueue commands;
   private final RandomGenerator random;
   private final Runnable progressListener;
+  private final OriginHints originHints = new OriginHints();
   final ConnectionPool pool;
 
   /** Empty until a server has described the cluster. */
@@ -73,7 +74,8 @@ final class Router implements ConnectionPool.Listener {
   private ShardClient selectOrigin(Operation.Transact transact) {
     List<ObjectName> keys = transact.keys();
     if (!keys.isEmpty()) {
-      return getShard(keys.get(0));
+      ShardClient hinted = getShard(originHints.selectKey(transact.call().bundleId(), keys));
+      return hinted.isReachable() ? hinted : getShard(keys.get(0));
     } else if (!transact.putChannels().isEmpty()) {
       return getShard(transact.putChannels().get(0));
     } else if (!transact.deliveries().isEmpty()) {
@@ -134,6 +136,8 @@ final class Router implements ConnectionPool.Listener {
       ShardClient shard = getCheckedShard(changed.route().shard());
       shard.handleRoute(source, changed.route());
       shard.connect();
+    } else if (message instanceof ServerMessage.OriginHint hint) {
+      originHints.recordHint(hint);
     } else if (message instanceof ServerMessage.NotLeader refusal) {
       getCheckedShard(refusal.shard()).handleRefusal(source);
     } else if (message instanceof ServerMessage.ClusterView view) {

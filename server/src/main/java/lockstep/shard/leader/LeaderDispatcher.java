@@ -35,12 +35,14 @@ public final class LeaderDispatcher implements ShardLeader {
   private final WatchStreams watches;
   private final TransactionLeader transactions;
   private final RequestAdmission admission;
+  private final OriginHintSender originHints;
   private boolean isStarted;
 
   public LeaderDispatcher(
       ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
     log = new LeaderLog(state, context);
     gateway = new SessionGateway(log);
+    originHints = new OriginHintSender(log, gateway);
     expiry = new SessionExpiry(log, gateway, options);
     delayTimer = new DelayTimer(log);
     bundles = new BundleManager(log, evaluator);
@@ -93,6 +95,7 @@ public final class LeaderDispatcher implements ShardLeader {
       watches.confirmEvents(client, confirmation.positions());
     } else {
       admission.handleMessage(client, message);
+      originHints.observeMessage(client, message);
     }
     log.finishInput();
   }
