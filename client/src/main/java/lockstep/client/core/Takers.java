@@ -247,6 +247,12 @@ final class Takers {
 
     long resetCount;
 
+    /**
+     * Whether the last withdrawal found no demand. A delivery under way can explain that once; a
+     * second time, the demand is cancelled, since further withdrawals would never end.
+     */
+    boolean wasDemandMissing;
+
     /** Whether the shard may have demand for takes that have ended. */
     boolean hasStaleDemand;
 
@@ -377,6 +383,9 @@ final class Takers {
               if (isCurrent && result instanceof Result.DemandReduced reduced) {
                 withdrawnCount -= count;
                 demand = Math.max(-withdrawnCount, demand + count - reduced.count());
+                boolean isMissing = reduced.count() == 0 && takes.size() < demand;
+                hasStaleDemand |= isMissing && wasDemandMissing;
+                wasDemandMissing = isMissing;
                 markChanged(Taker.this);
               } else {
                 // The channel is absent, or the request may have withdrawn a later session's

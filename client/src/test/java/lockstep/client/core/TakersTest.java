@@ -323,4 +323,21 @@ class TakersTest {
     Operation.PutReserved put = (Operation.PutReserved) leader.drainOperations().get(0);
     assertThat(put.reservationSequence()).isZero();
   }
+
+  @Test
+  void cancelsDemandThatTheShardNoLongerHas() {
+    Cancellable take = client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    leader.drain();
+    take.cancel();
+    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
+
+    leader.reply(2, new Result.DemandReduced(0));
+    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
+    leader.reply(3, new Result.DemandReduced(0));
+    assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
+    leader.reply(4, DONE);
+    assertThat(leader.drainOperations()).isEmpty();
+  }
 }
