@@ -79,10 +79,12 @@ That leaves two of four arrays per change on the leader, and none on a follower.
 |---|---|---|
 | `swap!`, before | 2.0 | 31.8 |
 | `swap-void!`, before | 1.4 | 7.5 |
+| `swap!`, after | 3.5 | 38.5 |
+| `swap-void!`, after | 1.9 | 8.1 |
 | `swap!`, after, on a busier machine | 8.8 | 43.7 |
 | `swap-void!`, after, on a busier machine | 4.9, 7.2 | 12.8, 11.5 |
 
-The load of the machine hides the gain of the two changes, if there is one.
+The guess that allocation dominates was not confirmed: the two changes show no gain in latency.
 
 A `swap!` whose cost does not grow with the value needs three further changes, none of which is built: a stored value in chunks, a reply that is a difference from the
 client's last one, and a decoder that shares nodes with the previous value. A lazily decoded map was rejected, because it would not be a `PersistentHashMap`.
