@@ -1,5 +1,6 @@
 package lockstep.client;
 
+import lockstep.function.CallerOutputs;
 import clojure.lang.Tuple;
 import clojure.lang.Var;
 import java.util.List;
@@ -62,11 +63,21 @@ final class Calls {
     }
   }
 
-  /** Returns the result of a call, and sets those of {@code settableVars} that the call set. */
+  /**
+ * Returns the result of a call, and sets those of {@code settableVars} that the call set.
+ *
+ * @param outputBindingFrame the bindings with which to emit its taps and log entries, or null if they have been emitted
+ */
   static @Nullable Object decodeResult(
-      ClientRuntime runtime, List<Var> settableVars, Result result) {
+      ClientRuntime runtime, List<Var> settableVars, @Nullable Object outputBindingFrame, Result result) {
     CallResult parts = CallResult.decode(((Result.Returned) result).value());
-    if (parts.assignedBindings() != null
+    if (parts.outputs() != null && outputBindingFrame != null && runtime.decodeValue(parts.outputs()) instanceof List<?> outputs) {
+callWithBindings(outputBindingFrame, () -> {
+outputs.forEach(output -> CallerOutputs.emitOutput((List<?>) output));
+return outputs;
+});
+}
+if (parts.assignedBindings() != null
         && runtime.decodeValue(parts.assignedBindings()) instanceof Map<?, ?> assignments) {
       assignments.forEach(
           (index, value) -> {

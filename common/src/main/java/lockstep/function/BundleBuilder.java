@@ -1,5 +1,12 @@
 package lockstep.function;
 
+import lockstep.value.MissingClassError;
+import java.util.function.Supplier;
+import java.util.HashSet;
+import java.util.Set;
+import clojure.lang.PersistentVector;
+import clojure.lang.Namespace;
+import clojure.lang.IDeref;
 import clojure.lang.AFunction;
 import clojure.lang.Compiler;
 import clojure.lang.IPersistentMap;
@@ -62,6 +69,8 @@ final class BundleBuilder implements Reachability.Listener {
   private @Nullable StoreMarker store;
   private @Nullable List<Class<?>> recordClasses;
   private long dataBytes;
+private final Set<String> keywordNamespaces = new HashSet<>();
+private @Nullable Var specRegistry;
 
   BundleBuilder(
       CodeResolver codeResolver, Function<String, @Nullable Class<?>> shippableClassFinder) {
@@ -73,6 +82,10 @@ final class BundleBuilder implements Reachability.Listener {
   CapturedBundle buildBundle(List<Object> callRoots, CodeVerifier verifier) {
     callRoots.forEach(this::addDefinition);
     queue.runAll();
+if (specRegistry != null) {
+boolean isSpecTrial = callRoots.get(0) instanceof SpecCapture.Group;
+captureSpecRegistry(specRegistry, isSpecTrial, verifier);
+}
     List<Bundle.ShippedClass> classes = new ArrayList<>();
     for (ReachedClass reached : reachability.classes.values()) {
       byte[] classFile = new ClassEmitter(reachability.classes, reached).emitClass();
@@ -107,7 +120,31 @@ final class BundleBuilder implements Reachability.Listener {
         store);
   }
 
-  private static void checkBundleSize(long size) {
+  /** Runs last, because the keywords of all other code and data select the specs. */
+private void captureSpecRegistry(Var var, boolean isSpecTrial, CodeVerifier verifier) {
+IDeref reference = (IDeref) var.getRawRoot();
+Map<?, ?> registry = (Map<?, ?>) reference.deref();
+assumptions.add(() -> isSameObject(reference.deref(), registry));
+SpecCapture capture = new SpecCapture(isSpecTrial ? Map.of() : registry, group -> findRefusal(group, verifier));
+List<SpecCapture.Group> groups = new ArrayList<>();
+while (groups.addAll(capture.selectGroups(keywordNamespaces))) {
+groups.forEach(this::addDefinition);
+queue.runAll();
+}
+byte[] root = encodeData(writer -> writer.writeValue(capture.createRegistry(groups)));
+definitions.put(addDefinition(var), new Bundle.VarDefinition(var.toSymbol().toString(), false, root));
+}
+
+private @Nullable String findRefusal(SpecCapture.Group group, CodeVerifier verifier) {
+try {
+new BundleBuilder(codeResolver, shippableClassFinder).buildBundle(List.of(group), verifier);
+return null;
+} catch (Exception refusal) {
+return String.valueOf(refusal.getMessage());
+}
+}
+
+private static void checkBundleSize(long size) {
     if (size > Limits.MAX_BUNDLE_BYTES) {
       throw new ValueLimitException(
           "the code and the Var values that the function reaches exceed the limit of "
@@ -143,7 +180,10 @@ final class BundleBuilder implements Reachability.Listener {
       return new Bundle.ClassDefinition(reachability.reachClass(type).name);
     } else if (definition instanceof Var var) {
       return captureVar(var);
-    } else if (definition instanceof RequestedClass requested) {
+    } else if (definition instanceof RequestedClass requested && requested.name().startsWith(MissingClassError.SPEC_PREFIX)) {
+keywordNamespaces.add(requested.name().substring(MissingClassError.SPEC_PREFIX.length()));
+return new Bundle.RequestedClassDefinition(requested.name());
+} else if (definition instanceof RequestedClass requested) {
       // Defining or redefining a record changes this list, and so invalidates the bundle.
       var unused = listRecordClasses();
       Class<?> type = shippableClassFinder.apply(requested.name());
@@ -163,7 +203,15 @@ final class BundleBuilder implements Reachability.Listener {
       throw new UnencodableValueException(
           "core.async operations run only in a client; inside ls/dosync, put with lsa/put!");
     }
-    Object root = recordRoot(var);
+    if (SpecCapture.isRegistryVar(var)) {
+specRegistry = var;
+return new Bundle.VarDefinition("", false, null);
+} else if (ToolsLogging.isFactoryVar(var)) {
+// The caller's factory, or its binding, applies when the caller writes the entries.
+return new Bundle.VarDefinition(var.toSymbol().toString(), true, encodeData(writer -> writer.writeValue(null)));
+}
+Substitute substitute = Substitute.findForVar(var.toString());
+Object root = substitute != null ? substitute : recordRoot(var);
     if (var.isDynamic()) {
       dynamicVars.add(var);
     }
@@ -287,10 +335,34 @@ final class BundleBuilder implements Reachability.Listener {
         dynamicVars.add(var);
       }
       builtInVars.computeIfAbsent(
-          name.sym.toString(), text -> new Bundle.BuiltInVar(text, queue.getPath()));
+          name.sym.toString(), text -> new Bundle.BuiltInVar(text, queue.getLocatedPath()));
     }
 
     @Override
+protected void onQualifiedKeyword(Keyword keyword) {
+keywordNamespaces.add(keyword.getNamespace());
+}
+
+@Override
+protected void writeComposite(Object value) {
+if (value instanceof Substitute substitute) {
+writeSubstitute(substitute);
+} else if (value instanceof SpecCapture.Group) {
+writeDefinition(addDefinition(value));
+} else {
+super.writeComposite(SpecCapture.convertRegexSpec(value));
+}
+}
+
+/** The macros of tools.logging embed their namespace as a constant, to name the logger. */
+private void writeLogger(Namespace namespace) {
+Supplier<List<Keyword>> reader = ToolsLogging.createDisabledLevelReader(namespace);
+List<Keyword> disabledLevels = reader.get();
+assumptions.add(() -> reader.get().equals(disabledLevels));
+writeSubstitute(Substitute.of(Substitute.Kind.LOGGER, namespace.toString(), PersistentVector.create(disabledLevels)));
+}
+
+@Override
     void writeVar(Var var) {
       // Redefining a built-in Var makes it an application Var, so its root matters too.
       recordRoot(var);
@@ -336,7 +408,9 @@ final class BundleBuilder implements Reachability.Listener {
         output.writeString(constant.name());
         output.writeVarLong(constant.ordinal());
         writeFields(constant, ClassLayout.of(value.getClass()));
-      } else {
+      } else if (value instanceof Namespace namespace && ToolsLogging.isLoaded()) {
+writeLogger(namespace);
+} else {
         writeValue(value);
       }
     }
@@ -347,7 +421,9 @@ final class BundleBuilder implements Reachability.Listener {
         output.writeHeader(
             CodeTags.HIERARCHY_FUNCTION, BuiltIns.HIERARCHY_VARS.indexOf(function.var()));
         writeValue(BuiltIns.getCoreVar("global-hierarchy"));
-      } else if (object instanceof MultiFn multimethod) {
+      } else if (object instanceof SpecCapture.Group group) {
+writeValue(group.specs());
+} else if (object instanceof MultiFn multimethod) {
         writeMultimethod(multimethod);
       } else if (object instanceof AFunction method) {
         writeProtocolMethod(method.__methodImplCache);

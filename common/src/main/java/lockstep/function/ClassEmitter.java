@@ -1,5 +1,7 @@
 package lockstep.function;
 
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.Label;
 import clojure.lang.AFn;
 import clojure.lang.AFunction;
 import clojure.lang.RestFn;
@@ -24,7 +26,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Writes the reached members of a class under the bundle's class names, with a fresh constant pool
- * and without annotations, generic signatures and debug information.
+ * and without annotations, generic signatures and the names of locals.
  */
 final class ClassEmitter {
   private static final Set<Class<?>> STATELESS_SUPERCLASSES =
@@ -56,6 +58,9 @@ final class ClassEmitter {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     ClassVisitor visitor = new ClassRemapper(writer, new BundleNames());
     emitHeader(visitor);
+if (reached.model.locations != null) {
+visitor.visitSource(reached.model.locations.getFileName(), null);
+}
     emitNesting(writer, visitor);
     List<FieldNode> fields = new ArrayList<>(reached.fields);
     fields.sort(Comparator.comparing(field -> field.name));
@@ -118,19 +123,34 @@ final class ClassEmitter {
     }
   }
 
-  private static void emitMethod(ClassVisitor visitor, MethodNode method) {
+  private void emitMethod(ClassVisitor visitor, MethodNode method) {
     MethodVisitor code = visitor.visitMethod(method.access, method.name, method.desc, null, null);
     if (method.instructions.size() > 0) {
       method.instructions.resetLabels();
       code.visitCode();
       method.tryCatchBlocks.forEach(block -> block.accept(code));
-      method.instructions.accept(code);
+      emitInstructions(code, method);
       code.visitMaxs(0, 0);
     }
     code.visitEnd();
   }
 
-  /** Adds the constructor, and for an enum the factory, that {@link Instantiator} calls. */
+  private void emitInstructions(MethodVisitor code, MethodNode method) {
+SourceLocations locations = reached.model.locations;
+int previousLineNumber = 0;
+for (AbstractInsnNode instruction : method.instructions) {
+int lineNumber = locations == null ? 0 : locations.getLineNumber(instruction);
+if (lineNumber != 0 && lineNumber != previousLineNumber) {
+previousLineNumber = lineNumber;
+Label start = new Label();
+code.visitLabel(start);
+code.visitLineNumber(lineNumber, start);
+}
+instruction.accept(code);
+}
+}
+
+/** Adds the constructor, and for an enum the factory, that {@link Instantiator} calls. */
   private void emitAllocator(ClassVisitor visitor) {
     boolean isEnum = Enum.class.isAssignableFrom(type);
     String superParameters = isEnum ? "Ljava/lang/String;I" : "";

@@ -27,12 +27,17 @@ final class ClassModel {
   final Class<?> type;
   final ClassNode node;
 
+/** Null for a generated class. */
+final @Nullable SourceLocations locations;
+
   /** The values of the static fields that normalization added or whose meaning it changed. */
   final Map<String, Object> syntheticConstants = new HashMap<>();
 
   private ClassModel(Class<?> type) {
     this.type = type;
-    node = type.isHidden() ? LambdaClasses.generateClass(type) : parseClass(type);
+    byte[] classFile = type.isHidden() ? null : addMissingFrames(ClassFiles.readClassFile(type));
+node = classFile == null ? LambdaClasses.generateClass(type) : parseClassFile(classFile);
+locations = classFile == null ? null : new SourceLocations(node, classFile);
     node.methods.removeIf(method -> method.name.equals("<clinit>"));
     node.methods.sort(Comparator.comparing(method -> method.name + method.desc));
     node.interfaces.sort(null);
@@ -66,11 +71,10 @@ final class ClassModel {
     return null;
   }
 
-  private static ClassNode parseClass(Class<?> type) {
-    ClassNode parsed = parseClassFile(ClassFiles.readClassFile(type));
+  private static byte[] addMissingFrames(byte[] classFile) {
+ClassNode parsed = parseClassFile(classFile);
     if ((parsed.version & 0xFFFF) < Opcodes.V1_7
-        || parsed.methods.stream().noneMatch(ClassModel::lacksFrames)) {
-      return parsed;
+        || parsed.methods.stream().noneMatch(ClassModel::lacksFrames)) { return classFile;
     }
     // Under -Xverify:none the JVM discards the frames. This computes them as Clojure's compiler
     // does.
@@ -81,8 +85,8 @@ final class ClassModel {
             return "java/lang/Object";
           }
         };
-    parsed.accept(writer);
-    return parseClassFile(writer.toByteArray());
+    new ClassReader(classFile).accept(writer, 0);
+return writer.toByteArray();
   }
 
   private static ClassNode parseClassFile(byte[] classFile) {

@@ -1,5 +1,8 @@
 package lockstep.function;
 
+import org.jspecify.annotations.Nullable;
+import clojure.lang.RT;
+import clojure.lang.Compiler;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.KeywordLookupSite;
@@ -54,7 +57,9 @@ final class ClojureNormalizer {
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof FieldInsnNode access && access.owner.equals(model.node.name)) {
           removeInlineCache(method, access);
-        } else if (instruction instanceof MethodInsnNode call
+        } else if (instruction instanceof FieldInsnNode access && isSpecAssertFlag(access)) {
+copySpecAssertFlag(access);
+} else if (instruction instanceof MethodInsnNode call
             && call.getOpcode() == Opcodes.INVOKESTATIC) {
           normalizeStaticCall(method, call);
         }
@@ -63,7 +68,19 @@ final class ClojureNormalizer {
     }
   }
 
-  /** Makes a protocol call site always miss its cache, and a keyword call site never. */
+  private static boolean isSpecAssertFlag(FieldInsnNode access) {
+return access.getOpcode() == Opcodes.GETSTATIC && access.owner.equals(RUNTIME.getInternalName()) && access.name.equals("checkSpecAsserts");
+}
+
+/** Makes {@code s/assert} read a field of its own class, which has the client's setting. */
+private void copySpecAssertFlag(FieldInsnNode access) {
+access.owner = model.node.name;
+if (model.syntheticConstants.put(access.name, Reflection.getField(RT.class, access.name)) == null) {
+model.node.fields.add(new FieldNode(SYNTHETIC_STATIC, access.name, access.desc, null, null));
+}
+}
+
+/** Makes a protocol call site always miss its cache, and a keyword call site never. */
   private void removeInlineCache(MethodNode method, FieldInsnNode access) {
     boolean isThunk = access.name.startsWith("__thunk__");
     if (!isThunk
@@ -96,7 +113,7 @@ final class ClojureNormalizer {
       method.instructions.remove(call);
     } else if (call.name.equals("invokeStatic") && call.owner.startsWith("clojure/")) {
       Class<?> target = model.resolveClass(call.owner);
-      BuiltIns.BuiltInFunction function = BuiltIns.findFunction(target);
+      Object function = findLinkedFunction(target);
       if (function != null) {
         call.name =
             bridgeNames.computeIfAbsent(
@@ -106,13 +123,22 @@ final class ClojureNormalizer {
     }
   }
 
-  /** Adds a static method that replaces a direct link to {@code function}; returns its name. */
-  private String addBridge(BuiltIns.BuiltInFunction function, Class<?> target, String descriptor) {
+  /** Returns the constant that stands for {@code target}, or null if its code is shipped. */
+private static @Nullable Object findLinkedFunction(Class<?> target) {
+BuiltIns.BuiltInFunction function = BuiltIns.findFunction(target);
+if (function == null) {
+return Substitute.findForVar("#'" + Compiler.demunge(target.getName()));
+}
+return function.readsHierarchy() ? function.var().getRawRoot() : function;
+}
+
+/** Adds a static method that replaces a direct link to {@code function}; returns its name. */
+  private String addBridge(Object function, Class<?> target, String descriptor) {
     String name = "link$" + bridgeNames.size();
     model.node.fields.add(
         new FieldNode(SYNTHETIC_STATIC, name, FUNCTION.getDescriptor(), null, null));
     model.syntheticConstants.put(
-        name, function.readsHierarchy() ? function.var().getRawRoot() : function);
+        name, function);
     MethodNode bridge = new MethodNode(SYNTHETIC_STATIC, name, descriptor, null, null);
     GeneratorAdapter code = new GeneratorAdapter(bridge, SYNTHETIC_STATIC, name, descriptor);
     code.getStatic(Type.getObjectType(model.node.name), name, FUNCTION);

@@ -4,7 +4,7 @@ import lockstep.value.ValueReader;
 
 /** The value tags that only calls and bundles use. The numbers are part of the format. */
 final class CodeTags {
-  static final int DEFINITION = ValueReader.FIRST_EXTENSION_TAG + 1;
+  static final int DEFINITION = ValueReader.FIRST_EXTENSION_TAG + 2;
   static final int INSTANCE = DEFINITION + 1;
   static final int BACK_REFERENCE = DEFINITION + 2;
   static final int BUILT_IN_FUNCTION = DEFINITION + 3;
@@ -26,7 +26,9 @@ final class CodeTags {
   static final int MEMOIZED_FUNCTION = DEFINITION + 15;
 
   /** A value of a call that is also the captured local with this index. */
-  static final int CAPTURED_VALUE = ValueReader.FIRST_EXTENSION_TAG;
+  static final int CAPTURED_VALUE = DEFINITION - 1;
+
+static final int SUBSTITUTE = DEFINITION - 2;
 
   private CodeTags() {}
 }

@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import java.util.Arrays;
 import clojure.lang.AFn;
 import clojure.lang.AFunction;
 import clojure.lang.Associative;
@@ -98,7 +99,8 @@ final class FunctionReader extends ValueReader {
       case CodeTags.COMBINATOR ->
           Combinators.createClosure(new Combinators.Application(readString(), readElements()));
       case CodeTags.MEMOIZED_FUNCTION -> new MemoizedFunction(readValue(IFn.class));
-      default -> isBundleData ? readBundleData(tag) : super.readExtension(tag);
+      case CodeTags.SUBSTITUTE -> readSubstitute();
+default -> isBundleData ? readBundleData(tag) : super.readExtension(tag);
     };
   }
 
@@ -142,7 +144,17 @@ final class FunctionReader extends ValueReader {
     return value;
   }
 
-  private Object readInstance() {
+  private Object readSubstitute() {
+Substitute.Kind kind = getElement(List.of(Substitute.Kind.values()), input.readVarInt());
+Substitute substitute = new Substitute(kind, Arrays.asList(readElements()));
+try {
+return substitute.createEquivalent(code.policy);
+} catch (RuntimeException e) {
+throw new MalformedDataException("invalid arguments of a " + kind, e);
+}
+}
+
+private Object readInstance() {
     Instantiator instantiator = code.getInstantiator(input.readVarInt());
     if (!instantiator.hasFields()) {
       return instantiator.getSingleton();

@@ -1,5 +1,8 @@
 package lockstep.function;
 
+import java.time.format.DateTimeFormatter;
+import java.time.ZoneId;
+import java.time.Clock;
 import clojure.lang.AFunction;
 import clojure.lang.Delay;
 import clojure.lang.IObj;
@@ -73,12 +76,38 @@ abstract class FunctionWriter extends ValueWriter {
     } else if (value instanceof Delay delay) {
       output.writeByte(CodeTags.DELAY);
       writeValue(delay.deref());
-    } else {
+    } else if (value instanceof DateTimeFormatter formatter) {
+writeSubstitute(Formatters.getSubstitute(formatter));
+} else if (value instanceof Clock clock) {
+writeClock(clock);
+} else {
       writeCode(value);
     }
   }
 
-  private void writeFunction(Object function) {
+  private void writeClock(Clock clock) {
+ZoneId zone = clock.getZone();
+if (clock.getClass() == createSystemClock(zone).getClass()) {
+writeSubstitute(Substitute.of(Substitute.Kind.SYSTEM_CLOCK, zone));
+} else if (Clock.fixed(clock.instant(), zone).equals(clock)) {
+writeSubstitute(Substitute.of(Substitute.Kind.FIXED_CLOCK, clock.instant(), zone));
+} else {
+writeCode(clock);
+}
+}
+
+Clock createSystemClock(ZoneId zone) {
+return Clock.system(zone);
+}
+
+@SuppressWarnings("EnumOrdinal")
+final void writeSubstitute(Substitute substitute) {
+output.writeHeader(CodeTags.SUBSTITUTE, substitute.kind().ordinal());
+output.writeVarLong(substitute.arguments().size());
+substitute.arguments().forEach(this::writeValue);
+}
+
+private void writeFunction(Object function) {
     Object wrapped = MemoizedFunction.findWrappedFunction(function);
     if (wrapped == null) {
       writeCode(function);
@@ -128,6 +157,9 @@ abstract class FunctionWriter extends ValueWriter {
     instanceDepth++;
     for (Field field : layout.fields) {
       Object value = Reflection.getValue(field, instance);
+if (layout.isSpec) {
+value = SpecCapture.convertField(field.getName(), value);
+}
       try {
         writeValue(value);
       } catch (UnencodableValueException e) {

@@ -1,5 +1,8 @@
 package lockstep.function;
 
+import java.util.List;
+import java.time.ZoneId;
+import java.time.Clock;
 import clojure.lang.Var;
 
 /**
@@ -15,4 +18,18 @@ public interface LinkPolicy {
 
   /** Verifies and links the bundle that a stored comparator embeds. Should cache its result. */
   LinkedBundle loadBundle(byte[] encodedBundle);
+
+default Clock createSystemClock(ZoneId zone) {
+return Clock.system(zone);
+}
+
+/** Receives a log entry of running code; see {@link CallerOutputs}. */
+default void emitOutput(List<?> output) {
+CallerOutputs.emitOutput(output);
+}
+
+/** Returns the error with which running code is refused. */
+default Error refuseCall(String message) {
+return new LinkageError(message);
+}
 }

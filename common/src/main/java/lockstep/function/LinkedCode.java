@@ -1,5 +1,7 @@
 package lockstep.function;
 
+import java.time.ZoneId;
+import java.time.Clock;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
@@ -261,7 +263,12 @@ final class LinkedCode implements CodeResolver {
       super(output, LinkedCode.this);
     }
 
-    void writeCall(@Nullable Object[] values) {
+    @Override
+Clock createSystemClock(ZoneId zone) {
+return policy.createSystemClock(zone);
+}
+
+void writeCall(@Nullable Object[] values) {
       writeCallValues(values);
       writeValue(null);
     }

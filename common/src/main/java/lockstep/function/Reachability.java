@@ -238,8 +238,12 @@ final class Reachability {
     for (TryCatchBlockNode block : method.tryCatchBlocks) {
       reachNamedType(model, block.type);
     }
-    boolean usesReflection = false;
+    SourceLocations locations = model.locations;
+boolean usesReflection = false;
     for (AbstractInsnNode instruction : method.instructions) {
+if (locations != null) {
+queue.setLocation(() -> locations.describeInstruction(method, instruction));
+}
       if (instruction instanceof MethodInsnNode call) {
         usesReflection |= call.owner.equals("clojure/lang/Reflector");
         reachCall(

@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import lockstep.value.UnencodableValueException;
@@ -9,10 +10,20 @@ import lockstep.value.ValueLimitException;
 final class WorkQueue {
   private static final int MAX_PATH_LENGTH = 600;
 
-  private record Task(String path, Runnable action) {}
+  private record Task(String path, Supplier<String> location, Runnable action) {}
 
   private final Queue<Task> tasks = new ArrayDeque<>();
   private String path = "";
+private Supplier<String> location = () -> "";
+
+/** Sets the code that refers to the steps which are added next. */
+void setLocation(Supplier<String> referringLocation) {
+location = referringLocation;
+}
+
+String getLocatedPath() {
+return SourceLocations.appendLocation(path, location.get());
+}
 
   /** Returns the path of the running step, such as {@code #'app/f -> #'app/g}. */
   String getPath() {
@@ -27,16 +38,17 @@ final class WorkQueue {
   }
 
   void add(String taskPath, Runnable action) {
-    tasks.add(new Task(taskPath, action));
+    tasks.add(new Task(taskPath, location, action));
   }
 
   void runAll() {
     for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
       path = task.path();
+location = task.location();
       try {
         task.action().run();
       } catch (UnencodableValueException e) {
-        throw e.prependPath(path);
+        throw e.prependPath(path).setSuffix(SourceLocations.appendLocation("", location.get()));
       } catch (ValueLimitException e) {
         throw new ValueLimitException(extendPath(path, String.valueOf(e.getMessage())));
       }

@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import java.util.List;
 import clojure.lang.IMapEntry;
 import clojure.lang.IPersistentMap;
 import clojure.lang.ISeq;
@@ -23,7 +24,12 @@ final class ExceptionReportWriter extends ValueWriter {
   /** The rest of {@link Limits#MAX_VALUE_BYTES} is for class names, frames and replacements. */
   private static final int MAX_PART_BYTES = Limits.MAX_VALUE_BYTES / 4 * 3;
 
-  private static final int MAX_SHORTENED_STRING_LENGTH = 4096;
+  /** With their replacements, rows fit into a result beside two values of the largest size. */
+private static final int MAX_ROW_BYTES = 512 << 10;
+
+private static final int MAX_SHORTENED_ELEMENT_LENGTH = 128;
+
+private static final int MAX_SHORTENED_STRING_LENGTH = 4096;
   private static final int MAX_SHORTENED_ENTRY_COUNT = 256;
   private static final int MAX_EXCEPTION_COUNT = 64;
 
@@ -95,7 +101,21 @@ final class ExceptionReportWriter extends ValueWriter {
     isInPart = false;
   }
 
-  private @Nullable Object fitPart(@Nullable Object part) {
+  void writeRows(List<List<?>> rows) {
+remainingBytes = MAX_ROW_BYTES;
+isInPart = true;
+depth = 2;
+output.writeHeader(Tags.VECTOR, rows.size());
+for (List<?> row : rows) {
+output.writeHeader(Tags.VECTOR, row.size());
+for (Object element : row) {
+String failure = element instanceof Keyword ? null : reserveBytes(element);
+writeValue(failure == null ? element : shortenValue(element, failure, MAX_SHORTENED_ELEMENT_LENGTH));
+}
+}
+}
+
+private @Nullable Object fitPart(@Nullable Object part) {
     // A lazy sequence that has thrown is empty afterwards, so each entry is tried only once.
     if ((part instanceof PersistentArrayMap || part instanceof PersistentHashMap)
         && RT.count(part) <= MAX_SHORTENED_ENTRY_COUNT) {
@@ -107,7 +127,7 @@ final class ExceptionReportWriter extends ValueWriter {
     }
     return part instanceof IPersistentMap data
         ? fitMap(data, /* canKeepOriginal= */ false)
-        : shortenValue(part, failure);
+        : shortenValue(part, failure, MAX_SHORTENED_STRING_LENGTH);
   }
 
   /** Returns why {@code value} cannot be written, or null after subtracting its size. */
@@ -156,9 +176,9 @@ final class ExceptionReportWriter extends ValueWriter {
         : (IPersistentMap) RT.assoc(kept, OMITTED_COUNT_KEY, omittedCount);
   }
 
-  private static String shortenValue(@Nullable Object value, String failure) {
+  private static String shortenValue(@Nullable Object value, String failure, int maxLength) {
     return value instanceof String text
-        ? text.substring(0, Math.min(text.length(), MAX_SHORTENED_STRING_LENGTH))
+        ? text.substring(0, Math.min(text.length(), maxLength))
         : describeOmitted(value, failure);
   }
 

@@ -1,5 +1,12 @@
 package lockstep.value;
 
+import java.util.stream.Stream;
+import java.time.temporal.WeekFields;
+import java.time.DayOfWeek;
+import java.nio.charset.Charset;
+import java.util.HexFormat;
+import java.util.Currency;
+import java.sql.Time;
 import clojure.lang.BigInt;
 import clojure.lang.Ratio;
 import java.math.BigDecimal;
@@ -108,13 +115,19 @@ final class ScalarType<T> {
               ScalarType::writeLocale,
               reader -> Locale.forLanguageTag(reader.readString())),
           asSingleton(Collections.reverseOrder()),
-          asSingleton(String.CASE_INSENSITIVE_ORDER));
+          asSingleton(String.CASE_INSENSITIVE_ORDER),
+asLong(java.sql.Date.class, Date::getTime, java.sql.Date::new),
+asLong(Time.class, Date::getTime, Time::new),
+asText(Currency.class, Currency::getInstance),
+asText(Charset.class, Charset::forName),
+asPair(WeekFields.class, value -> value.getFirstDayOfWeek().getValue(), WeekFields::getMinimalDaysInFirstWeek, (day, dayCount) -> WeekFields.of(DayOfWeek.of(Math.toIntExact(day)), Math.toIntExact(dayCount))),
+new ScalarType<>(HexFormat.class, ScalarType::writeHexFormat, ScalarType::readHexFormat));
 
   private static final ClassValue<Integer> INDEXES =
       new ClassValue<>() {
         @Override
         protected Integer computeValue(Class<?> type) {
-          Class<?> listedType = ZoneId.class.isAssignableFrom(type) ? ZoneId.class : type;
+          Class<?> listedType = Stream.<Class<?>>of(ZoneId.class, Charset.class).filter(base -> base.isAssignableFrom(type)).findFirst().orElse(type);
           return TYPES.stream().<Class<?>>map(scalar -> scalar.type).toList().indexOf(listedType);
         }
       };
@@ -258,7 +271,19 @@ final class ScalarType<T> {
         hasEmbeddedFlags ? (Integer) COMPILATION_FLAGS.getRequiredValue(pattern) : pattern.flags());
   }
 
-  private static void writeLocale(ValueOutput output, Locale locale) {
+  private static void writeHexFormat(ValueOutput output, HexFormat format) {
+output.writeString(format.delimiter());
+output.writeString(format.prefix());
+output.writeString(format.suffix());
+output.writeByte(format.isUpperCase() ? 1 : 0);
+}
+
+private static HexFormat readHexFormat(ValueReader reader) {
+HexFormat format = HexFormat.ofDelimiter(reader.readString()).withPrefix(reader.readString()).withSuffix(reader.readString());
+return reader.input.readByte() == 0 ? format : format.withUpperCase();
+}
+
+private static void writeLocale(ValueOutput output, Locale locale) {
     String languageTag = locale.toLanguageTag();
     if (!Locale.forLanguageTag(languageTag).equals(locale)) {
       throw new UnencodableValueException(

@@ -6,7 +6,8 @@ public final class UnencodableValueException extends RuntimeException {
   private static final int MAX_PATH_LENGTH = 2000;
 
   private String path = "";
-  private boolean isLocalRef;
+  private String suffix = "";
+private boolean isLocalRef;
 
   public UnencodableValueException(String reason) {
     super(reason);
@@ -34,8 +35,12 @@ public final class UnencodableValueException extends RuntimeException {
     return this;
   }
 
-  @Override
-  public String getMessage() {
-    return path + super.getMessage();
+  /** Ends the message with {@code text} unless it has a suffix, and returns this exception. */
+public UnencodableValueException setSuffix(String text) {
+suffix = suffix.isEmpty() ? text : suffix;
+return this;
+}
+
+@Override public String getMessage() { return path + super.getMessage() + suffix;
   }
 }

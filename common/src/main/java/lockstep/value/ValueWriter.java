@@ -119,7 +119,9 @@ public class ValueWriter {
     writeStoredComparator(codeResolver.encodeComparator(comparator));
   }
 
-  protected void onHandle(Handle handle) {}
+  protected void onQualifiedKeyword(Keyword keyword) {}
+
+protected void onHandle(Handle handle) {}
 
   /** Receives the class of each record, enum constant and array, which is written by name. */
   protected void onNamedType(Class<?> type) {}
@@ -267,6 +269,9 @@ public class ValueWriter {
   }
 
   private void writeKeyword(Keyword keyword) {
+if (keyword.getNamespace() != null) {
+onQualifiedKeyword(keyword);
+}
     if (!KeywordCache.writeKeyword(output, keyword)) {
       writeName(Tags.KEYWORD, keyword.sym);
     }

@@ -52,6 +52,11 @@ class ClojureApiTest {
   }
 
   @Test
+void libraries() {
+runNamespace("lockstep.objects.library-test");
+}
+
+@Test
   void differential() {
     runNamespace("lockstep.objects.differential-test");
   }

@@ -1,5 +1,7 @@
 package lockstep.function.verifier;
 
+import lockstep.function.SourceLocations;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -52,8 +54,12 @@ final class ClassVerifier {
   private final Map<String, ClassNode> shippedClasses;
   private final ClassNode node;
   private final String path;
+private final byte[] classFile;
+private @Nullable MethodNode currentMethod;
+private @Nullable AbstractInsnNode currentInstruction;
 
-  ClassVerifier(Map<String, ClassNode> shippedClasses, ClassNode node, String path) {
+  ClassVerifier(Map<String, ClassNode> shippedClasses, ClassNode node, String path, byte[] classFile) {
+this.classFile = classFile;
     this.shippedClasses = shippedClasses;
     this.node = node;
     this.path = path;
@@ -87,8 +93,17 @@ final class ClassVerifier {
         throw refuseClass("an exception handler precedes its try block. Recompile the class");
       }
     }
-    method.instructions.forEach(this::verifyInstruction);
-  }
+    currentMethod = method;
+for (AbstractInsnNode instruction : method.instructions) {
+currentInstruction = instruction;
+verifyInstruction(instruction);
+}
+currentMethod = null;
+}
+
+private String getLocatedPath() {
+return currentMethod == null ? path : SourceLocations.appendLocation(path, new SourceLocations(node, classFile).describeInstruction(currentMethod, currentInstruction));
+}
 
   private void verifyInstruction(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
@@ -149,8 +164,7 @@ final class ClassVerifier {
 
   private void verifyFieldAccess(int opcode, String owner, String name, String descriptor) {
     if (opcode == Opcodes.PUTSTATIC) {
-      throw new VerificationException(
-          path,
+      throw new VerificationException(getLocatedPath(),
           "The write to the static field %s/%s is refused because other calls share the field."
                   .formatted(toBinaryName(owner), name)
               + " Keep the state in an atom or a ref.");
@@ -199,13 +213,11 @@ final class ClassVerifier {
   }
 
   private VerificationException refuseMember(String owner, String name) {
-    return new VerificationException(
-        path, MemberAllowlist.describeRefusal(toBinaryName(owner), name));
+    return new VerificationException(getLocatedPath(), MemberAllowlist.describeRefusal(toBinaryName(owner), name));
   }
 
   private VerificationException refuseClass(String reason) {
-    return new VerificationException(
-        path, "The class " + toBinaryName(node.name) + " is refused because " + reason + ".");
+    return new VerificationException(getLocatedPath(), "The class " + toBinaryName(node.name) + " is refused because " + reason + ".");
   }
 
   private static String toBinaryName(String internalName) {

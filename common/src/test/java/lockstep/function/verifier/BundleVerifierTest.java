@@ -198,7 +198,7 @@ class BundleVerifierTest {
         verifyClasses(new Bundle.ShippedClass(name, PATH, mutated));
         acceptedCount++;
       } catch (VerificationException e) {
-        assertThat(e).as("run %d", run).hasMessageEndingWith(PATH);
+        assertThat(e).as("run %d", run).hasMessageFindingMatch(PATH + "( \\(at .*\\))?$");
       }
     }
     assertThat(acceptedCount).isBetween(runCount / 100, runCount - runCount / 100);

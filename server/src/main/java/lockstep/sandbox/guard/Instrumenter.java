@@ -89,8 +89,7 @@ public final class Instrumenter extends ClassVisitor {
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(0);
     reader.accept(
-        new ClassRemapper(new Instrumenter(reader, writer, true), RANDOM_REMAPPER),
-        ClassReader.SKIP_DEBUG);
+        new ClassRemapper(new Instrumenter(reader, writer, true), RANDOM_REMAPPER), 0);
     return writer.toByteArray();
   }
 

@@ -36,7 +36,12 @@ public final class StringGuards {
     Guard.checkStringLength(capacity);
   }
 
-  @Precheck(
+  @Precheck(owners = "java.io.PushbackReader", methods = "<init>")
+public static void checkPushbackCapacity(Object reader, int capacity) {
+Guard.checkStringLength(capacity);
+}
+
+@Precheck(
       owners = {BUILDER, BUFFER},
       methods = {"ensureCapacity", "setLength"})
   public static void checkNewLength(Object builder, int length) {

@@ -1,5 +1,10 @@
 package lockstep.sandbox.runtime;
 
+import lockstep.sandbox.guard.RepeatableTime;
+import lockstep.sandbox.guard.Guard;
+import java.util.List;
+import java.time.ZoneId;
+import java.time.Clock;
 import static java.util.Objects.requireNonNull;
 
 import clojure.lang.Var;
@@ -90,6 +95,15 @@ final class BundleLinker implements LinkPolicy {
   }
 
   @Override
+public Clock createSystemClock(ZoneId zone) { return RepeatableTime.createClock(zone); }
+
+@Override
+public void emitOutput(List<?> output) { TransactionRunner.offerOutput(output); }
+
+@Override
+public Error refuseCall(String message) { return Guard.refuse(message); }
+
+@Override
   public LinkedBundle loadBundle(byte[] encodedBundle) {
     BundleId id = BundleId.compute(encodedBundle);
     BundleCache.Entry entry = embeddedBundles.get(id);

@@ -1,5 +1,7 @@
 package lockstep.sandbox.runtime;
 
+import lockstep.sandbox.transaction.TransactionRunner;
+import lockstep.function.CallerOutputs;
 import clojure.lang.AFunction;
 import clojure.lang.IFn;
 import clojure.lang.RT;
@@ -37,7 +39,8 @@ final class ClojureRuntime {
     // The context class loader of an event loop would resolve names outside the sandbox.
     RT.var("clojure.core", "*use-context-classloader*").bindRoot(false);
     RT.var("clojure.core", "gensym").bindRoot(new Gensym());
-    RT.OUT.bindRoot(new RefusingWriter());
+    RT.var("clojure.core", "tap>").bindRoot(new Tap());
+RT.OUT.bindRoot(new RefusingWriter());
     RT.ERR.bindRoot(new RefusingWriter());
   }
 
@@ -71,7 +74,15 @@ final class ClojureRuntime {
     }
   }
 
-  /** The root of {@code *out*} and {@code *err*}, so that printing works only into a string. */
+  @SuppressWarnings("serial")
+private static final class Tap extends AFunction {
+@Override
+public Object invoke(@Nullable Object value) {
+return TransactionRunner.offerOutput(CallerOutputs.createTap(value));
+}
+}
+
+/** The root of {@code *out*} and {@code *err*}, so that printing works only into a string. */
   private static final class RefusingWriter extends Writer {
     @Override
     public void write(char[] characters, int offset, int length) {

@@ -1,5 +1,6 @@
 package lockstep.sandbox.runtime;
 
+import lockstep.function.SourceLocations;
 import clojure.lang.Compiler;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Failures {
   private static final int MAX_PATH_FUNCTIONS = 12;
   private static final int MAX_MESSAGE_LENGTH = 4000;
-
-  /** The compiler's numbering of anonymous functions, and the bundle's prefix for copied ones. */
-  private static final Pattern GENERATED_NAME_PARTS = Pattern.compile("^shipped\\.|_{1,2}\\d+\\b");
 
   private Failures() {}
 
@@ -53,8 +51,7 @@ final class Failures {
           truncateMessage(
               "The function is refused because "
                   + error.getMessage()
-                  + " or cannot be shipped. Load a version of the class whose methods are pure and"
-                  + " whose fields can hold the stored value."
+                  + (error.isSpec() ? ". A stored validator has only the specs that it was set with: name a spec of that namespace in it, and set it again." : " or cannot be shipped. Load a version of the class whose methods are pure and" + " whose fields can hold the stored value.")
                   + describePath(thrown)));
     }
     if (thrown instanceof LinkageError) {
@@ -99,7 +96,7 @@ final class Failures {
   }
 
   /** Returns the frames from the top to the outermost function, without the server's own. */
-  private static StackTraceElement[] selectFunctionFrames(StackTraceElement[] frames) {
+  static StackTraceElement[] selectFunctionFrames(StackTraceElement[] frames) {
     int frameCount = frames.length;
     while (frameCount > 0
         && !isShipped(frames[frameCount - 1])
@@ -154,17 +151,19 @@ final class Failures {
     Set<String> functions = new LinkedHashSet<>();
     StackTraceElement[] frames = thrown.getStackTrace();
     boolean isInBuiltInFunction = false;
+String location = "";
     for (int index = frames.length - 1; index >= 0; index--) {
       boolean isShipped = isShipped(frames[index]);
       if (isShipped || (!isInBuiltInFunction && isClojureFunction(frames[index]))) {
         functions.add(getFunctionName(frames[index], isShipped));
         isInBuiltInFunction = !isShipped;
+location = isShipped ? SourceLocations.describeFrame(frames[index]) : location;
       }
     }
     List<String> innermost =
         List.copyOf(functions)
             .subList(Math.max(0, functions.size() - MAX_PATH_FUNCTIONS), functions.size());
-    return innermost.isEmpty() ? "" : " Reached through: " + String.join(" -> ", innermost);
+    return innermost.isEmpty() ? "" : " Reached through: " + SourceLocations.appendLocation(String.join(" -> ", innermost), location);
   }
 
   private static boolean isClojureFunction(StackTraceElement frame) {
@@ -176,11 +175,7 @@ final class Failures {
         && !className.startsWith("clojure.core$fn__");
   }
 
-  private static String getFunctionName(StackTraceElement frame, boolean isShipped) {
-    String className = GENERATED_NAME_PARTS.matcher(frame.getClassName()).replaceAll("");
-    String methodName = frame.getMethodName();
-    return !isShipped || methodName.startsWith("invoke") || methodName.equals("doInvoke")
-        ? Compiler.demunge(className)
-        : className + "." + methodName;
-  }
+private static String getFunctionName(StackTraceElement frame, boolean isShipped) {
+return SourceLocations.describeFunction(frame.getClassName(), isShipped ? frame.getMethodName() : "invoke");
+}
 }

@@ -334,6 +334,11 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     @Override
+public byte[] encodeOutputs(List<List<?>> outputs) {
+return ownBundle.getValueCodec().encodeReport(outputs, Failures::selectFunctionFrames);
+}
+
+@Override
     public @Nullable Object convertValue(@Nullable Object value, Call validator) {
       LinkedBundle bundle = findBundle(validator.bundleId());
       return bundle.convertValue(value, ownBundle.getValueCodec());

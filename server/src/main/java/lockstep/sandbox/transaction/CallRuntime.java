@@ -1,5 +1,6 @@
 package lockstep.sandbox.transaction;
 
+import java.util.List;
 import lockstep.function.DecodedCall;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
@@ -22,6 +23,9 @@ public interface CallRuntime {
   @Nullable Object decodeValue(byte[] bytes);
 
   byte[] encodeValue(@Nullable Object value);
+
+/** Encodes {@link lockstep.function.CallerOutputs}, whatever they hold. */
+byte[] encodeOutputs(List<List<?>> outputs);
 
   /** As {@link #decodeValue}, for the value of {@code name}, which may be cached. */
   @Nullable Object decodeState(ObjectName name, byte[] bytes);

@@ -48,7 +48,8 @@ final class Transaction {
   /** Present from the start of a dosync. */
   private @Nullable ChannelEffects channelEffects;
 
-  private boolean isInDosync;
+  private @Nullable OutputBuffer outputs;
+private boolean isInDosync;
   private boolean isValidatingRefs;
   private boolean isEncodingWrites;
 
@@ -131,7 +132,14 @@ final class Transaction {
     isValidatingRefs = false;
   }
 
-  @Nullable Object runNestedDosync(Object body) {
+  boolean offerOutput(List<?> output) {
+if (outputs == null) {
+outputs = new OutputBuffer();
+}
+return outputs.offerOutput(output);
+}
+
+@Nullable Object runNestedDosync(Object body) {
     if (!isValidatingRefs) {
       requireDosync("ls/dosync");
     }
@@ -385,12 +393,13 @@ final class Transaction {
               + Limits.MAX_TRANSACTION_BYTES
               + "; split it into smaller transactions");
     }
-    IPersistentMap assignments = CallerBindings.findAssignments(call);
+    byte[] encodedOutputs = outputs == null ? null : runtime.encodeOutputs(outputs.listOutputs());
+IPersistentMap assignments = CallerBindings.findAssignments(call);
     byte[] assignedBindings = assignments == null ? null : runtime.encodeValue(assignments);
     return new Evaluation.Completed(
         writes,
         channelEffects == null ? List.of() : channelEffects.acknowledgedDeliveries,
         puts,
-        new CallResult(encodedResult.bytes(), oldValue, assignedBindings).encode());
+        new CallResult(encodedResult.bytes(), oldValue, assignedBindings, encodedOutputs).encode());
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.sandbox.transaction;
 
+import java.util.List;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import java.time.Duration;
@@ -34,7 +35,12 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     currentTransaction.set(transaction);
   }
 
-  private Transaction getTransaction() {
+  boolean offerOutput(List<?> output) {
+Transaction transaction = currentTransaction.get();
+return transaction != null && transaction.offerOutput(output);
+}
+
+private Transaction getTransaction() {
     Transaction transaction = currentTransaction.get();
     if (transaction == null) {
       throw new LockstepException(
