@@ -93,6 +93,10 @@ final class TransactionRequest implements ResultHandler {
   /** How many of the deliveries {@link #captured} holds. */
   private int capturedDeliveryCount;
 
+/** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
+private boolean isResultDecoded;
+
+
   private TransactionRequest(
       LockstepClient client,
       Body body,
@@ -374,7 +378,9 @@ final class TransactionRequest implements ResultHandler {
   }
 
   private @Nullable Object decodeReturnedValue(Result result) {
-    return Calls.decodeResult(runtime, Objects.requireNonNull(captured).settableVars(), result);
+    Object outputBindingFrame = isResultDecoded ? null : body.bindingFrame();
+isResultDecoded = true;
+return Calls.decodeResult(runtime, Objects.requireNonNull(captured).settableVars(), outputBindingFrame, result);
   }
 
   private @Nullable Object decodeResolvedResult(Result result) {

@@ -211,7 +211,7 @@ return new Bundle.VarDefinition("", false, null);
 return new Bundle.VarDefinition(var.toSymbol().toString(), true, encodeData(writer -> writer.writeValue(null)));
 }
 Substitute substitute = Substitute.findForVar(var.toString());
-Object root = substitute != null ? substitute : recordRoot(var);
+Object root = substitute != null ? substitute : recordRoot(SpecCapture.selectShippedVar(var));
     if (var.isDynamic()) {
       dynamicVars.add(var);
     }
@@ -382,7 +382,9 @@ writeSubstitute(Substitute.of(Substitute.Kind.LOGGER, namespace.toString(), Pers
         writeValue(site.keyword());
       } else if (synthetic instanceof BuiltIns.BuiltInFunction function) {
         writeBuiltInFunction(function);
-      } else if (synthetic != null) {
+      } else if (synthetic instanceof Field field) {
+writeStaticField(field);
+} else if (synthetic != null) {
         writeValue(synthetic);
       } else {
         writeStaticField(Reflection.getField(model.type, fieldName));

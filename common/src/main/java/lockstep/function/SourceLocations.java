@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import clojure.lang.RT;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class SourceLocations {
 /** The compiler's numbering of anonymous functions, and the bundle's prefix for copied ones. */
 private static final Pattern GENERATED_NAME_PARTS = Pattern.compile("^shipped\\.|\\$eval\\d+(?=\\$)|__\\d+|_\\d+\\b");
+
+static {
+// Compiler fails to initialize unless RT is initialized first.
+var unused = RT.T;
+}
 
 private final ClassNode node;
 private final @Nullable String fileName;

@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import clojure.lang.RT;
 import clojure.lang.Var;
 import clojure.lang.Delay;
 import clojure.lang.IFn;
@@ -111,6 +112,14 @@ return var.toString().equals("#'" + NAMESPACE + "/registry-ref");
 
 static @Nullable Substitute findSubstitute(String printedVar) {
 return printedVar.startsWith("#'clojure.spec.gen.alpha/") ? GENERATOR : null;
+}
+
+/**
+ * Replaces {@code res}, which resolves symbols, with the rest of what it does. Outside macros it
+ * gets only qualified symbols.
+ */
+static Var selectShippedVar(Var var) {
+return var.toString().equals("#'" + NAMESPACE + "/res") ? RT.var(NAMESPACE, "unfn") : var;
 }
 
 static boolean isSpecClass(Class<?> type) {

@@ -10,16 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldValue present if the result is a pair of the old and the new value of an atom
  * @param assignedBindings a map from the index of a settable binding to the value that the call set
+ * @param outputs the values that the call tapped and the entries that it logged
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CallResult(
-    byte[] value, byte @Nullable [] oldValue, byte @Nullable [] assignedBindings) {
+    byte[] value, byte @Nullable [] oldValue, byte @Nullable [] assignedBindings, byte @Nullable [] outputs) {
   /** The whole encoding of nil, so no value has further bytes after it. */
   private static final byte MULTIPART_PREFIX = 0;
 
   /** Returns {@code value} itself if there is no other part. */
   public byte[] encode() {
-    if (oldValue == null && assignedBindings == null) {
+    if (oldValue == null && assignedBindings == null && outputs == null) {
       return value;
     }
     WireWriter writer = new WireWriter();
@@ -30,7 +31,7 @@ public record CallResult(
 
   public static CallResult decode(byte[] bytes) {
     if (bytes.length <= 1 || bytes[0] != MULTIPART_PREFIX) {
-      return new CallResult(bytes, null, null);
+      return new CallResult(bytes, null, null, null);
     }
     WireReader reader = new WireReader(bytes);
     reader.readByte();

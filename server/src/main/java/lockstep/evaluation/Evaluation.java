@@ -31,7 +31,10 @@ public sealed interface Evaluation {
    */
   record NeedsKeys(List<ObjectName> keys, List<ObjectName> putChannels) implements Evaluation {}
 
-  /** The bundle of the call or of a validator is not loaded. */
+  /** The run was stopped at {@link TransactionInput#getTimeoutMillis}, with no effect. */
+record Expired() implements Evaluation {}
+
+/** The bundle of the call or of a validator is not loaded. */
   record NeedsBundle(BundleId id) implements Evaluation {}
 
   /**

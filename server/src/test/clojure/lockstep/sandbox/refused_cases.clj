@@ -35,7 +35,7 @@
 
 (def limit-cases
   (cases
-   #"(?s)stopped at.*endless loop.*call-spin -> .*refused-cases/spin$" (call-spin)
+   #"(?s)stopped at.*endless loop.*call-spin -> .*refused-cases/spin \(at .*spin\)$" (call-spin)
    #"stopped at" (loop [] (recur))
    #"stopped at.*clojure.core/reduce" (reduce + (range))
    #"stopped at" (count (repeat 1))

@@ -1,5 +1,6 @@
 package lockstep.sandbox;
 
+import lockstep.protocol.CallResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clojure.java.api.Clojure;
@@ -101,7 +102,7 @@ final class SandboxFixture {
 
   static Object getResult(Evaluation evaluation) {
     assertThat(evaluation).isInstanceOf(Evaluation.Completed.class);
-    return CODEC.decode(((Evaluation.Completed) evaluation).result());
+    return CODEC.decode(CallResult.decode(((Evaluation.Completed) evaluation).result()).value());
   }
 
   static Result.Failed getFailure(Evaluation evaluation) {

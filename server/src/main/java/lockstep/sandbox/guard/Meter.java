@@ -17,7 +17,7 @@ public final class Meter {
   private static final double MAX_LIMIT_FACTOR = 2.25;
 
   /** The watchdog's finding that run {@code runNumber} exceeds a limit. */
-  record Overrun(long runNumber, String message) {}
+  record Overrun(long runNumber, String message, boolean isTimeout) {}
 
   private final Thread thread = Thread.currentThread();
 
@@ -29,12 +29,13 @@ public final class Meter {
   private Budget budget = new Budget(0, 0, 0);
   private long stepCount;
   private long stepLimit;
+private long timeoutMillis;
 
   /** The watchdog reads this without synchronization, and so may see it one sample late. */
   private int inputBytes;
 
   private @Nullable SandboxError violation;
-  private volatile Overrun overrun = new Overrun(0, "");
+  private volatile Overrun overrun = new Overrun(0, "", false);
 
   /** The thread's own name, while a JDK abort has replaced it. Guarded by this. */
   private @Nullable String threadName;
@@ -57,10 +58,16 @@ public final class Meter {
   }
 
   public void startRun(Budget runBudget) {
+startRun(runBudget, Long.MAX_VALUE);
+}
+
+/** Starts a run that is also stopped after {@code runTimeoutMillis} of real time. */
+public void startRun(Budget runBudget, long runTimeoutMillis) {
     if (isRunning()) {
       throw new IllegalStateException("a metered run is in progress on " + thread.getName());
     }
     budget = runBudget;
+timeoutMillis = runTimeoutMillis;
     stepCount = 0;
     stepLimit = runBudget.maxSteps();
     inputBytes = 0;
@@ -158,7 +165,17 @@ public final class Meter {
     return runNumber.getAcquire();
   }
 
-  Budget getBudget() {
+  long getTimeoutMillis() {
+return timeoutMillis;
+}
+
+/** Returns whether the current run has passed its timeout, and no limit. */
+public boolean hasTimedOut() {
+Overrun found = overrun;
+return found.isTimeout() && found.runNumber() == runNumber.getPlain();
+}
+
+Budget getBudget() {
     return budget;
   }
 

@@ -134,7 +134,8 @@ final class Watchdog {
   private static final class Observation {
     private final Meter meter;
     private long runNumber;
-    private long startCpuNanos;
+    private long startNanos;
+private long startCpuNanos;
     private long startAllocatedBytes;
     private long cpuNanos;
     private long allocatedBytes;
@@ -158,7 +159,8 @@ final class Watchdog {
       long threadCpuNanos = THREADS.getThreadCpuTime(threadId);
       long threadAllocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
       if (runNumber != previousRunNumber) {
-        startCpuNanos = threadCpuNanos;
+        startNanos = System.nanoTime();
+startCpuNanos = threadCpuNanos;
         startAllocatedBytes = threadAllocatedBytes;
       }
       cpuNanos = threadCpuNanos - startCpuNanos;
@@ -175,11 +177,17 @@ final class Watchdog {
         reportOverrun(heapShareBytes, "allocated bytes", "heap size");
       } else if (TimeUnit.NANOSECONDS.toMillis(cpuNanos) > maxCpuMillis) {
         reportOverrun(maxCpuMillis, "ms of CPU time", "function-max-cpu-ms");
-      }
+      } else if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > meter.getTimeoutMillis()) {
+abortRun(new Meter.Overrun(runNumber, "The function was stopped at its deadline.", true));
+}
     }
 
     private void reportOverrun(long limit, String unit, String settingName) {
-      meter.reportOverrun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, settingName)));
+      abortRun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, settingName), false));
+}
+
+private void abortRun(Meter.Overrun overrun) {
+meter.reportOverrun(overrun);
       if (overrunNumber != runNumber) {
         overrunNumber = runNumber;
         overrunNanos = System.nanoTime();

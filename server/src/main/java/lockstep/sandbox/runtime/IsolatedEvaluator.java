@@ -166,7 +166,7 @@ public final class IsolatedEvaluator implements Evaluator {
     Evaluation evaluation = null;
     Throwable thrown = null;
     meter.setStallListener(run);
-    meter.startRun(callBudget);
+    meter.startRun(callBudget, input.getTimeoutMillis());
     meter.getEnvironment().reset(call.payload());
     try {
       evaluation = TransactionRunner.run(call, input, run);
@@ -174,7 +174,12 @@ public final class IsolatedEvaluator implements Evaluator {
       thrown = e;
     }
     String unrepeatableOperation = meter.getEnvironment().getUnrepeatableOperation();
-    thrown = endRun(meter, thrown);
+boolean hasTimedOut = meter.hasTimedOut();
+thrown = endRun(meter, thrown);
+if (hasTimedOut && thrown != null) {
+run.unloadModifiedBundles();
+return new Evaluation.Expired();
+}
     if (run.exception != null && thrown != null && Failures.isExceededLimit(thrown)) {
       evaluation = run.describeExceptionWithoutLazyData(run.exception);
       thrown = evaluation == null ? thrown : null;

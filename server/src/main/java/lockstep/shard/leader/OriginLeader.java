@@ -76,12 +76,12 @@ final class OriginLeader {
 
   /** Admits or resumes request {@code sequence}, whose bundle is installed. */
   void startTransaction(
-      LeaderSession session, long sequence, Operation.Transact operation, boolean failsFast) {
+      LeaderSession session, long sequence, Operation.Transact operation, boolean failsFast, long timeoutMillis) {
     Footprint footprint =
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
     Footprint predicted = runner.addPredictions(operation.call(), footprint);
     Footprint addition =
-        runner.tryRunLocally(session.getId(), sequence, operation.call(), predicted);
+        runner.tryRunLocally(session.getId(), sequence, operation.call(), predicted, timeoutMillis);
     if (addition != null) {
       if (sequence == session.session.getNextSequence()) {
         log.appendCommand(new Command.Defer(session.getId(), sequence));
