@@ -56,8 +56,8 @@
               value [3 nil [:north 7] [:weight 1] [1 [2 [3]]] {:weight 1 :code "AB" :contents [{:weight 2}]}
                      {:weight 1 :code "a"} {:type :weighed :weight 1 :id "a"}]
               :when (or (not= spec even?) (int? value))]
-          [(s/conform spec value) (::s/problems (s/explain-data spec value))]))
-   [(s/explain-str ::parcel {:weight 0}) (s/form ::code) (s/describe ::route)
+          [(s/conform spec value) (pr-str (::s/problems (s/explain-data spec value)))]))
+   [(s/explain-str ::parcel {:weight 0}) (pr-str (s/form ::code)) (s/describe ::route)
     (s/unform ::route (s/conform ::route [:north :south 7]))]))
 
 (deftest specs-work-in-validators-and-preconditions
