@@ -1,6 +1,5 @@
 package lockstep.client;
 
-import lockstep.function.CallerOutputs;
 import clojure.lang.Tuple;
 import clojure.lang.Var;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.Supplier;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.function.CallEncoder;
+import lockstep.function.CallerOutputs;
 import lockstep.function.CapturedCall;
 import lockstep.function.verifier.BundleVerifier;
 import lockstep.function.verifier.VerificationException;
@@ -64,20 +64,28 @@ final class Calls {
   }
 
   /**
- * Returns the result of a call, and sets those of {@code settableVars} that the call set.
- *
- * @param outputBindingFrame the bindings with which to emit its taps and log entries, or null if they have been emitted
- */
+   * Returns the result of a call, and sets those of {@code settableVars} that the call set.
+   *
+   * @param outputBindingFrame the bindings with which to emit its taps and log entries, or null if
+   *     they have been emitted
+   */
   static @Nullable Object decodeResult(
-      ClientRuntime runtime, List<Var> settableVars, @Nullable Object outputBindingFrame, Result result) {
+      ClientRuntime runtime,
+      List<Var> settableVars,
+      @Nullable Object outputBindingFrame,
+      Result result) {
     CallResult parts = CallResult.decode(((Result.Returned) result).value());
-    if (parts.outputs() != null && outputBindingFrame != null && runtime.decodeValue(parts.outputs()) instanceof List<?> outputs) {
-callWithBindings(outputBindingFrame, () -> {
-outputs.forEach(output -> CallerOutputs.emitOutput((List<?>) output));
-return outputs;
-});
-}
-if (parts.assignedBindings() != null
+    if (parts.outputs() != null
+        && outputBindingFrame != null
+        && runtime.decodeValue(parts.outputs()) instanceof List<?> outputs) {
+      callWithBindings(
+          outputBindingFrame,
+          () -> {
+            outputs.forEach(output -> CallerOutputs.emitOutput((List<?>) output));
+            return outputs;
+          });
+    }
+    if (parts.assignedBindings() != null
         && runtime.decodeValue(parts.assignedBindings()) instanceof Map<?, ?> assignments) {
       assignments.forEach(
           (index, value) -> {

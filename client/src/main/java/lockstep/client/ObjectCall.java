@@ -39,9 +39,8 @@ final class ObjectCall implements ResultHandler {
   /** The bytes charged to the budget while it is held before its first submission, or 0. */
   private long reservedBytes;
 
-/** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
-private boolean isResultDecoded;
-
+  /** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
+  private boolean isResultDecoded;
 
   /** Encodes the call, or throws {@link LockstepException}. */
   ObjectCall(
@@ -167,8 +166,9 @@ private boolean isResultDecoded;
 
   private @Nullable Object decodeResult(Result result) {
     Object outputBindingFrame = isResultDecoded ? null : bindingFrame;
-isResultDecoded = true;
-Object returned = Calls.decodeResult(runtime, captured.settableVars(), outputBindingFrame, result);
+    isResultDecoded = true;
+    Object returned =
+        Calls.decodeResult(runtime, captured.settableVars(), outputBindingFrame, result);
     return switch (procedure) {
       case RESET, RESET_METADATA -> arguments[0];
       default -> returned;

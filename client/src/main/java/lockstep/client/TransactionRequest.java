@@ -93,9 +93,8 @@ final class TransactionRequest implements ResultHandler {
   /** How many of the deliveries {@link #captured} holds. */
   private int capturedDeliveryCount;
 
-/** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
-private boolean isResultDecoded;
-
+  /** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
+  private boolean isResultDecoded;
 
   private TransactionRequest(
       LockstepClient client,
@@ -379,8 +378,9 @@ private boolean isResultDecoded;
 
   private @Nullable Object decodeReturnedValue(Result result) {
     Object outputBindingFrame = isResultDecoded ? null : body.bindingFrame();
-isResultDecoded = true;
-return Calls.decodeResult(runtime, Objects.requireNonNull(captured).settableVars(), outputBindingFrame, result);
+    isResultDecoded = true;
+    return Calls.decodeResult(
+        runtime, Objects.requireNonNull(captured).settableVars(), outputBindingFrame, result);
   }
 
   private @Nullable Object decodeResolvedResult(Result result) {

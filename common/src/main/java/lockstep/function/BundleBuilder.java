@@ -1,41 +1,41 @@
 package lockstep.function;
 
-import lockstep.value.MissingClassError;
-import java.util.function.Supplier;
-import java.util.HashSet;
-import java.util.Set;
-import clojure.lang.PersistentVector;
-import clojure.lang.Namespace;
-import clojure.lang.IDeref;
 import clojure.lang.AFunction;
 import clojure.lang.Compiler;
+import clojure.lang.IDeref;
 import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.IType;
 import clojure.lang.Keyword;
 import clojure.lang.MethodImplCache;
 import clojure.lang.MultiFn;
+import clojure.lang.Namespace;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.PersistentHashMap;
+import clojure.lang.PersistentVector;
 import clojure.lang.RT;
 import clojure.lang.Var;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.Handle;
+import lockstep.value.MissingClassError;
 import lockstep.value.Reflection;
 import lockstep.value.StoreMarker;
 import lockstep.value.UnencodableValueException;
@@ -69,8 +69,8 @@ final class BundleBuilder implements Reachability.Listener {
   private @Nullable StoreMarker store;
   private @Nullable List<Class<?>> recordClasses;
   private long dataBytes;
-private final Set<String> keywordNamespaces = new HashSet<>();
-private @Nullable Var specRegistry;
+  private final Set<String> keywordNamespaces = new HashSet<>();
+  private @Nullable Var specRegistry;
 
   BundleBuilder(
       CodeResolver codeResolver, Function<String, @Nullable Class<?>> shippableClassFinder) {
@@ -82,10 +82,10 @@ private @Nullable Var specRegistry;
   CapturedBundle buildBundle(List<Object> callRoots, CodeVerifier verifier) {
     callRoots.forEach(this::addDefinition);
     queue.runAll();
-if (specRegistry != null) {
-boolean isSpecTrial = callRoots.get(0) instanceof SpecCapture.Group;
-captureSpecRegistry(specRegistry, isSpecTrial, verifier);
-}
+    if (specRegistry != null) {
+      boolean isSpecTrial = callRoots.get(0) instanceof SpecCapture.Group;
+      captureSpecRegistry(specRegistry, isSpecTrial, verifier);
+    }
     List<Bundle.ShippedClass> classes = new ArrayList<>();
     for (ReachedClass reached : reachability.classes.values()) {
       byte[] classFile = new ClassEmitter(reachability.classes, reached).emitClass();
@@ -121,30 +121,32 @@ captureSpecRegistry(specRegistry, isSpecTrial, verifier);
   }
 
   /** Runs last, because the keywords of all other code and data select the specs. */
-private void captureSpecRegistry(Var var, boolean isSpecTrial, CodeVerifier verifier) {
-IDeref reference = (IDeref) var.getRawRoot();
-Map<?, ?> registry = (Map<?, ?>) reference.deref();
-assumptions.add(() -> isSameObject(reference.deref(), registry));
-SpecCapture capture = new SpecCapture(isSpecTrial ? Map.of() : registry, group -> findRefusal(group, verifier));
-List<SpecCapture.Group> groups = new ArrayList<>();
-while (groups.addAll(capture.selectGroups(keywordNamespaces))) {
-groups.forEach(this::addDefinition);
-queue.runAll();
-}
-byte[] root = encodeData(writer -> writer.writeValue(capture.createRegistry(groups)));
-definitions.put(addDefinition(var), new Bundle.VarDefinition(var.toSymbol().toString(), false, root));
-}
+  private void captureSpecRegistry(Var var, boolean isSpecTrial, CodeVerifier verifier) {
+    IDeref reference = (IDeref) var.getRawRoot();
+    Map<?, ?> registry = (Map<?, ?>) reference.deref();
+    assumptions.add(() -> isSameObject(reference.deref(), registry));
+    SpecCapture capture =
+        new SpecCapture(isSpecTrial ? Map.of() : registry, group -> findRefusal(group, verifier));
+    List<SpecCapture.Group> groups = new ArrayList<>();
+    while (groups.addAll(capture.selectGroups(keywordNamespaces))) {
+      groups.forEach(this::addDefinition);
+      queue.runAll();
+    }
+    byte[] root = encodeData(writer -> writer.writeValue(capture.createRegistry(groups)));
+    definitions.put(
+        addDefinition(var), new Bundle.VarDefinition(var.toSymbol().toString(), false, root));
+  }
 
-private @Nullable String findRefusal(SpecCapture.Group group, CodeVerifier verifier) {
-try {
-new BundleBuilder(codeResolver, shippableClassFinder).buildBundle(List.of(group), verifier);
-return null;
-} catch (Exception refusal) {
-return String.valueOf(refusal.getMessage());
-}
-}
+  private @Nullable String findRefusal(SpecCapture.Group group, CodeVerifier verifier) {
+    try {
+      new BundleBuilder(codeResolver, shippableClassFinder).buildBundle(List.of(group), verifier);
+      return null;
+    } catch (Exception refusal) {
+      return String.valueOf(refusal.getMessage());
+    }
+  }
 
-private static void checkBundleSize(long size) {
+  private static void checkBundleSize(long size) {
     if (size > Limits.MAX_BUNDLE_BYTES) {
       throw new ValueLimitException(
           "the code and the Var values that the function reaches exceed the limit of "
@@ -180,10 +182,11 @@ private static void checkBundleSize(long size) {
       return new Bundle.ClassDefinition(reachability.reachClass(type).name);
     } else if (definition instanceof Var var) {
       return captureVar(var);
-    } else if (definition instanceof RequestedClass requested && requested.name().startsWith(MissingClassError.SPEC_PREFIX)) {
-keywordNamespaces.add(requested.name().substring(MissingClassError.SPEC_PREFIX.length()));
-return new Bundle.RequestedClassDefinition(requested.name());
-} else if (definition instanceof RequestedClass requested) {
+    } else if (definition instanceof RequestedClass requested
+        && requested.name().startsWith(MissingClassError.SPEC_PREFIX)) {
+      keywordNamespaces.add(requested.name().substring(MissingClassError.SPEC_PREFIX.length()));
+      return new Bundle.RequestedClassDefinition(requested.name());
+    } else if (definition instanceof RequestedClass requested) {
       // Defining or redefining a record changes this list, and so invalidates the bundle.
       var unused = listRecordClasses();
       Class<?> type = shippableClassFinder.apply(requested.name());
@@ -204,14 +207,16 @@ return new Bundle.RequestedClassDefinition(requested.name());
           "core.async operations run only in a client; inside ls/dosync, put with lsa/put!");
     }
     if (SpecCapture.isRegistryVar(var)) {
-specRegistry = var;
-return new Bundle.VarDefinition("", false, null);
-} else if (ToolsLogging.isFactoryVar(var)) {
-// The caller's factory, or its binding, applies when the caller writes the entries.
-return new Bundle.VarDefinition(var.toSymbol().toString(), true, encodeData(writer -> writer.writeValue(null)));
-}
-Substitute substitute = Substitute.findForVar(var.toString());
-Object root = substitute != null ? substitute : recordRoot(SpecCapture.selectShippedVar(var));
+      specRegistry = var;
+      return new Bundle.VarDefinition("", false, null);
+    } else if (ToolsLogging.isFactoryVar(var)) {
+      // The caller's factory, or its binding, applies when the caller writes the entries.
+      return new Bundle.VarDefinition(
+          var.toSymbol().toString(), true, encodeData(writer -> writer.writeValue(null)));
+    }
+    Substitute substitute = Substitute.findForVar(var.toString());
+    Object replacement = substitute != null ? substitute : SpecCapture.findReplacementRoot(var);
+    Object root = replacement != null ? replacement : recordRoot(var);
     if (var.isDynamic()) {
       dynamicVars.add(var);
     }
@@ -339,30 +344,34 @@ Object root = substitute != null ? substitute : recordRoot(SpecCapture.selectShi
     }
 
     @Override
-protected void onQualifiedKeyword(Keyword keyword) {
-keywordNamespaces.add(keyword.getNamespace());
-}
+    protected void onQualifiedKeyword(Keyword keyword) {
+      keywordNamespaces.add(keyword.getNamespace());
+    }
 
-@Override
-protected void writeComposite(Object value) {
-if (value instanceof Substitute substitute) {
-writeSubstitute(substitute);
-} else if (value instanceof SpecCapture.Group) {
-writeDefinition(addDefinition(value));
-} else {
-super.writeComposite(SpecCapture.convertRegexSpec(value));
-}
-}
+    @Override
+    protected void writeComposite(Object value) {
+      if (value instanceof Substitute substitute) {
+        writeSubstitute(substitute);
+      } else if (value instanceof SpecCapture.Group) {
+        writeDefinition(addDefinition(value));
+      } else {
+        super.writeComposite(SpecCapture.convertRegexSpec(value));
+      }
+    }
 
-/** The macros of tools.logging embed their namespace as a constant, to name the logger. */
-private void writeLogger(Namespace namespace) {
-Supplier<List<Keyword>> reader = ToolsLogging.createDisabledLevelReader(namespace);
-List<Keyword> disabledLevels = reader.get();
-assumptions.add(() -> reader.get().equals(disabledLevels));
-writeSubstitute(Substitute.of(Substitute.Kind.LOGGER, namespace.toString(), PersistentVector.create(disabledLevels)));
-}
+    /** The macros of tools.logging embed their namespace as a constant, to name the logger. */
+    private void writeLogger(Namespace namespace) {
+      Supplier<List<Keyword>> reader = ToolsLogging.createDisabledLevelReader(namespace);
+      List<Keyword> disabledLevels = reader.get();
+      assumptions.add(() -> reader.get().equals(disabledLevels));
+      writeSubstitute(
+          Substitute.of(
+              Substitute.Kind.LOGGER,
+              namespace.toString(),
+              PersistentVector.create(disabledLevels)));
+    }
 
-@Override
+    @Override
     void writeVar(Var var) {
       // Redefining a built-in Var makes it an application Var, so its root matters too.
       recordRoot(var);
@@ -383,8 +392,8 @@ writeSubstitute(Substitute.of(Substitute.Kind.LOGGER, namespace.toString(), Pers
       } else if (synthetic instanceof BuiltIns.BuiltInFunction function) {
         writeBuiltInFunction(function);
       } else if (synthetic instanceof Field field) {
-writeStaticField(field);
-} else if (synthetic != null) {
+        writeStaticField(field);
+      } else if (synthetic != null) {
         writeValue(synthetic);
       } else {
         writeStaticField(Reflection.getField(model.type, fieldName));
@@ -411,8 +420,8 @@ writeStaticField(field);
         output.writeVarLong(constant.ordinal());
         writeFields(constant, ClassLayout.of(value.getClass()));
       } else if (value instanceof Namespace namespace && ToolsLogging.isLoaded()) {
-writeLogger(namespace);
-} else {
+        writeLogger(namespace);
+      } else {
         writeValue(value);
       }
     }
@@ -424,8 +433,8 @@ writeLogger(namespace);
             CodeTags.HIERARCHY_FUNCTION, BuiltIns.HIERARCHY_VARS.indexOf(function.var()));
         writeValue(BuiltIns.getCoreVar("global-hierarchy"));
       } else if (object instanceof SpecCapture.Group group) {
-writeValue(group.specs());
-} else if (object instanceof MultiFn multimethod) {
+        writeValue(group.specs());
+      } else if (object instanceof MultiFn multimethod) {
         writeMultimethod(multimethod);
       } else if (object instanceof AFunction method) {
         writeProtocolMethod(method.__methodImplCache);

@@ -1,7 +1,5 @@
 package lockstep.function;
 
-import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.Label;
 import clojure.lang.AFn;
 import clojure.lang.AFunction;
 import clojure.lang.RestFn;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -19,6 +18,7 @@ import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.commons.Method;
 import org.objectweb.asm.commons.Remapper;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InnerClassNode;
@@ -58,9 +58,9 @@ final class ClassEmitter {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     ClassVisitor visitor = new ClassRemapper(writer, new BundleNames());
     emitHeader(visitor);
-if (reached.model.locations != null) {
-visitor.visitSource(reached.model.locations.getFileName(), null);
-}
+    if (reached.model.locations != null) {
+      visitor.visitSource(reached.model.locations.getFileName(), null);
+    }
     emitNesting(writer, visitor);
     List<FieldNode> fields = new ArrayList<>(reached.fields);
     fields.sort(Comparator.comparing(field -> field.name));
@@ -136,21 +136,21 @@ visitor.visitSource(reached.model.locations.getFileName(), null);
   }
 
   private void emitInstructions(MethodVisitor code, MethodNode method) {
-SourceLocations locations = reached.model.locations;
-int previousLineNumber = 0;
-for (AbstractInsnNode instruction : method.instructions) {
-int lineNumber = locations == null ? 0 : locations.getLineNumber(instruction);
-if (lineNumber != 0 && lineNumber != previousLineNumber) {
-previousLineNumber = lineNumber;
-Label start = new Label();
-code.visitLabel(start);
-code.visitLineNumber(lineNumber, start);
-}
-instruction.accept(code);
-}
-}
+    SourceLocations locations = reached.model.locations;
+    int previousLineNumber = 0;
+    for (AbstractInsnNode instruction : method.instructions) {
+      int lineNumber = locations == null ? 0 : locations.getLineNumber(instruction);
+      if (lineNumber != 0 && lineNumber != previousLineNumber) {
+        previousLineNumber = lineNumber;
+        Label start = new Label();
+        code.visitLabel(start);
+        code.visitLineNumber(lineNumber, start);
+      }
+      instruction.accept(code);
+    }
+  }
 
-/** Adds the constructor, and for an enum the factory, that {@link Instantiator} calls. */
+  /** Adds the constructor, and for an enum the factory, that {@link Instantiator} calls. */
   private void emitAllocator(ClassVisitor visitor) {
     boolean isEnum = Enum.class.isAssignableFrom(type);
     String superParameters = isEnum ? "Ljava/lang/String;I" : "";

@@ -38,11 +38,11 @@ final class ClassLayout {
 
   final Field[] fields;
   final boolean isClosure;
-final boolean isSpec;
+  final boolean isSpec;
 
   private ClassLayout(Class<?> type) {
     isClosure = isClosure(type);
-isSpec = SpecCapture.isSpecClass(type);
+    isSpec = SpecCapture.isSpecClass(type);
     List<Field> allFields = new ArrayList<>();
     for (Class<?> owner = type; !BuiltIns.isBuiltInClass(owner); owner = owner.getSuperclass()) {
       List<Field> declared = listDeclaredFields(owner);

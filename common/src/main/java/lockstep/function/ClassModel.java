@@ -27,8 +27,8 @@ final class ClassModel {
   final Class<?> type;
   final ClassNode node;
 
-/** Null for a generated class. */
-final @Nullable SourceLocations locations;
+  /** Null for a generated class. */
+  final @Nullable SourceLocations locations;
 
   /** The values of the static fields that normalization added or whose meaning it changed. */
   final Map<String, Object> syntheticConstants = new HashMap<>();
@@ -36,8 +36,8 @@ final @Nullable SourceLocations locations;
   private ClassModel(Class<?> type) {
     this.type = type;
     byte[] classFile = type.isHidden() ? null : addMissingFrames(ClassFiles.readClassFile(type));
-node = classFile == null ? LambdaClasses.generateClass(type) : parseClassFile(classFile);
-locations = classFile == null ? null : new SourceLocations(node, classFile);
+    node = classFile == null ? LambdaClasses.generateClass(type) : parseClassFile(classFile);
+    locations = classFile == null ? null : new SourceLocations(node, classFile);
     node.methods.removeIf(method -> method.name.equals("<clinit>"));
     node.methods.sort(Comparator.comparing(method -> method.name + method.desc));
     node.interfaces.sort(null);
@@ -72,9 +72,10 @@ locations = classFile == null ? null : new SourceLocations(node, classFile);
   }
 
   private static byte[] addMissingFrames(byte[] classFile) {
-ClassNode parsed = parseClassFile(classFile);
+    ClassNode parsed = parseClassFile(classFile);
     if ((parsed.version & 0xFFFF) < Opcodes.V1_7
-        || parsed.methods.stream().noneMatch(ClassModel::lacksFrames)) { return classFile;
+        || parsed.methods.stream().noneMatch(ClassModel::lacksFrames)) {
+      return classFile;
     }
     // Under -Xverify:none the JVM discards the frames. This computes them as Clojure's compiler
     // does.
@@ -86,7 +87,7 @@ ClassNode parsed = parseClassFile(classFile);
           }
         };
     new ClassReader(classFile).accept(writer, 0);
-return writer.toByteArray();
+    return writer.toByteArray();
   }
 
   private static ClassNode parseClassFile(byte[] classFile) {

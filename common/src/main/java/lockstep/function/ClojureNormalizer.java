@@ -1,15 +1,15 @@
 package lockstep.function;
 
-import org.jspecify.annotations.Nullable;
-import clojure.lang.RT;
 import clojure.lang.Compiler;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.KeywordLookupSite;
+import clojure.lang.RT;
 import clojure.lang.RestFn;
 import java.util.HashMap;
 import java.util.Map;
 import lockstep.value.Reflection;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -58,8 +58,8 @@ final class ClojureNormalizer {
         if (instruction instanceof FieldInsnNode access && access.owner.equals(model.node.name)) {
           removeInlineCache(method, access);
         } else if (instruction instanceof FieldInsnNode access && isSpecAssertFlag(access)) {
-copySpecAssertFlag(access);
-} else if (instruction instanceof MethodInsnNode call
+          copySpecAssertFlag(access);
+        } else if (instruction instanceof MethodInsnNode call
             && call.getOpcode() == Opcodes.INVOKESTATIC) {
           normalizeStaticCall(method, call);
         }
@@ -69,18 +69,21 @@ copySpecAssertFlag(access);
   }
 
   private static boolean isSpecAssertFlag(FieldInsnNode access) {
-return access.getOpcode() == Opcodes.GETSTATIC && access.owner.equals(RUNTIME.getInternalName()) && access.name.equals("checkSpecAsserts");
-}
+    return access.getOpcode() == Opcodes.GETSTATIC
+        && access.owner.equals(RUNTIME.getInternalName())
+        && access.name.equals("checkSpecAsserts");
+  }
 
-/** Makes {@code s/assert} read a field of its own class, which has the client's setting. */
-private void copySpecAssertFlag(FieldInsnNode access) {
-access.owner = model.node.name;
-if (model.syntheticConstants.put(access.name, Reflection.getField(RT.class, access.name)) == null) {
-model.node.fields.add(new FieldNode(SYNTHETIC_STATIC, access.name, access.desc, null, null));
-}
-}
+  /** Makes {@code s/assert} read a field of its own class, which has the client's setting. */
+  private void copySpecAssertFlag(FieldInsnNode access) {
+    access.owner = model.node.name;
+    if (model.syntheticConstants.put(access.name, Reflection.getField(RT.class, access.name))
+        == null) {
+      model.node.fields.add(new FieldNode(SYNTHETIC_STATIC, access.name, access.desc, null, null));
+    }
+  }
 
-/** Makes a protocol call site always miss its cache, and a keyword call site never. */
+  /** Makes a protocol call site always miss its cache, and a keyword call site never. */
   private void removeInlineCache(MethodNode method, FieldInsnNode access) {
     boolean isThunk = access.name.startsWith("__thunk__");
     if (!isThunk
@@ -124,21 +127,20 @@ model.node.fields.add(new FieldNode(SYNTHETIC_STATIC, access.name, access.desc, 
   }
 
   /** Returns the constant that stands for {@code target}, or null if its code is shipped. */
-private static @Nullable Object findLinkedFunction(Class<?> target) {
-BuiltIns.BuiltInFunction function = BuiltIns.findFunction(target);
-if (function == null) {
-return Substitute.findForVar("#'" + Compiler.demunge(target.getName()));
-}
-return function.readsHierarchy() ? function.var().getRawRoot() : function;
-}
+  private static @Nullable Object findLinkedFunction(Class<?> target) {
+    BuiltIns.BuiltInFunction function = BuiltIns.findFunction(target);
+    if (function == null) {
+      return Substitute.findForVar("#'" + Compiler.demunge(target.getName()));
+    }
+    return function.readsHierarchy() ? function.var().getRawRoot() : function;
+  }
 
-/** Adds a static method that replaces a direct link to {@code function}; returns its name. */
+  /** Adds a static method that replaces a direct link to {@code function}; returns its name. */
   private String addBridge(Object function, Class<?> target, String descriptor) {
     String name = "link$" + bridgeNames.size();
     model.node.fields.add(
         new FieldNode(SYNTHETIC_STATIC, name, FUNCTION.getDescriptor(), null, null));
-    model.syntheticConstants.put(
-        name, function);
+    model.syntheticConstants.put(name, function);
     MethodNode bridge = new MethodNode(SYNTHETIC_STATIC, name, descriptor, null, null);
     GeneratorAdapter code = new GeneratorAdapter(bridge, SYNTHETIC_STATIC, name, descriptor);
     code.getStatic(Type.getObjectType(model.node.name), name, FUNCTION);

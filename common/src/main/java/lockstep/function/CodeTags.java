@@ -28,7 +28,7 @@ final class CodeTags {
   /** A value of a call that is also the captured local with this index. */
   static final int CAPTURED_VALUE = DEFINITION - 1;
 
-static final int SUBSTITUTE = DEFINITION - 2;
+  static final int SUBSTITUTE = DEFINITION - 2;
 
   private CodeTags() {}
 }

@@ -1,6 +1,5 @@
 package lockstep.function;
 
-import java.util.Arrays;
 import clojure.lang.AFn;
 import clojure.lang.AFunction;
 import clojure.lang.Associative;
@@ -17,6 +16,7 @@ import clojure.lang.RestFn;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import lockstep.value.ValueReader;
 import lockstep.wire.MalformedDataException;
@@ -100,7 +100,7 @@ final class FunctionReader extends ValueReader {
           Combinators.createClosure(new Combinators.Application(readString(), readElements()));
       case CodeTags.MEMOIZED_FUNCTION -> new MemoizedFunction(readValue(IFn.class));
       case CodeTags.SUBSTITUTE -> readSubstitute();
-default -> isBundleData ? readBundleData(tag) : super.readExtension(tag);
+      default -> isBundleData ? readBundleData(tag) : super.readExtension(tag);
     };
   }
 
@@ -145,16 +145,16 @@ default -> isBundleData ? readBundleData(tag) : super.readExtension(tag);
   }
 
   private Object readSubstitute() {
-Substitute.Kind kind = getElement(List.of(Substitute.Kind.values()), input.readVarInt());
-Substitute substitute = new Substitute(kind, Arrays.asList(readElements()));
-try {
-return substitute.createEquivalent(code.policy);
-} catch (RuntimeException e) {
-throw new MalformedDataException("invalid arguments of a " + kind, e);
-}
-}
+    Substitute.Kind kind = getElement(List.of(Substitute.Kind.values()), input.readVarInt());
+    Substitute substitute = new Substitute(kind, Arrays.asList(readElements()));
+    try {
+      return substitute.createEquivalent(code.policy);
+    } catch (RuntimeException e) {
+      throw new MalformedDataException("invalid arguments of a " + kind, e);
+    }
+  }
 
-private Object readInstance() {
+  private Object readInstance() {
     Instantiator instantiator = code.getInstantiator(input.readVarInt());
     if (!instantiator.hasFields()) {
       return instantiator.getSingleton();

@@ -1,8 +1,5 @@
 package lockstep.function;
 
-import java.time.format.DateTimeFormatter;
-import java.time.ZoneId;
-import java.time.Clock;
 import clojure.lang.AFunction;
 import clojure.lang.Delay;
 import clojure.lang.IObj;
@@ -11,6 +8,9 @@ import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.Var;
 import java.lang.reflect.Field;
+import java.time.Clock;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import lockstep.value.CodeResolver;
@@ -77,37 +77,37 @@ abstract class FunctionWriter extends ValueWriter {
       output.writeByte(CodeTags.DELAY);
       writeValue(delay.deref());
     } else if (value instanceof DateTimeFormatter formatter) {
-writeSubstitute(Formatters.getSubstitute(formatter));
-} else if (value instanceof Clock clock) {
-writeClock(clock);
-} else {
+      writeSubstitute(Formatters.getSubstitute(formatter));
+    } else if (value instanceof Clock clock) {
+      writeClock(clock);
+    } else {
       writeCode(value);
     }
   }
 
   private void writeClock(Clock clock) {
-ZoneId zone = clock.getZone();
-if (clock.getClass() == createSystemClock(zone).getClass()) {
-writeSubstitute(Substitute.of(Substitute.Kind.SYSTEM_CLOCK, zone));
-} else if (Clock.fixed(clock.instant(), zone).equals(clock)) {
-writeSubstitute(Substitute.of(Substitute.Kind.FIXED_CLOCK, clock.instant(), zone));
-} else {
-writeCode(clock);
-}
-}
+    ZoneId zone = clock.getZone();
+    if (clock.getClass() == createSystemClock(zone).getClass()) {
+      writeSubstitute(Substitute.of(Substitute.Kind.SYSTEM_CLOCK, zone));
+    } else if (Clock.fixed(clock.instant(), zone).equals(clock)) {
+      writeSubstitute(Substitute.of(Substitute.Kind.FIXED_CLOCK, clock.instant(), zone));
+    } else {
+      writeCode(clock);
+    }
+  }
 
-Clock createSystemClock(ZoneId zone) {
-return Clock.system(zone);
-}
+  Clock createSystemClock(ZoneId zone) {
+    return Clock.system(zone);
+  }
 
-@SuppressWarnings("EnumOrdinal")
-final void writeSubstitute(Substitute substitute) {
-output.writeHeader(CodeTags.SUBSTITUTE, substitute.kind().ordinal());
-output.writeVarLong(substitute.arguments().size());
-substitute.arguments().forEach(this::writeValue);
-}
+  @SuppressWarnings("EnumOrdinal")
+  final void writeSubstitute(Substitute substitute) {
+    output.writeHeader(CodeTags.SUBSTITUTE, substitute.kind().ordinal());
+    output.writeVarLong(substitute.arguments().size());
+    substitute.arguments().forEach(this::writeValue);
+  }
 
-private void writeFunction(Object function) {
+  private void writeFunction(Object function) {
     Object wrapped = MemoizedFunction.findWrappedFunction(function);
     if (wrapped == null) {
       writeCode(function);
@@ -157,9 +157,9 @@ private void writeFunction(Object function) {
     instanceDepth++;
     for (Field field : layout.fields) {
       Object value = Reflection.getValue(field, instance);
-if (layout.isSpec) {
-value = SpecCapture.convertField(field.getName(), value);
-}
+      if (layout.isSpec) {
+        value = SpecCapture.convertField(field.getName(), value);
+      }
       try {
         writeValue(value);
       } catch (UnencodableValueException e) {

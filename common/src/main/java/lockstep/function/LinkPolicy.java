@@ -1,9 +1,9 @@
 package lockstep.function;
 
-import java.util.List;
-import java.time.ZoneId;
-import java.time.Clock;
 import clojure.lang.Var;
+import java.time.Clock;
+import java.time.ZoneId;
+import java.util.List;
 
 /**
  * Decides which built-in code a bundle or a call may name. A method refuses by throwing an
@@ -19,17 +19,17 @@ public interface LinkPolicy {
   /** Verifies and links the bundle that a stored comparator embeds. Should cache its result. */
   LinkedBundle loadBundle(byte[] encodedBundle);
 
-default Clock createSystemClock(ZoneId zone) {
-return Clock.system(zone);
-}
+  default Clock createSystemClock(ZoneId zone) {
+    return Clock.system(zone);
+  }
 
-/** Receives a log entry of running code; see {@link CallerOutputs}. */
-default void emitOutput(List<?> output) {
-CallerOutputs.emitOutput(output);
-}
+  /** Receives a log entry of running code; see {@link CallerOutputs}. */
+  default void emitOutput(List<?> output) {
+    CallerOutputs.emitOutput(output);
+  }
 
-/** Returns the error with which running code is refused. */
-default Error refuseCall(String message) {
-return new LinkageError(message);
-}
+  /** Returns the error with which running code is refused. */
+  default Error refuseCall(String message) {
+    return new LinkageError(message);
+  }
 }

@@ -1,7 +1,5 @@
 package lockstep.function;
 
-import java.time.ZoneId;
-import java.time.Clock;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
@@ -10,6 +8,8 @@ import clojure.lang.Var;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.time.Clock;
+import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -264,11 +264,11 @@ final class LinkedCode implements CodeResolver {
     }
 
     @Override
-Clock createSystemClock(ZoneId zone) {
-return policy.createSystemClock(zone);
-}
+    Clock createSystemClock(ZoneId zone) {
+      return policy.createSystemClock(zone);
+    }
 
-void writeCall(@Nullable Object[] values) {
+    void writeCall(@Nullable Object[] values) {
       writeCallValues(values);
       writeValue(null);
     }

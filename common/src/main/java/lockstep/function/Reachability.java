@@ -239,11 +239,11 @@ final class Reachability {
       reachNamedType(model, block.type);
     }
     SourceLocations locations = model.locations;
-boolean usesReflection = false;
+    boolean usesReflection = false;
     for (AbstractInsnNode instruction : method.instructions) {
-if (locations != null) {
-queue.setLocation(() -> locations.describeInstruction(method, instruction));
-}
+      if (locations != null) {
+        queue.setLocation(() -> locations.describeInstruction(method, instruction));
+      }
       if (instruction instanceof MethodInsnNode call) {
         usesReflection |= call.owner.equals("clojure/lang/Reflector");
         reachCall(

@@ -1,8 +1,8 @@
 package lockstep.function;
 
-import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Supplier;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueLimitException;
 
@@ -14,16 +14,16 @@ final class WorkQueue {
 
   private final Queue<Task> tasks = new ArrayDeque<>();
   private String path = "";
-private Supplier<String> location = () -> "";
+  private Supplier<String> location = () -> "";
 
-/** Sets the code that refers to the steps which are added next. */
-void setLocation(Supplier<String> referringLocation) {
-location = referringLocation;
-}
+  /** Sets the code that refers to the steps which are added next. */
+  void setLocation(Supplier<String> referringLocation) {
+    location = referringLocation;
+  }
 
-String getLocatedPath() {
-return SourceLocations.appendLocation(path, location.get());
-}
+  String getLocatedPath() {
+    return SourceLocations.appendLocation(path, location.get());
+  }
 
   /** Returns the path of the running step, such as {@code #'app/f -> #'app/g}. */
   String getPath() {
@@ -44,7 +44,7 @@ return SourceLocations.appendLocation(path, location.get());
   void runAll() {
     for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
       path = task.path();
-location = task.location();
+      location = task.location();
       try {
         task.action().run();
       } catch (UnencodableValueException e) {

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CallResult(
-    byte[] value, byte @Nullable [] oldValue, byte @Nullable [] assignedBindings, byte @Nullable [] outputs) {
+    byte[] value,
+    byte @Nullable [] oldValue,
+    byte @Nullable [] assignedBindings,
+    byte @Nullable [] outputs) {
   /** The whole encoding of nil, so no value has further bytes after it. */
   private static final byte MULTIPART_PREFIX = 0;
 

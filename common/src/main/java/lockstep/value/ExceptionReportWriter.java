@@ -1,6 +1,5 @@
 package lockstep.value;
 
-import java.util.List;
 import clojure.lang.IMapEntry;
 import clojure.lang.IPersistentMap;
 import clojure.lang.ISeq;
@@ -11,6 +10,7 @@ import clojure.lang.PersistentHashMap;
 import clojure.lang.RT;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import lockstep.protocol.Limits;
@@ -25,11 +25,11 @@ final class ExceptionReportWriter extends ValueWriter {
   private static final int MAX_PART_BYTES = Limits.MAX_VALUE_BYTES / 4 * 3;
 
   /** With their replacements, rows fit into a result beside two values of the largest size. */
-private static final int MAX_ROW_BYTES = 512 << 10;
+  private static final int MAX_ROW_BYTES = 512 << 10;
 
-private static final int MAX_SHORTENED_ELEMENT_LENGTH = 128;
+  private static final int MAX_SHORTENED_ELEMENT_LENGTH = 128;
 
-private static final int MAX_SHORTENED_STRING_LENGTH = 4096;
+  private static final int MAX_SHORTENED_STRING_LENGTH = 4096;
   private static final int MAX_SHORTENED_ENTRY_COUNT = 256;
   private static final int MAX_EXCEPTION_COUNT = 64;
 
@@ -102,20 +102,23 @@ private static final int MAX_SHORTENED_STRING_LENGTH = 4096;
   }
 
   void writeRows(List<List<?>> rows) {
-remainingBytes = MAX_ROW_BYTES;
-isInPart = true;
-depth = 2;
-output.writeHeader(Tags.VECTOR, rows.size());
-for (List<?> row : rows) {
-output.writeHeader(Tags.VECTOR, row.size());
-for (Object element : row) {
-String failure = element instanceof Keyword ? null : reserveBytes(element);
-writeValue(failure == null ? element : shortenValue(element, failure, MAX_SHORTENED_ELEMENT_LENGTH));
-}
-}
-}
+    remainingBytes = MAX_ROW_BYTES;
+    isInPart = true;
+    depth = 2;
+    output.writeHeader(Tags.VECTOR, rows.size());
+    for (List<?> row : rows) {
+      output.writeHeader(Tags.VECTOR, row.size());
+      for (Object element : row) {
+        String failure = element instanceof Keyword ? null : reserveBytes(element);
+        writeValue(
+            failure == null
+                ? element
+                : shortenValue(element, failure, MAX_SHORTENED_ELEMENT_LENGTH));
+      }
+    }
+  }
 
-private @Nullable Object fitPart(@Nullable Object part) {
+  private @Nullable Object fitPart(@Nullable Object part) {
     // A lazy sequence that has thrown is empty afterwards, so each entry is tried only once.
     if ((part instanceof PersistentArrayMap || part instanceof PersistentHashMap)
         && RT.count(part) <= MAX_SHORTENED_ENTRY_COUNT) {

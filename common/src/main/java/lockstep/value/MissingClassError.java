@@ -1,6 +1,7 @@
 package lockstep.value;
 
 import clojure.lang.Named;
+
 /**
  * An operation on a value needs an application class that is absent. On a server this ends the
  * call, and the client repeats the call with the class if it has that class.
@@ -9,9 +10,9 @@ public final class MissingClassError extends NoClassDefFoundError {
   private static final long serialVersionUID = 1;
 
   /** Precedes the namespace in {@link #getClassName} if the missing code is a group of specs. */
-public static final String SPEC_PREFIX = ":";
+  public static final String SPEC_PREFIX = ":";
 
-private final String className;
+  private final String className;
 
   /** {@code operation} is the subject of the message, such as "calling compareTo". */
   public MissingClassError(String className, String operation) {
@@ -20,19 +21,19 @@ private final String className;
   }
 
   private MissingClassError(Named specName) {
-super("it needs the spec " + specName + ", which is absent");
-this.className = SPEC_PREFIX + specName.getNamespace();
-}
+    super("it needs the spec " + specName + ", which is absent");
+    this.className = SPEC_PREFIX + specName.getNamespace();
+  }
 
-public static MissingClassError forSpec(Named specName) {
-return new MissingClassError(specName);
-}
+  public static MissingClassError forSpec(Named specName) {
+    return new MissingClassError(specName);
+  }
 
-public boolean isSpec() {
-return className.startsWith(SPEC_PREFIX);
-}
+  public boolean isSpec() {
+    return className.startsWith(SPEC_PREFIX);
+  }
 
-public String getClassName() {
+  public String getClassName() {
     return className;
   }
 }

@@ -1,19 +1,15 @@
 package lockstep.value;
 
-import java.util.stream.Stream;
-import java.time.temporal.WeekFields;
-import java.time.DayOfWeek;
-import java.nio.charset.Charset;
-import java.util.HexFormat;
-import java.util.Currency;
-import java.sql.Time;
 import clojure.lang.BigInt;
 import clojure.lang.Ratio;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.net.URI;
+import java.nio.charset.Charset;
+import java.sql.Time;
 import java.sql.Timestamp;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -27,8 +23,11 @@ import java.time.Year;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.time.temporal.WeekFields;
 import java.util.Collections;
+import java.util.Currency;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -37,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import lockstep.wire.MalformedDataException;
 
 /** The encodings of the types that hold no other values and have no tag of their own. */
@@ -116,18 +116,27 @@ final class ScalarType<T> {
               reader -> Locale.forLanguageTag(reader.readString())),
           asSingleton(Collections.reverseOrder()),
           asSingleton(String.CASE_INSENSITIVE_ORDER),
-asLong(java.sql.Date.class, Date::getTime, java.sql.Date::new),
-asLong(Time.class, Date::getTime, Time::new),
-asText(Currency.class, Currency::getInstance),
-asText(Charset.class, Charset::forName),
-asPair(WeekFields.class, value -> value.getFirstDayOfWeek().getValue(), WeekFields::getMinimalDaysInFirstWeek, (day, dayCount) -> WeekFields.of(DayOfWeek.of(Math.toIntExact(day)), Math.toIntExact(dayCount))),
-new ScalarType<>(HexFormat.class, ScalarType::writeHexFormat, ScalarType::readHexFormat));
+          asLong(java.sql.Date.class, Date::getTime, java.sql.Date::new),
+          asLong(Time.class, Date::getTime, Time::new),
+          asText(Currency.class, Currency::getInstance),
+          asText(Charset.class, Charset::forName),
+          asPair(
+              WeekFields.class,
+              value -> value.getFirstDayOfWeek().getValue(),
+              WeekFields::getMinimalDaysInFirstWeek,
+              (day, dayCount) ->
+                  WeekFields.of(DayOfWeek.of(Math.toIntExact(day)), Math.toIntExact(dayCount))),
+          new ScalarType<>(HexFormat.class, ScalarType::writeHexFormat, ScalarType::readHexFormat));
 
   private static final ClassValue<Integer> INDEXES =
       new ClassValue<>() {
         @Override
         protected Integer computeValue(Class<?> type) {
-          Class<?> listedType = Stream.<Class<?>>of(ZoneId.class, Charset.class).filter(base -> base.isAssignableFrom(type)).findFirst().orElse(type);
+          Class<?> listedType =
+              Stream.<Class<?>>of(ZoneId.class, Charset.class)
+                  .filter(base -> base.isAssignableFrom(type))
+                  .findFirst()
+                  .orElse(type);
           return TYPES.stream().<Class<?>>map(scalar -> scalar.type).toList().indexOf(listedType);
         }
       };
@@ -272,18 +281,21 @@ new ScalarType<>(HexFormat.class, ScalarType::writeHexFormat, ScalarType::readHe
   }
 
   private static void writeHexFormat(ValueOutput output, HexFormat format) {
-output.writeString(format.delimiter());
-output.writeString(format.prefix());
-output.writeString(format.suffix());
-output.writeByte(format.isUpperCase() ? 1 : 0);
-}
+    output.writeString(format.delimiter());
+    output.writeString(format.prefix());
+    output.writeString(format.suffix());
+    output.writeByte(format.isUpperCase() ? 1 : 0);
+  }
 
-private static HexFormat readHexFormat(ValueReader reader) {
-HexFormat format = HexFormat.ofDelimiter(reader.readString()).withPrefix(reader.readString()).withSuffix(reader.readString());
-return reader.input.readByte() == 0 ? format : format.withUpperCase();
-}
+  private static HexFormat readHexFormat(ValueReader reader) {
+    HexFormat format =
+        HexFormat.ofDelimiter(reader.readString())
+            .withPrefix(reader.readString())
+            .withSuffix(reader.readString());
+    return reader.input.readByte() == 0 ? format : format.withUpperCase();
+  }
 
-private static void writeLocale(ValueOutput output, Locale locale) {
+  private static void writeLocale(ValueOutput output, Locale locale) {
     String languageTag = locale.toLanguageTag();
     if (!Locale.forLanguageTag(languageTag).equals(locale)) {
       throw new UnencodableValueException(

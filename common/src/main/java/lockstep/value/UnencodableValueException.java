@@ -7,7 +7,7 @@ public final class UnencodableValueException extends RuntimeException {
 
   private String path = "";
   private String suffix = "";
-private boolean isLocalRef;
+  private boolean isLocalRef;
 
   public UnencodableValueException(String reason) {
     super(reason);
@@ -36,11 +36,13 @@ private boolean isLocalRef;
   }
 
   /** Ends the message with {@code text} unless it has a suffix, and returns this exception. */
-public UnencodableValueException setSuffix(String text) {
-suffix = suffix.isEmpty() ? text : suffix;
-return this;
-}
+  public UnencodableValueException setSuffix(String text) {
+    suffix = suffix.isEmpty() ? text : suffix;
+    return this;
+  }
 
-@Override public String getMessage() { return path + super.getMessage() + suffix;
+  @Override
+  public String getMessage() {
+    return path + super.getMessage() + suffix;
   }
 }

@@ -67,15 +67,19 @@ public final class ValueCodec {
     }
   }
 
-  /** Encodes {@code rows} as vectors. An element that has no encoding or does not fit becomes a string. */
-public byte[] encodeReport(List<List<?>> rows, UnaryOperator<StackTraceElement[]> frameFilter) {
-try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-new ExceptionReportWriter(output, codeResolver, frameFilter, /* realizesSequences= */ true).writeRows(rows);
-return output.toByteArray();
-}
-}
+  /**
+   * Encodes {@code rows} as vectors. An element that has no encoding or does not fit becomes a
+   * string.
+   */
+  public byte[] encodeReport(List<List<?>> rows, UnaryOperator<StackTraceElement[]> frameFilter) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      new ExceptionReportWriter(output, codeResolver, frameFilter, /* realizesSequences= */ true)
+          .writeRows(rows);
+      return output.toByteArray();
+    }
+  }
 
-/**
+  /**
    * Returns a copy of {@code value}, which has the classes of {@code source}, with this codec's
    * record and enum classes. A class that this codec lacks stays that of {@code source}.
    */

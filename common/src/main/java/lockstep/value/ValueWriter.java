@@ -121,7 +121,7 @@ public class ValueWriter {
 
   protected void onQualifiedKeyword(Keyword keyword) {}
 
-protected void onHandle(Handle handle) {}
+  protected void onHandle(Handle handle) {}
 
   /** Receives the class of each record, enum constant and array, which is written by name. */
   protected void onNamedType(Class<?> type) {}
@@ -269,9 +269,9 @@ protected void onHandle(Handle handle) {}
   }
 
   private void writeKeyword(Keyword keyword) {
-if (keyword.getNamespace() != null) {
-onQualifiedKeyword(keyword);
-}
+    if (keyword.getNamespace() != null) {
+      onQualifiedKeyword(keyword);
+    }
     if (!KeywordCache.writeKeyword(output, keyword)) {
       writeName(Tags.KEYWORD, keyword.sym);
     }

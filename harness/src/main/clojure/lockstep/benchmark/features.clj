@@ -7,6 +7,7 @@
             [lockstep.benchmark.features.fixture :as fixture]
             [lockstep.benchmark.features.hot-objects :as hot-objects]
             [lockstep.benchmark.features.lifecycle :as lifecycle]
+            [lockstep.benchmark.features.libraries :as libraries]
             [lockstep.benchmark.features.objects :as objects])
   (:import (lockstep.benchmark.feature Feature Trial Trial$Load)
            (lockstep.benchmark.measurement LoadGenerator$Operation)
@@ -37,6 +38,7 @@
    ["scan-100000-atoms" [blocking] 1 #(lifecycle/prepare-scan % 100000)]
    ["set-validators-10000-atoms" [blocking] 1 #(lifecycle/prepare-validator-replacement % 10000)]
    ["validator" all-apis 256 #(objects/prepare-swap % 100 :operation :create-validated)]
+   ["swap-with-libraries" [blocking async] 256 libraries/prepare-library-swap]
    ["validator-refusal" all-apis 256 objects/prepare-refused-swap]
    ["watch" all-apis 256 #(objects/prepare-watched-swap % 1)]
    ["watch-16-clients" [blocking async] 64 #(objects/prepare-watched-swap % 16)]

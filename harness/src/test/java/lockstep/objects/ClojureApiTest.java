@@ -52,11 +52,11 @@ class ClojureApiTest {
   }
 
   @Test
-void libraries() {
-runNamespace("lockstep.objects.library-test");
-}
+  void libraries() {
+    runNamespace("lockstep.objects.library-test");
+  }
 
-@Test
+  @Test
   void differential() {
     runNamespace("lockstep.objects.differential-test");
   }

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An input in which every name is an atom with the encoded {@code value}. */
 public record AtomInput(byte[] value, long timeoutMillis) implements TransactionInput {
-public AtomInput(byte[] value) {
-this(value, Long.MAX_VALUE);
-}
+  public AtomInput(byte[] value) {
+    this(value, Long.MAX_VALUE);
+  }
 
-@Override
-public long getTimeoutMillis() {
-return timeoutMillis;
-}
+  @Override
+  public long getTimeoutMillis() {
+    return timeoutMillis;
+  }
 
   @Override
   public boolean isAvailable(ObjectName name) {

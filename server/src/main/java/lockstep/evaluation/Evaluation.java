@@ -32,9 +32,9 @@ public sealed interface Evaluation {
   record NeedsKeys(List<ObjectName> keys, List<ObjectName> putChannels) implements Evaluation {}
 
   /** The run was stopped at {@link TransactionInput#getTimeoutMillis}, with no effect. */
-record Expired() implements Evaluation {}
+  record Expired() implements Evaluation {}
 
-/** The bundle of the call or of a validator is not loaded. */
+  /** The bundle of the call or of a validator is not loaded. */
   record NeedsBundle(BundleId id) implements Evaluation {}
 
   /**

@@ -25,10 +25,10 @@ public interface TransactionInput {
 
   PutAccess getPutAccess(ObjectName channel);
 
-/** Returns the real time after which the run may end in {@link Evaluation.Expired}. */
-default long getTimeoutMillis() {
-return Long.MAX_VALUE;
-}
+  /** Returns the real time after which the run may end in {@link Evaluation.Expired}. */
+  default long getTimeoutMillis() {
+    return Long.MAX_VALUE;
+  }
 
   /** Whether a run may put on a channel. */
   enum PutAccess {

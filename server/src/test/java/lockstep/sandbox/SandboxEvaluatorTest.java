@@ -1,6 +1,5 @@
 package lockstep.sandbox;
 
-import lockstep.evaluation.AtomInput;
 import static lockstep.sandbox.SandboxFixture.createInput;
 import static lockstep.sandbox.SandboxFixture.encodeCall;
 import static lockstep.sandbox.SandboxFixture.encodeSwap;
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import lockstep.evaluation.AtomInput;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.StalledCalls;
 import lockstep.evaluation.TransactionInput;
@@ -123,16 +123,19 @@ class SandboxEvaluatorTest {
   }
 
   @Test
-@Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-void runWithinItsLimitsIsStoppedAtItsTimeout() {
-SandboxFixture unlimited = new SandboxFixture(new SandboxLimits(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 8));
-Call call = unlimited.loadBundle(encodeSwap(compile("(fn [n] (while (zero? n)) n)")));
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void runWithinItsLimitsIsStoppedAtItsTimeout() {
+    SandboxFixture unlimited =
+        new SandboxFixture(new SandboxLimits(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 8));
+    Call call = unlimited.loadBundle(encodeSwap(compile("(fn [n] (while (zero? n)) n)")));
 
-assertThat(unlimited.evaluator.evaluate(call, new AtomInput(SandboxFixture.CODEC.encode(0L), 20))).isEqualTo(new Evaluation.Expired());
-assertThat(getResult(unlimited.evaluator.evaluate(call, createInput(1L)))).isEqualTo(1L);
-}
+    assertThat(
+            unlimited.evaluator.evaluate(call, new AtomInput(SandboxFixture.CODEC.encode(0L), 20)))
+        .isEqualTo(new Evaluation.Expired());
+    assertThat(getResult(unlimited.evaluator.evaluate(call, createInput(1L)))).isEqualTo(1L);
+  }
 
-private static void assertStopped(SandboxLimits limits, Object function, String limitName) {
+  private static void assertStopped(SandboxLimits limits, Object function, String limitName) {
     Result.Failed failure = getFailure(new SandboxFixture(limits).run(function));
     assertThat(failure.kind()).isEqualTo(FailureKind.LIMIT_EXCEEDED);
     assertThat(failure.message()).contains(limitName);

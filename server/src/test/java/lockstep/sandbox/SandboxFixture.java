@@ -1,6 +1,5 @@
 package lockstep.sandbox;
 
-import lockstep.protocol.CallResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clojure.java.api.Clojure;
@@ -17,6 +16,7 @@ import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.Call;
+import lockstep.protocol.CallResult;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;

@@ -53,18 +53,20 @@ class OverloadTest {
   }
 
   @Test
-void runningCallIsStoppedBeforeItsDeadline() {
-client.timeoutMillis = 2000;
-client.queuedMillis = 400;
-long slow = client.transact(List.of(local), run -> run.append(local, "a") + run.simulateWork(1300));
-long timely = client.transact(List.of(local), run -> run.append(local, "b") + run.simulateWork(700));
-fixture.settle();
+  void runningCallIsStoppedBeforeItsDeadline() {
+    client.timeoutMillis = 2000;
+    client.queuedMillis = 400;
+    long slow =
+        client.transact(List.of(local), run -> run.append(local, "a") + run.simulateWork(1300));
+    long timely =
+        client.transact(List.of(local), run -> run.append(local, "b") + run.simulateWork(700));
+    fixture.settle();
 
-assertThat(client.results.get(slow)).isEqualTo(new Result.NotApplied());
-assertThat(client.getReturned(timely)).isEqualTo("b");
-}
+    assertThat(client.results.get(slow)).isEqualTo(new Result.NotApplied());
+    assertThat(client.getReturned(timely)).isEqualTo("b");
+  }
 
-@Test
+  @Test
   void expiredCopyOfAnAppliedRequestGetsItsResult() {
     client.timeoutMillis = 1000;
     long sequence = client.append("a", local);

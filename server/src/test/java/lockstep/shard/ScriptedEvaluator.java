@@ -170,14 +170,14 @@ final class ScriptedEvaluator implements Evaluator {
     }
 
     /** Expires if a body that takes {@code durationMillis} would pass its timeout. */
-String simulateWork(long durationMillis) {
-if (durationMillis > input.getTimeoutMillis()) {
-throw new Abort(new Evaluation.Expired());
-}
-return "";
-}
+    String simulateWork(long durationMillis) {
+      if (durationMillis > input.getTimeoutMillis()) {
+        throw new Abort(new Evaluation.Expired());
+      }
+      return "";
+    }
 
-String fail(FailureKind kind) {
+    String fail(FailureKind kind) {
       throw new Abort(new Evaluation.Failed(new Result.Failed(kind, "scripted failure")));
     }
 

@@ -44,7 +44,8 @@ public final class BundleVerifier implements CodeVerifier {
     for (ClassNode node : classesByName.values()) {
       Bundle.ShippedClass shippedClass = shippedClasses.get(classIndex++);
       try {
-        new ClassVerifier(classesByName, node, shippedClass.path(), shippedClass.bytes()).verifyClass();
+        new ClassVerifier(classesByName, node, shippedClass.path(), shippedClass.bytes())
+            .verifyClass();
       } catch (VerificationException e) {
         throw e;
       } catch (RuntimeException e) {

@@ -1,13 +1,13 @@
 package lockstep.function.verifier;
 
-import lockstep.function.SourceLocations;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lockstep.function.SourceLocations;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ConstantDynamic;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -54,12 +54,13 @@ final class ClassVerifier {
   private final Map<String, ClassNode> shippedClasses;
   private final ClassNode node;
   private final String path;
-private final byte[] classFile;
-private @Nullable MethodNode currentMethod;
-private @Nullable AbstractInsnNode currentInstruction;
+  private final byte[] classFile;
+  private @Nullable MethodNode currentMethod;
+  private @Nullable AbstractInsnNode currentInstruction;
 
-  ClassVerifier(Map<String, ClassNode> shippedClasses, ClassNode node, String path, byte[] classFile) {
-this.classFile = classFile;
+  ClassVerifier(
+      Map<String, ClassNode> shippedClasses, ClassNode node, String path, byte[] classFile) {
+    this.classFile = classFile;
     this.shippedClasses = shippedClasses;
     this.node = node;
     this.path = path;
@@ -94,16 +95,21 @@ this.classFile = classFile;
       }
     }
     currentMethod = method;
-for (AbstractInsnNode instruction : method.instructions) {
-currentInstruction = instruction;
-verifyInstruction(instruction);
-}
-currentMethod = null;
-}
+    for (AbstractInsnNode instruction : method.instructions) {
+      currentInstruction = instruction;
+      verifyInstruction(instruction);
+    }
+    currentMethod = null;
+  }
 
-private String getLocatedPath() {
-return currentMethod == null ? path : SourceLocations.appendLocation(path, new SourceLocations(node, classFile).describeInstruction(currentMethod, currentInstruction));
-}
+  private String getLocatedPath() {
+    return currentMethod == null
+        ? path
+        : SourceLocations.appendLocation(
+            path,
+            new SourceLocations(node, classFile)
+                .describeInstruction(currentMethod, currentInstruction));
+  }
 
   private void verifyInstruction(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
@@ -164,7 +170,8 @@ return currentMethod == null ? path : SourceLocations.appendLocation(path, new S
 
   private void verifyFieldAccess(int opcode, String owner, String name, String descriptor) {
     if (opcode == Opcodes.PUTSTATIC) {
-      throw new VerificationException(getLocatedPath(),
+      throw new VerificationException(
+          getLocatedPath(),
           "The write to the static field %s/%s is refused because other calls share the field."
                   .formatted(toBinaryName(owner), name)
               + " Keep the state in an atom or a ref.");
@@ -213,11 +220,14 @@ return currentMethod == null ? path : SourceLocations.appendLocation(path, new S
   }
 
   private VerificationException refuseMember(String owner, String name) {
-    return new VerificationException(getLocatedPath(), MemberAllowlist.describeRefusal(toBinaryName(owner), name));
+    return new VerificationException(
+        getLocatedPath(), MemberAllowlist.describeRefusal(toBinaryName(owner), name));
   }
 
   private VerificationException refuseClass(String reason) {
-    return new VerificationException(getLocatedPath(), "The class " + toBinaryName(node.name) + " is refused because " + reason + ".");
+    return new VerificationException(
+        getLocatedPath(),
+        "The class " + toBinaryName(node.name) + " is refused because " + reason + ".");
   }
 
   private static String toBinaryName(String internalName) {

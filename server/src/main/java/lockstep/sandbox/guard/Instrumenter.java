@@ -88,8 +88,7 @@ public final class Instrumenter extends ClassVisitor {
   public static byte[] instrumentShippedClass(byte[] classFile) {
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(0);
-    reader.accept(
-        new ClassRemapper(new Instrumenter(reader, writer, true), RANDOM_REMAPPER), 0);
+    reader.accept(new ClassRemapper(new Instrumenter(reader, writer, true), RANDOM_REMAPPER), 0);
     return writer.toByteArray();
   }
 

@@ -29,7 +29,7 @@ public final class Meter {
   private Budget budget = new Budget(0, 0, 0);
   private long stepCount;
   private long stepLimit;
-private long timeoutMillis;
+  private long timeoutMillis;
 
   /** The watchdog reads this without synchronization, and so may see it one sample late. */
   private int inputBytes;
@@ -58,16 +58,16 @@ private long timeoutMillis;
   }
 
   public void startRun(Budget runBudget) {
-startRun(runBudget, Long.MAX_VALUE);
-}
+    startRun(runBudget, Long.MAX_VALUE);
+  }
 
-/** Starts a run that is also stopped after {@code runTimeoutMillis} of real time. */
-public void startRun(Budget runBudget, long runTimeoutMillis) {
+  /** Starts a run that is also stopped after {@code runTimeoutMillis} of real time. */
+  public void startRun(Budget runBudget, long runTimeoutMillis) {
     if (isRunning()) {
       throw new IllegalStateException("a metered run is in progress on " + thread.getName());
     }
     budget = runBudget;
-timeoutMillis = runTimeoutMillis;
+    timeoutMillis = runTimeoutMillis;
     stepCount = 0;
     stepLimit = runBudget.maxSteps();
     inputBytes = 0;
@@ -166,16 +166,16 @@ timeoutMillis = runTimeoutMillis;
   }
 
   long getTimeoutMillis() {
-return timeoutMillis;
-}
+    return timeoutMillis;
+  }
 
-/** Returns whether the current run has passed its timeout, and no limit. */
-public boolean hasTimedOut() {
-Overrun found = overrun;
-return found.isTimeout() && found.runNumber() == runNumber.getPlain();
-}
+  /** Returns whether the current run has passed its timeout, and no limit. */
+  public boolean hasTimedOut() {
+    Overrun found = overrun;
+    return found.isTimeout() && found.runNumber() == runNumber.getPlain();
+  }
 
-Budget getBudget() {
+  Budget getBudget() {
     return budget;
   }
 

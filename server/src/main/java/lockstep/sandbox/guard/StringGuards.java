@@ -37,11 +37,11 @@ public final class StringGuards {
   }
 
   @Precheck(owners = "java.io.PushbackReader", methods = "<init>")
-public static void checkPushbackCapacity(Object reader, int capacity) {
-Guard.checkStringLength(capacity);
-}
+  public static void checkPushbackCapacity(Object reader, int capacity) {
+    Guard.checkStringLength(capacity);
+  }
 
-@Precheck(
+  @Precheck(
       owners = {BUILDER, BUFFER},
       methods = {"ensureCapacity", "setLength"})
   public static void checkNewLength(Object builder, int length) {

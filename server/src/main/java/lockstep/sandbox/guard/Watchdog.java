@@ -135,7 +135,7 @@ final class Watchdog {
     private final Meter meter;
     private long runNumber;
     private long startNanos;
-private long startCpuNanos;
+    private long startCpuNanos;
     private long startAllocatedBytes;
     private long cpuNanos;
     private long allocatedBytes;
@@ -160,7 +160,7 @@ private long startCpuNanos;
       long threadAllocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
       if (runNumber != previousRunNumber) {
         startNanos = System.nanoTime();
-startCpuNanos = threadCpuNanos;
+        startCpuNanos = threadCpuNanos;
         startAllocatedBytes = threadAllocatedBytes;
       }
       cpuNanos = threadCpuNanos - startCpuNanos;
@@ -177,17 +177,18 @@ startCpuNanos = threadCpuNanos;
         reportOverrun(heapShareBytes, "allocated bytes", "heap size");
       } else if (TimeUnit.NANOSECONDS.toMillis(cpuNanos) > maxCpuMillis) {
         reportOverrun(maxCpuMillis, "ms of CPU time", "function-max-cpu-ms");
-      } else if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > meter.getTimeoutMillis()) {
-abortRun(new Meter.Overrun(runNumber, "The function was stopped at its deadline.", true));
-}
+      } else if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+          > meter.getTimeoutMillis()) {
+        abortRun(new Meter.Overrun(runNumber, "The function was stopped at its deadline.", true));
+      }
     }
 
     private void reportOverrun(long limit, String unit, String settingName) {
       abortRun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, settingName), false));
-}
+    }
 
-private void abortRun(Meter.Overrun overrun) {
-meter.reportOverrun(overrun);
+    private void abortRun(Meter.Overrun overrun) {
+      meter.reportOverrun(overrun);
       if (overrunNumber != runNumber) {
         overrunNumber = runNumber;
         overrunNanos = System.nanoTime();

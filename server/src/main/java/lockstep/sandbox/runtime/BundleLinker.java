@@ -1,15 +1,13 @@
 package lockstep.sandbox.runtime;
 
-import lockstep.sandbox.guard.RepeatableTime;
-import lockstep.sandbox.guard.Guard;
-import java.util.List;
-import java.time.ZoneId;
-import java.time.Clock;
 import static java.util.Objects.requireNonNull;
 
 import clojure.lang.Var;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Clock;
+import java.time.ZoneId;
+import java.util.List;
 import lockstep.function.Bundle;
 import lockstep.function.LinkPolicy;
 import lockstep.function.LinkedBundle;
@@ -18,6 +16,8 @@ import lockstep.function.verifier.VerificationException;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
+import lockstep.sandbox.guard.Guard;
+import lockstep.sandbox.guard.RepeatableTime;
 import lockstep.sandbox.transaction.TransactionRunner;
 
 /** Verifies, instruments and links bundles. Linking can run shipped code, so callers meter it. */
@@ -95,15 +95,21 @@ final class BundleLinker implements LinkPolicy {
   }
 
   @Override
-public Clock createSystemClock(ZoneId zone) { return RepeatableTime.createClock(zone); }
+  public Clock createSystemClock(ZoneId zone) {
+    return RepeatableTime.createClock(zone);
+  }
 
-@Override
-public void emitOutput(List<?> output) { TransactionRunner.offerOutput(output); }
+  @Override
+  public void emitOutput(List<?> output) {
+    TransactionRunner.offerOutput(output);
+  }
 
-@Override
-public Error refuseCall(String message) { return Guard.refuse(message); }
+  @Override
+  public Error refuseCall(String message) {
+    return Guard.refuse(message);
+  }
 
-@Override
+  @Override
   public LinkedBundle loadBundle(byte[] encodedBundle) {
     BundleId id = BundleId.compute(encodedBundle);
     BundleCache.Entry entry = embeddedBundles.get(id);

@@ -1,7 +1,5 @@
 package lockstep.sandbox.runtime;
 
-import lockstep.sandbox.transaction.TransactionRunner;
-import lockstep.function.CallerOutputs;
 import clojure.lang.AFunction;
 import clojure.lang.IFn;
 import clojure.lang.RT;
@@ -12,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import lockstep.function.CallerOutputs;
 import lockstep.function.verifier.VarAllowlist;
 import lockstep.function.verifier.VerificationException;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.RepeatableRandom;
+import lockstep.sandbox.transaction.TransactionRunner;
 import org.jspecify.annotations.Nullable;
 
 /** The isolated copy of Clojure, which the one instance of this class sets up. */
@@ -40,7 +40,7 @@ final class ClojureRuntime {
     RT.var("clojure.core", "*use-context-classloader*").bindRoot(false);
     RT.var("clojure.core", "gensym").bindRoot(new Gensym());
     RT.var("clojure.core", "tap>").bindRoot(new Tap());
-RT.OUT.bindRoot(new RefusingWriter());
+    RT.OUT.bindRoot(new RefusingWriter());
     RT.ERR.bindRoot(new RefusingWriter());
   }
 
@@ -75,14 +75,14 @@ RT.OUT.bindRoot(new RefusingWriter());
   }
 
   @SuppressWarnings("serial")
-private static final class Tap extends AFunction {
-@Override
-public Object invoke(@Nullable Object value) {
-return TransactionRunner.offerOutput(CallerOutputs.createTap(value));
-}
-}
+  private static final class Tap extends AFunction {
+    @Override
+    public Object invoke(@Nullable Object value) {
+      return TransactionRunner.offerOutput(CallerOutputs.createTap(value));
+    }
+  }
 
-/** The root of {@code *out*} and {@code *err*}, so that printing works only into a string. */
+  /** The root of {@code *out*} and {@code *err*}, so that printing works only into a string. */
   private static final class RefusingWriter extends Writer {
     @Override
     public void write(char[] characters, int offset, int length) {

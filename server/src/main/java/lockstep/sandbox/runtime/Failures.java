@@ -1,14 +1,12 @@
 package lockstep.sandbox.runtime;
 
-import lockstep.function.SourceLocations;
-import clojure.lang.Compiler;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import lockstep.function.ClassRequests;
+import lockstep.function.SourceLocations;
 import lockstep.function.verifier.VerificationException;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
@@ -51,7 +49,10 @@ final class Failures {
           truncateMessage(
               "The function is refused because "
                   + error.getMessage()
-                  + (error.isSpec() ? ". A stored validator has only the specs that it was set with: name a spec of that namespace in it, and set it again." : " or cannot be shipped. Load a version of the class whose methods are pure and" + " whose fields can hold the stored value.")
+                  + (error.isSpec()
+                      ? ". A stored validator has only the specs that it was set with: name a spec of that namespace in it, and set it again."
+                      : " or cannot be shipped. Load a version of the class whose methods are pure and"
+                          + " whose fields can hold the stored value.")
                   + describePath(thrown)));
     }
     if (thrown instanceof LinkageError) {
@@ -151,19 +152,22 @@ final class Failures {
     Set<String> functions = new LinkedHashSet<>();
     StackTraceElement[] frames = thrown.getStackTrace();
     boolean isInBuiltInFunction = false;
-String location = "";
+    String location = "";
     for (int index = frames.length - 1; index >= 0; index--) {
       boolean isShipped = isShipped(frames[index]);
       if (isShipped || (!isInBuiltInFunction && isClojureFunction(frames[index]))) {
         functions.add(getFunctionName(frames[index], isShipped));
         isInBuiltInFunction = !isShipped;
-location = isShipped ? SourceLocations.describeFrame(frames[index]) : location;
+        location = isShipped ? SourceLocations.describeFrame(frames[index]) : location;
       }
     }
     List<String> innermost =
         List.copyOf(functions)
             .subList(Math.max(0, functions.size() - MAX_PATH_FUNCTIONS), functions.size());
-    return innermost.isEmpty() ? "" : " Reached through: " + SourceLocations.appendLocation(String.join(" -> ", innermost), location);
+    return innermost.isEmpty()
+        ? ""
+        : " Reached through: "
+            + SourceLocations.appendLocation(String.join(" -> ", innermost), location);
   }
 
   private static boolean isClojureFunction(StackTraceElement frame) {
@@ -175,7 +179,8 @@ location = isShipped ? SourceLocations.describeFrame(frames[index]) : location;
         && !className.startsWith("clojure.core$fn__");
   }
 
-private static String getFunctionName(StackTraceElement frame, boolean isShipped) {
-return SourceLocations.describeFunction(frame.getClassName(), isShipped ? frame.getMethodName() : "invoke");
-}
+  private static String getFunctionName(StackTraceElement frame, boolean isShipped) {
+    return SourceLocations.describeFunction(
+        frame.getClassName(), isShipped ? frame.getMethodName() : "invoke");
+  }
 }

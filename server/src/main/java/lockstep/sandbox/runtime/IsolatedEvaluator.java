@@ -174,12 +174,12 @@ public final class IsolatedEvaluator implements Evaluator {
       thrown = e;
     }
     String unrepeatableOperation = meter.getEnvironment().getUnrepeatableOperation();
-boolean hasTimedOut = meter.hasTimedOut();
-thrown = endRun(meter, thrown);
-if (hasTimedOut && thrown != null) {
-run.unloadModifiedBundles();
-return new Evaluation.Expired();
-}
+    boolean hasTimedOut = meter.hasTimedOut();
+    thrown = endRun(meter, thrown);
+    if (hasTimedOut && thrown != null) {
+      run.unloadModifiedBundles();
+      return new Evaluation.Expired();
+    }
     if (run.exception != null && thrown != null && Failures.isExceededLimit(thrown)) {
       evaluation = run.describeExceptionWithoutLazyData(run.exception);
       thrown = evaluation == null ? thrown : null;
@@ -339,11 +339,11 @@ return new Evaluation.Expired();
     }
 
     @Override
-public byte[] encodeOutputs(List<List<?>> outputs) {
-return ownBundle.getValueCodec().encodeReport(outputs, Failures::selectFunctionFrames);
-}
+    public byte[] encodeOutputs(List<List<?>> outputs) {
+      return ownBundle.getValueCodec().encodeReport(outputs, Failures::selectFunctionFrames);
+    }
 
-@Override
+    @Override
     public @Nullable Object convertValue(@Nullable Object value, Call validator) {
       LinkedBundle bundle = findBundle(validator.bundleId());
       return bundle.convertValue(value, ownBundle.getValueCodec());

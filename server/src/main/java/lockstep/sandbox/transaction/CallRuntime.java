@@ -24,8 +24,8 @@ public interface CallRuntime {
 
   byte[] encodeValue(@Nullable Object value);
 
-/** Encodes {@link lockstep.function.CallerOutputs}, whatever they hold. */
-byte[] encodeOutputs(List<List<?>> outputs);
+  /** Encodes {@link lockstep.function.CallerOutputs}, whatever they hold. */
+  byte[] encodeOutputs(List<List<?>> outputs);
 
   /** As {@link #decodeValue}, for the value of {@code name}, which may be cached. */
   @Nullable Object decodeState(ObjectName name, byte[] bytes);

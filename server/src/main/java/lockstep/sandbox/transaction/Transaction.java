@@ -49,7 +49,7 @@ final class Transaction {
   private @Nullable ChannelEffects channelEffects;
 
   private @Nullable OutputBuffer outputs;
-private boolean isInDosync;
+  private boolean isInDosync;
   private boolean isValidatingRefs;
   private boolean isEncodingWrites;
 
@@ -133,13 +133,13 @@ private boolean isInDosync;
   }
 
   boolean offerOutput(List<?> output) {
-if (outputs == null) {
-outputs = new OutputBuffer();
-}
-return outputs.offerOutput(output);
-}
+    if (outputs == null) {
+      outputs = new OutputBuffer();
+    }
+    return outputs.offerOutput(output);
+  }
 
-@Nullable Object runNestedDosync(Object body) {
+  @Nullable Object runNestedDosync(Object body) {
     if (!isValidatingRefs) {
       requireDosync("ls/dosync");
     }
@@ -394,7 +394,7 @@ return outputs.offerOutput(output);
               + "; split it into smaller transactions");
     }
     byte[] encodedOutputs = outputs == null ? null : runtime.encodeOutputs(outputs.listOutputs());
-IPersistentMap assignments = CallerBindings.findAssignments(call);
+    IPersistentMap assignments = CallerBindings.findAssignments(call);
     byte[] assignedBindings = assignments == null ? null : runtime.encodeValue(assignments);
     return new Evaluation.Completed(
         writes,

@@ -59,12 +59,15 @@ public final class TransactionRunner {
     }
   }
 
-  /** Adds one of {@link lockstep.function.CallerOutputs} to this thread's run; false if it is dropped. */
-public static boolean offerOutput(List<?> output) {
-return STORE.offerOutput(output);
-}
+  /**
+   * Adds one of {@link lockstep.function.CallerOutputs} to this thread's run; false if it is
+   * dropped.
+   */
+  public static boolean offerOutput(List<?> output) {
+    return STORE.offerOutput(output);
+  }
 
-/** Decodes a {@link Procedure#RESUBMIT} as its first submission with the further deliveries. */
+  /** Decodes a {@link Procedure#RESUBMIT} as its first submission with the further deliveries. */
   private static DecodedCall decodeCall(Call call, CallRuntime runtime) {
     DecodedCall decoded = runtime.decodeCall(call);
     if (Procedure.fromCallValues(decoded.values()) != Procedure.RESUBMIT) {

@@ -1,9 +1,9 @@
 package lockstep.sandbox.transaction;
 
-import java.util.List;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ChannelHandle;
@@ -36,11 +36,11 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   }
 
   boolean offerOutput(List<?> output) {
-Transaction transaction = currentTransaction.get();
-return transaction != null && transaction.offerOutput(output);
-}
+    Transaction transaction = currentTransaction.get();
+    return transaction != null && transaction.offerOutput(output);
+  }
 
-private Transaction getTransaction() {
+  private Transaction getTransaction() {
     Transaction transaction = currentTransaction.get();
     if (transaction == null) {
       throw new LockstepException(

@@ -73,17 +73,18 @@ final class CallRunner {
    *
    * @return null if it did, and otherwise what the call needs beyond {@code footprint}
    */
-  @Nullable Footprint tryRunLocally(long sessionId, long sequence, Call call, Footprint footprint, long timeoutMillis) {
+  @Nullable Footprint tryRunLocally(
+      long sessionId, long sequence, Call call, Footprint footprint, long timeoutMillis) {
     if (!isLocalAndFree(footprint)) {
       return Footprint.EMPTY;
     }
     TransactionView view = new TransactionView(state, scheduler, footprint.deliveries(), null);
     view.setTimeoutMillis(timeoutMillis);
-Evaluation evaluation = evaluateCall(call, view);
-if (evaluation instanceof Evaluation.Expired) {
-log.appendCommand(new Command.Reject(sessionId, sequence, new Result.NotApplied()));
-return null;
-} else if (evaluation instanceof Evaluation.Failed failed) {
+    Evaluation evaluation = evaluateCall(call, view);
+    if (evaluation instanceof Evaluation.Expired) {
+      log.appendCommand(new Command.Reject(sessionId, sequence, new Result.NotApplied()));
+      return null;
+    } else if (evaluation instanceof Evaluation.Failed failed) {
       log.appendCommand(new Command.Reject(sessionId, sequence, failed.failure()));
       return null;
     } else if (evaluation instanceof Evaluation.NeedsKeys needs) {

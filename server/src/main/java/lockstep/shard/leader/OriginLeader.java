@@ -76,7 +76,11 @@ final class OriginLeader {
 
   /** Admits or resumes request {@code sequence}, whose bundle is installed. */
   void startTransaction(
-      LeaderSession session, long sequence, Operation.Transact operation, boolean failsFast, long timeoutMillis) {
+      LeaderSession session,
+      long sequence,
+      Operation.Transact operation,
+      boolean failsFast,
+      long timeoutMillis) {
     Footprint footprint =
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
     Footprint predicted = runner.addPredictions(operation.call(), footprint);

@@ -29,9 +29,9 @@ final class RequestAdmission {
   private static final long REPLY_MARGIN_MILLIS = 250;
 
   /** A running call is stopped when this fraction of the time that it started with remains. */
-private static final int REPLY_TIME_DIVISOR = 4;
+  private static final int REPLY_TIME_DIVISOR = 4;
 
-private static final Result NOT_APPLIED = new Result.NotApplied();
+  private static final Result NOT_APPLIED = new Result.NotApplied();
 
   /** The sessions to retry on each tick, because other sessions may have freed memory. */
   private final Set<LeaderSession> waitingSessions = new LinkedHashSet<>();
@@ -272,26 +272,26 @@ private static final Result NOT_APPLIED = new Result.NotApplied();
     if (!request.hasDeadline()) {
       return false;
     }
-    long leftMillis =
-        measureLeftMillis(session, request);
+    long leftMillis = measureLeftMillis(session, request);
     return leftMillis < request.remainingMillis() / 2
         && leftMillis < REPLY_MARGIN_MILLIS + 2 * origin.window.predictLatencyMillis();
   }
 
   private static long measureLeftMillis(LeaderSession session, ClientMessage.Request request) {
-return request.remainingMillis() - requireNonNull(session.client).measureAgeMillis(request);
-}
+    return request.remainingMillis() - requireNonNull(session.client).measureAgeMillis(request);
+  }
 
-/** Leaves time to tell the caller that a stopped call had no effect. */
-private static long computeRunTimeoutMillis(LeaderSession session, ClientMessage.Request request) {
-if (!request.hasDeadline()) {
-return Long.MAX_VALUE;
-}
-long leftMillis = measureLeftMillis(session, request);
-return leftMillis - leftMillis / REPLY_TIME_DIVISOR;
-}
+  /** Leaves time to tell the caller that a stopped call had no effect. */
+  private static long computeRunTimeoutMillis(
+      LeaderSession session, ClientMessage.Request request) {
+    if (!request.hasDeadline()) {
+      return Long.MAX_VALUE;
+    }
+    long leftMillis = measureLeftMillis(session, request);
+    return leftMillis - leftMillis / REPLY_TIME_DIVISOR;
+  }
 
-/**
+  /**
    * A session can always run one transaction. One that acknowledges a delivery finishes a task, and
    * the deliveries bound their number.
    */
@@ -330,7 +330,12 @@ return leftMillis - leftMillis / REPLY_TIME_DIVISOR;
       }
       return false;
     }
-    origin.startTransaction(session, sequence, transact, request.failsFast(), computeRunTimeoutMillis(session, request));
+    origin.startTransaction(
+        session,
+        sequence,
+        transact,
+        request.failsFast(),
+        computeRunTimeoutMillis(session, request));
     session.countRunningRequest(sequence, heapBytes, exchangedBytes, log.context.nanoTime());
     return true;
   }

@@ -35,7 +35,7 @@ final class TransactionView implements TransactionInput {
 
   private @Nullable ObjectName lastName;
   private @Nullable StoredObject lastObject;
-private long timeoutMillis = Long.MAX_VALUE;
+  private long timeoutMillis = Long.MAX_VALUE;
 
   /** {@code attempt} is null for a transaction that runs on free keys of this shard. */
   TransactionView(
@@ -56,15 +56,15 @@ private long timeoutMillis = Long.MAX_VALUE;
   }
 
   void setTimeoutMillis(long millis) {
-timeoutMillis = millis;
-}
+    timeoutMillis = millis;
+  }
 
-@Override
-public long getTimeoutMillis() {
-return timeoutMillis;
-}
+  @Override
+  public long getTimeoutMillis() {
+    return timeoutMillis;
+  }
 
-@Override
+  @Override
   public boolean isAvailable(ObjectName name) {
     return state.isLocal(name)
         ? scheduler.isAvailable(name, attempt)
