@@ -104,3 +104,20 @@ when threads wait for cores. The target of no late task at 30,000/s was not meas
 - **The network thread's utilization** is not a weight. It follows the traffic of the shards that the server leads and of its gateway.
 - **A budget at the receiver.** It gets two shards from each sender, so a large cluster can send one server more than a small one does.
 - **Bandwidth in the simulator.** The rate control has a unit test only, and has not met a slow network.
+
+## Second round: counts instead of wall time
+
+Weights of wall time follow the host's speed. Five servers at 30,000 tasks/s on one machine made 16 moves before the first fault.
+
+| Option | Verdict |
+|---|---|
+| Higher thresholds | Rejected by argument: hosts differ by a factor of 2 |
+| Inputs per shard | Rejected by argument: slow functions would need a second signal |
+| **Equal numbers of leaders; utilization only above 60% of a loop** | Chosen. `PlannerTest` makes no move while costs vary by a factor of 2. The busiest shard's server keeps more leaders than before; that cost was not measured |
+
+Two changes concern slow servers. Both come from reading the code, and neither was measured alone.
+
+- The delay's excess over its limit is integrated. With quiet peers, 80 ms counts within 125 ms, and 30 ms only after more than 1 s.
+- A slow leader tells its successor to stand without waiting for an acknowledgement, which would arrive behind its backlog.
+
+With all of this, and other changes to the data path, a slowed server on separate machines made 2 tasks late, against 110 (one run each).

@@ -26,3 +26,17 @@ Three servers on one machine, 300,000 swaps on 256 atoms of 200 bytes with 1,024
 
 The machine's load average rose above 100 during these runs, so they show only that the cost is smaller than that
 noise. It has not been measured on an idle machine.
+
+## Reconnecting 400 clients
+
+A reconnection was slow even at 2,000 tasks/s, so the backlog was not the cause. A client without a connection dialed every server
+within 250 ms, and never offered to resume a session, because its engine had no peer address. Both were changed together.
+
+| One run each | Before | After |
+|---|---|---|
+| Latest task at 2,000/s on one busy machine: first and second reconnection | 1,688 and 1,032 ms | 1,327 and 868 ms |
+| Tasks later than 1 s on separate machines, with other changes too | 4,276 | 0 |
+
+A client still generates its key shares on the I/O thread. Calling `beginHandshake` on a worker before adding Netty's handler
+made connections hang, and was dropped. One run with a profiler in every process stalled for 15 s after a reconnection; the
+profiler is the suspected cause, which was not confirmed.
