@@ -64,7 +64,11 @@ rate whenever any other is active, so it is a quarter.
 | The same with it, at load 170 to 200, twice | 10.7 ms; 5.7 ms | | 3,609 ms; 4,885 ms |
 
 The aim for the looping swaps was 3 s, so the last two runs missed it. A call may use 400 ms of CPU time, which is probably over 2 s on a machine
-that is five times oversubscribed, and the last run had elections. Stopping a running call at its deadline would bound that; it is not built.
+that is five times oversubscribed, and the last run had elections. A call on free keys is now stopped after three quarters of its remaining time.
+
+With three servers sized for 32 cores each and pinned to 2 cores in all, the longest wait was 6,140, 2,623 and 6,823 ms before that, and
+1,751, 2,236 and 5,105 ms after it. The runs did not alternate. So such starvation can still cause elections and miss the aim.
+Without pinning, at a load average of 5, it was 603 ms even before. Stopping a call because its client is over its share is not built.
 
 One slow call does not mark a client or a bundle: on a starved machine, a coordinator spent 4% of its time on calls that had been
 deferred by mistake when it did.
