@@ -30,8 +30,8 @@ The times decide nothing at those loads. Slower commits make more keys busy, whi
 
 ## Changes
 
-**Plain result.** A transaction with deliveries returned a vector of its result and the acknowledged indexes. The driver was therefore encoded twice,
-and logged in full beside its own patch. The indexes are now a separate part, absent if all deliveries were acknowledged. Alone this saves few bytes,
+**Plain result (measured, not merged; the last two columns above include it).** A transaction with deliveries returns a vector of its result and the acknowledged indexes. The driver is therefore encoded twice,
+and logged in full beside its own patch. The experiment made the indexes a separate part, absent if all deliveries were acknowledged. Alone this saves few bytes,
 because a patch implies the result only on the driver's own shard.
 
 **Origin hints.** A client sent a dispatch to the parcel's shard, although the busy key is the driver. For one forwarded transaction in 16, the origin
@@ -65,6 +65,7 @@ the one run had 222 µs in the loops at a load average of 58.
 ## Not built
 
 - Fewer than three messages and two commands per participant. The channel's shard must log its grant before another shard may acknowledge a delivery.
+- A bound on the common executor's load. With later following, 30 servers reached 158,000 of 180,000 tasks/s, then fell to 50,000 to 85,000/s with that one loop saturated.
 - A faster cold start on one hot key. Every shard has queued an attempt before the key is announced, and each costs a hand-over.
 - Encoding a held message when it is created. Encoding it after the commit takes 1.5% of the CPU, and 7% of the common executor's loop.
 - Dropping `Defer` and `ReleaseBelow`. They are 3 of the 11 commands, but only 13 bytes, and share other commands' entries.
