@@ -24,6 +24,7 @@ import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.Call;
+import lockstep.protocol.CallResult;
 import lockstep.protocol.CallSeeds;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
@@ -330,7 +331,7 @@ final class TransactionRequest implements ResultHandler {
   }
 
   private @Nullable Object finish(Result result) {
-    List<?> acknowledgedIndexes = List.of();
+    List<Integer> reportedIndexes = List.of();
     boolean isResubmitted = false;
     try {
       TransactionRequest resubmission = createResubmission(result);
@@ -338,16 +339,11 @@ final class TransactionRequest implements ResultHandler {
         isResubmitted = true;
         return resubmission.submit().await();
       }
-      Object returned = decodeReturnedValue(runtime.requireSuccess(result));
-      if (deliveries.isEmpty()) {
-        return returned;
-      }
-      List<?> resultAndIndexes = (List<?>) Objects.requireNonNull(returned);
-      acknowledgedIndexes = (List<?>) resultAndIndexes.get(1);
-      return resultAndIndexes.get(0);
+      reportedIndexes = listEndedDeliveries(runtime.requireSuccess(result));
+      return decodeReturnedValue(result);
     } finally {
       if (!isResubmitted) {
-        releaseDeliveries(acknowledgedIndexes);
+        releaseDeliveries(reportedIndexes);
       }
     }
   }
@@ -384,15 +380,22 @@ final class TransactionRequest implements ResultHandler {
   }
 
   private @Nullable Object decodeResolvedResult(Result result) {
-    Object returned = decodeReturnedValue(result);
+    listEndedDeliveries(result).forEach(this::endDelivery);
+    return decodeReturnedValue(result);
+  }
+
+  private List<Integer> listEndedDeliveries(Result result) {
     if (deliveries.isEmpty()) {
-      return returned;
+      return List.of();
     }
-    List<?> resultAndIndexes = (List<?>) Objects.requireNonNull(returned);
-    for (Object index : (List<?>) resultAndIndexes.get(1)) {
-      endDelivery(((Number) index).intValue());
+    List<Integer> indexes = CallResult.decode(((Result.Returned) result).value()).endedDeliveries();
+    if (indexes == null) {
+      indexes = new ArrayList<>(deliveries.size());
+      for (int index = 0; index < deliveries.size(); index++) {
+        indexes.add(index);
+      }
     }
-    return resultAndIndexes.get(0);
+    return indexes;
   }
 
   /**
@@ -408,10 +411,10 @@ final class TransactionRequest implements ResultHandler {
     return reportedIndex;
   }
 
-  private void releaseDeliveries(List<?> reportedIndexes) {
+  private void releaseDeliveries(List<Integer> reportedIndexes) {
     boolean[] hasEnded = new boolean[deliveries.size()];
-    for (Object index : reportedIndexes) {
-      hasEnded[endDelivery(((Number) index).intValue())] = true;
+    for (int index : reportedIndexes) {
+      hasEnded[endDelivery(index)] = true;
     }
     for (int index = 0; index < hasEnded.length; index++) {
       if (!hasEnded[index]) {

@@ -66,12 +66,16 @@ final class ChannelEffects {
     }
   }
 
-  /** Returns {@link #refusedIndexes}, and the indexes of the acknowledged deliveries. */
-  PersistentVector listEndedDeliveries() {
-    PersistentVector indexes = refusedIndexes;
-    for (Integer index : acknowledgedDeliveries) {
-      indexes = indexes.cons(index);
+  /** Returns {@link lockstep.protocol.CallResult#endedDeliveries}. */
+  @Nullable List<Integer> listEndedDeliveries() {
+    if (acknowledgedDeliveries.size() == deliveryValues.length) {
+      return null;
     }
+    List<Integer> indexes = new ArrayList<>();
+    for (Object index : refusedIndexes) {
+      indexes.add((Integer) index);
+    }
+    indexes.addAll(acknowledgedDeliveries);
     return indexes;
   }
 

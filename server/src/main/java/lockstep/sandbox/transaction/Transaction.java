@@ -113,9 +113,7 @@ final class Transaction {
       isInDosync = false;
     }
     validateRefs();
-    return deliveryValues.length == 0
-        ? result
-        : Tuple.create(result, effects.listEndedDeliveries());
+    return result;
   }
 
   /** As in Clojure, the validators of refs run at the commit, inside the transaction. */
@@ -400,6 +398,12 @@ final class Transaction {
         writes,
         channelEffects == null ? List.of() : channelEffects.acknowledgedDeliveries,
         puts,
-        new CallResult(encodedResult.bytes(), oldValue, assignedBindings, encodedOutputs).encode());
+        new CallResult(
+                encodedResult.bytes(),
+                oldValue,
+                assignedBindings,
+                encodedOutputs,
+                channelEffects == null ? null : channelEffects.listEndedDeliveries())
+            .encode());
   }
 }
