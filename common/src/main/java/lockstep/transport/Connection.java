@@ -29,4 +29,7 @@ public interface Connection {
 
   /** Closes the connection, after handing the socket whatever queued frames it accepts at once. */
   void close();
+
+  /** Stops counting an accepted connection against its listener's limit of pending handshakes. */
+  default void finishHandshake() {}
 }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** The last handler of a channel's pipeline: adapts the channel to {@link Connection}. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in channelInactive.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  static final AttributeKey<PendingHandshakes.Handshake> PENDING_HANDSHAKE =
+      AttributeKey.valueOf(NettyConnection.class, "pendingHandshake");
+
   private static final int MIN_READ_BYTES = 2048;
   private static final int INITIAL_READ_BYTES = 16 * 1024;
 
@@ -154,9 +158,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public String getPeerIpAddress() {
+    return getPeerIpAddress(channel);
+  }
+
+  static String getPeerIpAddress(Channel channel) {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getAddress().getHostAddress()
         : "";
+  }
+
+  @Override
+  public void finishHandshake() {
+    channel.attr(PENDING_HANDSHAKE).get().finish();
   }
 
   @Override

@@ -155,6 +155,7 @@ public final class NettyNetwork implements Network {
             Throwable::printStackTrace);
     PreambleHandler.Receiver receiver =
         (channel, preamble, remainder) -> registerAccepted(channel, preamble, remainder, acceptor);
+    PendingHandshakes handshakes = new PendingHandshakes(acceptor.getMaxPendingHandshakes());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop.getExecutor())
@@ -167,6 +168,7 @@ public final class NettyNetwork implements Network {
                   protected void initChannel(Channel channel) {
                     NettyConnection.configureChannel(channel);
                     channel.pipeline().addLast(new PreambleHandler(credentials != null, receiver));
+                    countHandshake(channel, handshakes, acceptLoop.nanoTime());
                   }
                 })
             .bind(resolved)
@@ -185,6 +187,13 @@ public final class NettyNetwork implements Network {
     };
   }
 
+  private static void countHandshake(Channel channel, PendingHandshakes handshakes, long nowNanos) {
+    PendingHandshakes.Handshake handshake =
+        handshakes.add(NettyConnection.getPeerIpAddress(channel), nowNanos, channel::close);
+    channel.attr(NettyConnection.PENDING_HANDSHAKE).set(handshake);
+    channel.closeFuture().addListener(closed -> handshake.finish());
+  }
+
   private void registerAccepted(
       Channel channel, Preamble preamble, ByteBuf remainder, Acceptor acceptor) {
     NettyEventLoop loop = (NettyEventLoop) acceptor.selectLoop(preamble.lane());
@@ -192,6 +201,8 @@ public final class NettyNetwork implements Network {
       channel.close();
       return;
     }
+    channel.attr(NettyConnection.PENDING_HANDSHAKE).get().closeAction =
+        () -> loop.execute(channel::close);
     loop.execute(
         () -> {
           // On the loop, registration is synchronous.
@@ -199,6 +210,7 @@ public final class NettyNetwork implements Network {
               || !channel.isActive()
               || !loop.getExecutor().register(channel).isSuccess()) {
             channel.unsafe().closeForcibly();
+            channel.attr(NettyConnection.PENDING_HANDSHAKE).get().finish();
             return;
           }
           NettyConnection connection =

@@ -20,5 +20,10 @@ public interface Network {
 
     /** Called on {@code loop}, which {@link #selectLoop} returned for this connection. */
     ConnectionHandler createHandler(int lane, EventLoop loop);
+
+    /** Limits the connections that await {@link Connection#finishHandshake}. */
+    default int getMaxPendingHandshakes() {
+      return 1024;
+    }
   }
 }

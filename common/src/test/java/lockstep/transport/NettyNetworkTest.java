@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +75,28 @@ class NettyNetworkTest {
       RecordingHandler server = fixture.awaitAccepted();
       server.awaitFrame();
       assertThat(server.threadName).isEqualTo("server-" + lane % 2);
+    }
+  }
+
+  @Test
+  void closesAConnectionOverTheLimitOfPendingHandshakes() throws Exception {
+    try (NetworkFixture limited = new NetworkFixture(network, /* maxPendingHandshakes= */ 1)) {
+      Connection established = limited.connect(network, limited.address, 0).awaitOpen();
+      RecordingHandler server = limited.awaitAccepted();
+      server.awaitOpen().finishHandshake();
+      try (Selector selector = Selector.open();
+          SocketChannel first = SocketChannel.open();
+          SocketChannel second = SocketChannel.open()) {
+        for (SocketChannel socket : List.of(first, second)) {
+          socket.connect(new InetSocketAddress(limited.address.host(), limited.address.port()));
+          // After its preamble, no timeout of the listener closes a connection.
+          socket.write(new Preamble(/* usesTls= */ false, 0).encode().nioBuffer());
+          socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+        }
+        assertThat(selector.select(60_000)).as("closed sockets").isEqualTo(1);
+      }
+      established.send(new byte[] {7}, 1);
+      assertThat(server.awaitFrame()).containsExactly(7);
     }
   }
 

@@ -19,7 +19,14 @@ final class NetworkFixture implements Closeable, Network.Acceptor {
   volatile Supplier<RecordingHandler> handlerFactory = RecordingHandler::new;
   private final BlockingQueue<RecordingHandler> accepted = new LinkedBlockingQueue<>();
 
+  private final int maxPendingHandshakes;
+
   NetworkFixture(Network network) throws IOException {
+    this(network, Integer.MAX_VALUE);
+  }
+
+  NetworkFixture(Network network, int maxPendingHandshakes) throws IOException {
+    this.maxPendingHandshakes = maxPendingHandshakes;
     listener = network.listen(address, this);
   }
 
@@ -53,6 +60,11 @@ final class NetworkFixture implements Closeable, Network.Acceptor {
     RecordingHandler handler = handlerFactory.get();
     accepted.add(handler);
     return handler;
+  }
+
+  @Override
+  public int getMaxPendingHandshakes() {
+    return maxPendingHandshakes;
   }
 
   @Override

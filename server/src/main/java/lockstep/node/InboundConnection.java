@@ -167,6 +167,7 @@ final class InboundConnection implements ConnectionHandler {
       return;
     }
     isAccepted = true;
+    getConnection().finishHandshake();
     Tunnel tunnel = new Tunnel(getConnection(), hello);
     tunnel.open(node.getEnvironment().network(), loop, lane, target);
     session = InboundSession.of(tunnel::forwardFrame, tunnel::close);
@@ -186,6 +187,7 @@ final class InboundConnection implements ConnectionHandler {
 
   private void accept() {
     isAccepted = true;
+    getConnection().finishHandshake();
     ClusterNode cluster = node.getCluster();
     ClusterDescriptor descriptor =
         cluster == null ? null : cluster.getServices().directory().getDescriptor();

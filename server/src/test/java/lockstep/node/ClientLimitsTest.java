@@ -25,6 +25,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.testing.TestCluster;
+import lockstep.transport.NettyEventLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -201,6 +202,17 @@ class ClientLimitsTest {
         assertThat(cluster.getStatus().hasAllLeaders()).isTrue();
       }
       LockstepClient.connect(cluster.getServerList()).close();
+    }
+  }
+
+  @Test
+  void acceptedConnectionsDoNotCountAsPendingHandshakes() throws Exception {
+    try (TestCluster cluster = startServer();
+        NettyEventLoop loop = ProtocolClient.createLoop()) {
+      for (int count = 0; count < 1100; count++) {
+        assertThat(new ProtocolClient(cluster.getAddresses().get(0), loop).awaitHandshake())
+            .isInstanceOf(HandshakeReply.Accepted.class);
+      }
     }
   }
 

@@ -22,18 +22,27 @@ import lockstep.wire.WireWriter;
 
 /** A client that speaks the protocol directly, without the windows of the real one. */
 final class ProtocolClient implements ConnectionHandler, AutoCloseable {
-  private final NettyEventLoop loop =
-      new NettyEventLoop("test-client", 0, true, Throwable::printStackTrace);
+  private final NettyEventLoop loop;
   private final CompletableFuture<Connection> connection = new CompletableFuture<>();
   private final CompletableFuture<HandshakeReply> handshake = new CompletableFuture<>();
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
   private final BlockingQueue<ServerMessage> messages = new LinkedBlockingQueue<>();
 
   ProtocolClient(Address address) {
+    this(address, createLoop());
+  }
+
+  /** Closing the client closes {@code loop}, and the reverse. */
+  ProtocolClient(Address address, NettyEventLoop loop) {
+    this.loop = loop;
     new NettyNetwork().connect(address, 1, loop, this);
     byte[] frame =
         Handshake.CODEC.encode(new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0));
     getConnection().send(frame, frame.length);
+  }
+
+  static NettyEventLoop createLoop() {
+    return new NettyEventLoop("test-client", 0, true, Throwable::printStackTrace);
   }
 
   Connection getConnection() {
