@@ -8,7 +8,8 @@
             [lockstep.benchmark.features.hot-objects :as hot-objects]
             [lockstep.benchmark.features.lifecycle :as lifecycle]
             [lockstep.benchmark.features.libraries :as libraries]
-            [lockstep.benchmark.features.objects :as objects])
+            [lockstep.benchmark.features.objects :as objects]
+            [lockstep.benchmark.features.work-queue :as work-queue])
   (:import (lockstep.benchmark.feature Feature Trial Trial$Load)
            (lockstep.benchmark.measurement LoadGenerator$Operation)
            (lockstep.benchmark.workload ClusterAccess)))
@@ -68,6 +69,15 @@
    ["channel-5000-idle" all-apis 256 channels/prepare-idle-channels]
    ["channel-backlog-1M" all-apis 256 channels/prepare-backlog]
    ["consume" [blocking async] 256 channels/prepare-consume]
+   ["consume-with-timeout" [async] 256 #(channels/prepare-consume % :timeout-ms 60000)]
+   ["dead-letter" [async] 16 work-queue/prepare-dead-letter]
+   ["delayed-put" all-apis 256 #(work-queue/prepare-delayed-put % 0)]
+   ["delayed-put-1M-waiting" [async] 256 #(work-queue/prepare-delayed-put % 1000000)]
+   ["keyed-put" all-apis 256 #(work-queue/prepare-keyed-put % 0)]
+   ["keyed-put-1M-keys" [async] 256 #(work-queue/prepare-keyed-put % 1000000)]
+   ["held-check" [blocking] 1 work-queue/prepare-held-check]
+   ["fenced-transaction" [blocking] 1 work-queue/prepare-fenced-transaction]
+   ["get-stats-1M-values" [blocking] 1 work-queue/prepare-statistics]
    ["alts-2" [blocking async] 16 #(channels/prepare-alts % 2)]
    ["alts-32" [blocking async] 16 #(channels/prepare-alts % 32)]
    ["alts-48-clients" [blocking async] 16 #(channels/prepare-shared-alts % 48 4)]])

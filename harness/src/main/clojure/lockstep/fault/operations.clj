@@ -47,10 +47,10 @@
   (let [steps (vec steps)]
     (ls/dosync-async (run-steps steps operation-id))))
 
-(defn transact-and-put! [steps operation-id channel]
+(defn transact-and-put! [steps operation-id channel delay-ms key]
   (let [steps (vec steps)]
     (ls/dosync-async
-     (lsa/put! channel (create-task operation-id))
+     (lsa/put! channel (create-task operation-id) {:delay-ms delay-ms :key key})
      (run-steps steps operation-id))))
 
 (defn transact-and-ack! [steps operation-id channel task]

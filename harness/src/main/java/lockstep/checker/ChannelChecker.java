@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lockstep.checker.HistoryEvent.ChannelEmptied;
 import lockstep.checker.HistoryEvent.ClockFault;
 import lockstep.checker.HistoryEvent.Delivered;
@@ -65,16 +66,11 @@ final class ChannelChecker {
       }
     }
     for (ValueHistory value : values) {
-      List<Settlement> finalAcks = getFinalAcks(value);
+      List<Settlement> finalAcks = value.getFinalAcks();
       if (finalAcks.size() == 1 && emptiedChannels.contains(value.put.channel())) {
         finalAcks.get(0).operation().markObserved("the removal of value " + value.put.value());
       }
     }
-  }
-
-  /** Returns the acks that may have removed {@code value}: those of its last delivery. */
-  private static List<Settlement> getFinalAcks(ValueHistory value) {
-    return value.acks.stream().filter(ack -> ack.attempt() == value.getLastAttempt()).toList();
   }
 
   /** Returns the values of each channel. */
@@ -83,6 +79,7 @@ final class ChannelChecker {
     for (ValueHistory value : values) {
       checkDeliveries(value);
       checkAcks(value);
+      checkFencing(value);
       checkClose(value);
       checkNotLost(value);
       valuesByChannel.computeIfAbsent(value.put.channel(), channel -> new ArrayList<>()).add(value);
@@ -114,6 +111,7 @@ final class ChannelChecker {
               > endOfChannelTimes.getOrDefault(delivery.channel(), Long.MAX_VALUE)) {
         throw new ViolationException("close", "the channel was reported empty before " + delivery);
       }
+      checkDelay(value.putter, value.put.delayNanos(), delivery);
       if (previous != null) {
         checkRedelivery(value, previous, delivery);
       }
@@ -151,19 +149,36 @@ final class ChannelChecker {
       if (nack.attempt() == previous.attempt()
           && nack.delayNanos() > 0
           && nack.operation().isApplied()) {
-        checkDelay(nack, delivery);
+        checkDelay(nack.operation(), nack.delayNanos(), delivery);
       }
     }
   }
 
-  private void checkDelay(Settlement nack, Delivered delivery) {
-    long startTime = nack.operation().getStartTime();
-    if (delivery.time() < startTime + nack.delayNanos()
+  private void checkDelay(RecordedOperation operation, long delayNanos, Delivered delivery) {
+    long startTime = operation.getStartTime();
+    if (delivery.time() < startTime + delayNanos
         && clockFaults.stream()
             .noneMatch(
                 fault -> fault.startTime() <= delivery.time() && fault.endTime() >= startTime)) {
       throw new ViolationException(
-          "delay", delivery + " precedes the end of the delay of " + nack.operation());
+          "delay", delivery + " precedes the end of the delay of " + operation);
+    }
+  }
+
+  private static void checkFencing(ValueHistory value) {
+    for (Settlement check : value.checks) {
+      long startTime = check.operation().getStartTime();
+      boolean wasRedelivered =
+          value.deliveries.stream()
+              .anyMatch(next -> next.attempt() > check.attempt() && next.time() < startTime);
+      boolean wasSettled =
+          Stream.concat(value.acks.stream(), value.nacks.stream())
+              .anyMatch(
+                  end -> end.attempt() == check.attempt() && end.operation().endTime < startTime);
+      if (check.operation().isApplied() && (wasRedelivered || wasSettled)) {
+        throw new ViolationException(
+            "fencing", check.operation() + " started after the end of its delivery");
+      }
     }
   }
 
@@ -217,7 +232,7 @@ final class ChannelChecker {
   private void checkNotLost(ValueHistory value) {
     if (isAccepted(value)
         && emptiedChannels.contains(value.put.channel())
-        && getFinalAcks(value).isEmpty()) {
+        && value.getFinalAcks().isEmpty()) {
       throw new ViolationException(
           "no loss",
           "value %d of %s left its channel with no ack; deliveries: %s"

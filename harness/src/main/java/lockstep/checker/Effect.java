@@ -13,9 +13,16 @@ public sealed interface Effect {
    *
    * @param isPipelined whether it must follow the client's earlier pipelined puts on the channel,
    *     even those that have not completed
+   * @param delayNanos the time for which no taker may get the value
+   * @param orderingKey 0 if it has none
    */
   @Tag(1)
-  record Put(int channel, long value, boolean isPipelined) implements Effect {}
+  record Put(int channel, long value, boolean isPipelined, long delayNanos, int orderingKey)
+      implements Effect {
+    public Put(int channel, long value, boolean isPipelined) {
+      this(channel, value, isPipelined, 0, 0);
+    }
+  }
 
   /** Acknowledges a delivery. */
   @Tag(2)
@@ -28,6 +35,10 @@ public sealed interface Effect {
       this(value, attempt, 0);
     }
   }
+
+  /** Changes nothing, and commits only while the delivery is held. */
+  @Tag(10)
+  record CheckHeld(long value, int attempt) implements Effect {}
 
   /** Closes a channel. */
   @Tag(4)

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.link.Effects;
@@ -38,7 +39,7 @@ public final class SequencingChecker {
   private final Map<ObjectName, Long> lastPositions = new HashMap<>();
   private int abortCount;
 
-  /** The position of each value that a transaction has put. A workload's values are distinct. */
+  /** The position of each undelayed put of a transaction. A workload's values are distinct. */
   private final Map<ByteBuffer, Long> putPositions = new HashMap<>();
 
   private final Map<ObjectName, TreeMap<Long, ByteBuffer>> valuesByChannel = new HashMap<>();
@@ -127,8 +128,8 @@ public final class SequencingChecker {
         .map(ObjectWrite::name)
         .distinct()
         .forEach(name -> useKey(name, execute.position()));
-    effects
-        .puts()
+    effects.puts().stream()
+        .filter(put -> Envelope.parse(put.value()).delayMillis() == 0)
         .forEach(put -> putPositions.put(ByteBuffer.wrap(put.value()), execute.position()));
   }
 

@@ -36,7 +36,10 @@ final class StrictSerializabilityChecker {
     keys.forEach(key -> addDataEdges(graph, key, reader -> !reader.invocation.effects().isEmpty()));
     for (List<ValueHistory> values : channels) {
       List<RecordedOperation> putters =
-          ChannelOrderChecker.sortDelivered(values).stream().map(value -> value.putter).toList();
+          ChannelOrderChecker.sortDelivered(values).stream()
+              .filter(value -> value.put.delayNanos() == 0)
+              .map(value -> value.putter)
+              .toList();
       for (int index = 1; index < putters.size(); index++) {
         if (putters.get(index - 1).index != putters.get(index).index) {
           graph.addEdge(putters.get(index - 1).index, putters.get(index).index);

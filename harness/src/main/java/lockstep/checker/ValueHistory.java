@@ -11,7 +11,7 @@ import lockstep.checker.RecordedOperation.Outcome;
 
 /** Everything that a history shows of one channel value. */
 final class ValueHistory {
-  /** An ack or a nack of delivery {@code attempt} that took effect or may have. */
+  /** An ack, a nack or a check of delivery {@code attempt} that took effect or may have. */
   record Settlement(RecordedOperation operation, int attempt, long delayNanos) {}
 
   final Effect.Put put;
@@ -22,6 +22,7 @@ final class ValueHistory {
 
   final List<Settlement> acks = new ArrayList<>(1);
   final List<Settlement> nacks = new ArrayList<>(0);
+  final List<Settlement> checks = new ArrayList<>(0);
 
   private ValueHistory(Effect.Put put, RecordedOperation putter) {
     this.put = put;
@@ -60,6 +61,10 @@ final class ValueHistory {
           getValue(values, nack.value(), nack)
               .nacks
               .add(new Settlement(operation, nack.attempt(), nack.delayNanos()));
+        } else if (effect instanceof Effect.CheckHeld check) {
+          getValue(values, check.value(), check)
+              .checks
+              .add(new Settlement(operation, check.attempt(), 0));
         }
       }
     }
@@ -76,6 +81,11 @@ final class ValueHistory {
 
   boolean isRefused() {
     return putter.refusedValues.contains(put.value());
+  }
+
+  /** Returns the acks that may have removed the value: those of its last delivery. */
+  List<Settlement> getFinalAcks() {
+    return acks.stream().filter(ack -> ack.attempt() == getLastAttempt()).toList();
   }
 
   int getLastAttempt() {

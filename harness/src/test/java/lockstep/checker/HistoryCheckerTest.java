@@ -310,6 +310,42 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsEarlyDeliveryOfDelayedPut() {
+    addCommitted(1, 0, 5, new Put(CHANNEL, 1, false, 50, 0));
+    addCommitted(2, 10, 15, put(2));
+    addDelivery(1, 20, 2, 1, 1);
+    addDelivery(1, 50, 1, 2, 1);
+    assertValid();
+    addCommitted(3, 60, 65, new Put(CHANNEL, 3, false, 50, 0));
+    addDelivery(1, 109, 3, 3, 1);
+    assertViolates("delay");
+  }
+
+  @Test
+  void detectsTwoHeldValuesOfOneKey() {
+    addCommitted(1, 0, 5, new Put(CHANNEL, 1, false, 0, 7), new Put(CHANNEL, 2, false, 0, 7));
+    addCommitted(2, 10, 15, put(3));
+    addDelivery(1, 20, 1, 1, 1);
+    addDelivery(1, 25, 3, 3, 1);
+    addDelivery(1, 40, 2, 2, 1);
+    addUnknown(3, 41, new Ack(1, 1));
+    assertViolates("key order");
+    addUnknown(4, 39, new Ack(1, 1));
+    assertValid();
+  }
+
+  @Test
+  void detectsSuccessfulCheckOfEndedDelivery() {
+    addCommitted(1, 0, 5, put(1));
+    addDelivery(1, 10, 1, 1, 1);
+    addCommitted(2, 20, 30, new Nack(1, 1));
+    addCommitted(3, 29, 40, new Effect.CheckHeld(1, 1));
+    assertValid();
+    addCommitted(4, 31, 40, new Effect.CheckHeld(1, 1));
+    assertViolates("fencing");
+  }
+
+  @Test
   void detectsRevocationWithoutFault() {
     events.add(new Revoked(1, 10));
     assertViolates("redelivery");

@@ -222,6 +222,21 @@ final class PlantedBugs {
             "if (held.number > firstNumber) {",
             "if (false) {"),
         new PlantedBug(
+            "a value does not wait for the earlier one of its ordering key",
+            "protocol.Envelope",
+            "return CODEC.read(new WireReader(bytes, 1, bytes.length - 1));",
+            "return new Envelope(CODEC.read(new WireReader(bytes, 1, bytes.length - 1)).delayMillis, bytes, null);"),
+        new PlantedBug(
+            "the delay of a put starts at the previous reading of the clock",
+            "shard.channel.ChannelTable",
+            "delays.clockMillis = clockMillis;",
+            "delays.startDelays(); delays.clockMillis = clockMillis;"),
+        new PlantedBug(
+            "a delivery that has ended still counts as held",
+            "shard.channel.ChannelRequests",
+            "if (channel.isPromise()) {",
+            "if (channel.isPromise() || settlement instanceof Operation.CheckDelivery) {"),
+        new PlantedBug(
             "a channel delivers its second value first",
             "shard.channel.ChannelMatcher",
             "channel.values.removeFirst()",

@@ -20,13 +20,13 @@
        (mapv #(future (mapv f %)))
        (into [] (mapcat deref))))
 
-(defn- create-channels! [{:keys [client prefix] :as fixture} name channel-count capacity]
+(defn create-channels! [{:keys [client prefix] :as fixture} name channel-count capacity]
   (let [channels (run-in-parallel! #(lsa/chan client (str prefix name "/" %) capacity)
                                    (range channel-count))]
     (fixture/add-cleanup! fixture #(run-in-parallel! lsa/delete! channels))
     channels))
 
-(defn- create-ledger!
+(defn create-ledger!
   "Returns `:create-message` and `:record-take`. The audit requires that each message was taken once,
   apart from the last `backlog-count`."
   [fixture backlog-count]
@@ -80,7 +80,7 @@
           (then (fn [_] (select-and-ack channels)))
           (then record-take)))))
 
-(defn- create-handoff!
+(defn create-handoff!
   "Returns `:send`, which puts a message on a channel and completes when the message has been passed
   to `:receive`."
   [{{:keys [put]} :api :as fixture}]
@@ -97,10 +97,10 @@
 
 (defn prepare-consume
   "An operation ends when a consumer's handler has run."
-  [{:keys [in-flight] :as fixture}]
+  [{:keys [in-flight] :as fixture} & {:as options}]
   (let [[channel] (create-channels! fixture "consumed" 1 in-flight)
         {:keys [send receive]} (create-handoff! fixture)
-        consumer (lsa/consume channel receive {:concurrency 16 :prefetch in-flight})]
+        consumer (lsa/consume channel receive (assoc options :concurrency 16 :prefetch in-flight))]
     (fixture/add-cleanup! fixture #(.close ^Closeable consumer))
     (fn [_] (send channel))))
 

@@ -33,6 +33,10 @@ public sealed interface Activity {
   @Tag(4)
   record Work(int channel, int concurrency, boolean isHolding, Keys keys) implements Activity {}
 
+  /** Produces and consumes tasks whose handlers fail or hang, and audits them when it stops. */
+  @Tag(10)
+  record RunWorkQueue() implements Activity {}
+
   /** Watches each key. */
   @Tag(5)
   record Watch(Keys keys) implements Activity {}

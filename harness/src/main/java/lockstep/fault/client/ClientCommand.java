@@ -21,6 +21,8 @@ public sealed interface ClientCommand {
     RELEASE,
     /** Makes a load send no further operation. */
     STOP,
+    /** Answered with the result of {@link Driver#runAudit}. */
+    AUDIT,
     /**
      * Waits for the operations in flight, resolves the unknown outcomes and closes the client.
      * Answered with the number of those outcomes.

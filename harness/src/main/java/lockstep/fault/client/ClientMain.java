@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
+import lockstep.handle.PutOptions;
 
 /**
  * A client process of a fault scenario. Its argument is its history file. It runs the {@link
@@ -73,6 +74,9 @@ public final class ClientMain {
       case AWAIT_HELD -> running.driver().awaitHeld();
       case RELEASE -> running.driver().release();
       case STOP -> running.driver().stop();
+      case AUDIT -> {
+        return running.driver().runAudit();
+      }
       case FINISH -> {
         running.driver().stop();
         clients.remove(control.clientId());
@@ -87,6 +91,8 @@ public final class ClientMain {
       return new LoadDriver(client, load);
     } else if (activity instanceof Activity.Work work) {
       return new WorkDriver(client, work);
+    } else if (activity instanceof Activity.RunWorkQueue) {
+      return new WorkQueueDriver(client);
     } else if (activity instanceof Activity.Watch watch) {
       return new WatchDriver(client, watch.keys());
     } else if (activity instanceof Activity.Lifecycle lifecycle) {
@@ -97,7 +103,9 @@ public final class ClientMain {
       runBatch(read.keys().streamKeys(), client::readKey);
     } else {
       Activity.PutAll put = (Activity.PutAll) activity;
-      runBatch(LongStream.range(0, put.taskCount()), index -> client.putTask(put.channel()));
+      runBatch(
+          LongStream.range(0, put.taskCount()),
+          index -> client.putTask(put.channel(), PutOptions.DEFAULTS));
     }
     return Driver.NONE;
   }

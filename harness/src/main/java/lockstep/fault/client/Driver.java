@@ -9,6 +9,11 @@ interface Driver {
 
   default void release() throws InterruptedException {}
 
+  /** Checks what the history does not include, and returns the count of checked tasks. */
+  default int runAudit() {
+    return 0;
+  }
+
   /** Returns once the activity starts no further operation. */
   default void stop() throws InterruptedException {}
 }

@@ -9,6 +9,8 @@ public enum OperationKind {
    */
   TRANSACTION,
   PUT,
+  /** A {@link #PUT} or a {@link #TRANSACTIONAL_PUT} with a delay, an ordering key or both. */
+  PUT_WITH_OPTIONS,
   /** A {@link #TRANSACTION} that also puts a task. */
   TRANSACTIONAL_PUT
 }

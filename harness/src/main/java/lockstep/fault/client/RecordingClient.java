@@ -36,6 +36,7 @@ import lockstep.client.channel.RemoteChannel;
 import lockstep.client.runtime.OutcomeUnknownException;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
+import lockstep.handle.PutOptions;
 import lockstep.protocol.ChannelBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -132,12 +133,19 @@ final class RecordingClient {
   }
 
   /** Calls must come from one thread, whose order the puts keep. */
-  CompletableFuture<?> putTask(int channel) {
+  CompletableFuture<?> putTask(int channel, PutOptions options) {
     RemoteChannel<Object> handle = getChannel(channel);
     Pending put = new Pending(allocateId(), List.of(), RecordingClient::requireAccepted);
     Supplier<CompletableFuture<Boolean>> request =
-        () -> handle.putAsync(CREATE_TASK.invoke(put.id()));
-    return send(put, List.of(new Effect.Put(channel, put.id(), true)), request);
+        () -> handle.putAsync(CREATE_TASK.invoke(put.id()), options);
+    return send(put, List.of(describePut(channel, put.id(), true, options)), request);
+  }
+
+  /** The key of {@code options} is null or a positive integer. */
+  private static Effect describePut(
+      int channel, long value, boolean isPipelined, PutOptions options) {
+    int orderingKey = options.key() instanceof Integer key ? key : 0;
+    return new Effect.Put(channel, value, isPipelined, options.delay().toNanos(), orderingKey);
   }
 
   private static List<?> requireAccepted(Object isAccepted) {
@@ -153,13 +161,19 @@ final class RecordingClient {
         transaction, List.of(), () -> TRANSACT.invoke(convertSteps(steps), transaction.id()));
   }
 
-  CompletableFuture<?> transactAndPut(List<Step> steps, int channel) {
+  CompletableFuture<?> transactAndPut(List<Step> steps, int channel, PutOptions options) {
     RemoteChannel<Object> handle = getChannel(channel);
     Pending transaction = createTransaction(steps);
     return send(
         transaction,
-        List.of(new Effect.Put(channel, transaction.id(), false)),
-        () -> TRANSACT_AND_PUT.invoke(convertSteps(steps), transaction.id(), handle));
+        List.of(describePut(channel, transaction.id(), false, options)),
+        () ->
+            TRANSACT_AND_PUT.invoke(
+                convertSteps(steps),
+                transaction.id(),
+                handle,
+                options.delay().toMillis(),
+                options.key()));
   }
 
   /** After a timeout, resolves the outcome and repeats a transaction that was not applied. */

@@ -225,7 +225,8 @@ public final class ScenarioRun {
     return processes.stream().flatMap(process -> process.getRunningClients().stream()).toList();
   }
 
-  private int runAction(Class<? extends Activity> activityType, ClientCommand.Action action)
+  /** Runs {@code action} on each client of {@code activityType}, and sums their answers. */
+  public int runAction(Class<? extends Activity> activityType, ClientCommand.Action action)
       throws IOException {
     int answerSum = 0;
     for (ClientProcess.Client client : getRunningClients()) {

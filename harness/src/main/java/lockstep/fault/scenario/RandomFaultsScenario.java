@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import lockstep.fault.client.Activity;
+import lockstep.fault.client.ClientCommand;
 import lockstep.fault.client.Keys;
 import lockstep.fault.client.OperationKind;
 import lockstep.fault.relay.Relay;
@@ -52,6 +53,12 @@ public final class RandomFaultsScenario implements Scenario {
       injector.runRound();
     }
     run.getReport().addFigure("%d rounds of faults", roundCount);
+    run.runAction(Activity.RunWorkQueue.class, ClientCommand.Action.STOP);
+    run.getReport()
+        .addFigure(
+            "%,d work queue tasks audited",
+            injector.queueClient.runAction(ClientCommand.Action.AUDIT));
+    run.runAction(Activity.RunWorkQueue.class, ClientCommand.Action.FINISH);
     MixedWorkload.finishAndCheck(run);
   }
 
@@ -72,6 +79,7 @@ public final class RandomFaultsScenario implements Scenario {
     private final Relay relay;
     private final Random random;
     private final MixedWorkload workload;
+    private final ClientProcess.Client queueClient;
     private ClientProcess clients;
 
     Injector(ScenarioRun run, LocalCluster cluster, Relay relay) throws IOException {
@@ -81,7 +89,8 @@ public final class RandomFaultsScenario implements Scenario {
       random = new Random(run.getSettings().seed());
       clients = run.startProcess(false);
       workload = new MixedWorkload(run, run.getSettings().selectRate(200, 2000));
-      workload.startClients(clients);
+      workload.startClients(clients).startClient(new Activity.RunWorkQueue());
+      queueClient = run.getStableProcess().startClient(new Activity.RunWorkQueue());
     }
 
     /** Starts and ends with a healthy cluster, so that no shard loses two disks. */
@@ -124,6 +133,7 @@ public final class RandomFaultsScenario implements Scenario {
         case KILL_CLIENTS -> {
           clients.kill();
           clients = workload.startClients(run.startProcess(false));
+          clients.startClient(new Activity.RunWorkQueue());
         }
         case FREEZE_CLIENTS -> {
           clients.freeze();

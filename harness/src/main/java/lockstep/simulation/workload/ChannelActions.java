@@ -20,6 +20,7 @@ import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -112,11 +113,12 @@ final class ChannelActions {
 
   void putValue(Channel channel, boolean isOffer) {
     long id = context.history.takeId();
-    byte[] value = ProgramRun.LONG_CODEC.encode(HistoryRecorder.convertToValue(channel, id));
+    Effect.Put put =
+        context.profile.drawPut(channel, HistoryRecorder.convertToValue(channel, id), !isOffer);
+    byte[] value = ProgramRun.encodePut(put);
     context.submitOperation(
         id,
-        List.of(
-            new Effect.Put(channel.id(), HistoryRecorder.convertToValue(channel, id), !isOffer)),
+        List.of(put),
         isOffer
             ? new Operation.Offer(channel.name(), value)
             : new Operation.Put(channel.name(), value),
@@ -310,6 +312,22 @@ final class ChannelActions {
         });
   }
 
+  /** Asks whether {@code delivery} is held, which by now it may not be. */
+  private void checkDelivery(DeliveryId delivery, long value) {
+    if (context.isFinishing || context.isClosing) {
+      return;
+    }
+    long id = context.history.takeId();
+    context.submitOperation(
+        id,
+        List.of(new Effect.CheckHeld(value, delivery.attempt())),
+        new Operation.CheckDelivery(delivery),
+        null,
+        context.drawTimeout(),
+        result ->
+            recordPlainResult(id, isRevoked(value, result) ? new Result.NotApplied() : result));
+  }
+
   private static boolean hasFailure(Result result, FailureKind kind) {
     return result instanceof Result.Failed failed && failed.kind() == kind;
   }
@@ -379,7 +397,7 @@ final class ChannelActions {
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
       finishTake(0);
-      long value = ProgramRun.LONG_CODEC.decode(delivery.value());
+      long value = ProgramRun.LONG_CODEC.decode(Envelope.unwrapValue(delivery.value()));
       context.history.addEvent(
           new HistoryEvent.Delivered(
               context.clientId,
@@ -391,6 +409,11 @@ final class ChannelActions {
               delivery.id().attempt(),
               isPoll));
       holdDelivery(delivery.id(), value);
+      if (!context.isFinishing && scheduler.drawBoolean(0.05)) {
+        context.loop.schedule(
+            scheduler.drawLogUniform(20 * MICROSECOND, 7 * SECOND),
+            () -> checkDelivery(delivery.id(), value));
+      }
     }
 
     @Override

@@ -45,6 +45,7 @@ final class HistoryRecorder {
     return (effect instanceof Effect.Put put && put.value() < 0)
         || (effect instanceof Effect.Ack ack && ack.value() < 0)
         || (effect instanceof Effect.Nack nack && nack.value() < 0)
+        || (effect instanceof Effect.CheckHeld check && check.value() < 0)
         || (effect instanceof Effect.Close close && close.channel() < 0);
   }
 }

@@ -1,6 +1,7 @@
 package lockstep.simulation.workload;
 
 import java.util.List;
+import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent.Access;
 import lockstep.checker.HistoryEvent.Version;
 import lockstep.protocol.ObjectName;
@@ -44,7 +45,7 @@ record Program(long operationId, List<Step> steps, int paddingBytes) {
   record Acknowledge(int deliveryIndex) implements Step {}
 
   @Tag(5)
-  record Put(ObjectName channel, long value) implements Step {}
+  record Put(ObjectName channel, Effect.Put effect) implements Step {}
 
   @Tag(6)
   record Throw() implements Step {}

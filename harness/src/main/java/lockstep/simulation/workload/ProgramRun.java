@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent.Access;
 import lockstep.checker.HistoryEvent.Version;
 import lockstep.checker.ViolationException;
@@ -13,6 +15,7 @@ import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -232,10 +235,17 @@ final class ProgramRun {
     writes.put(name, new Evaluation.Write(name, object, isValueChanged));
   }
 
+  /** Returns the channel value of {@code put}, in its envelope. */
+  static byte[] encodePut(Effect.Put put) {
+    byte[] key = put.orderingKey() == 0 ? null : LONG_CODEC.encode((long) put.orderingKey());
+    return new Envelope(TimeUnit.NANOSECONDS.toMillis(put.delayNanos()), key, null)
+        .wrapValue(LONG_CODEC.encode(put.value()));
+  }
+
   private void putValue(Program.Put put) throws EarlyExit {
     switch (input.getPutAccess(put.channel())) {
-      case OPEN -> puts.add(new Evaluation.Put(put.channel(), LONG_CODEC.encode(put.value())));
-      case CLOSED -> refusedValues.add(put.value());
+      case OPEN -> puts.add(new Evaluation.Put(put.channel(), encodePut(put.effect())));
+      case CLOSED -> refusedValues.add(put.effect().value());
       case NOT_FOUND -> throw new EarlyExit(FailureKind.NOT_FOUND, "no channel " + put.channel());
       case NOT_RESERVED ->
           throw new EarlyExit(new Evaluation.NeedsKeys(List.of(), List.of(put.channel())));

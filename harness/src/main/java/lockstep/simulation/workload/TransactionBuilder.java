@@ -109,8 +109,9 @@ final class TransactionBuilder {
   private void addPut(Channel channel) {
     long value = HistoryRecorder.convertToValue(channel, context.history.takeId());
     putChannels.add(channel);
-    steps.add(new Program.Put(channel.name(), value));
-    effects.add(new Effect.Put(channel.id(), value, false));
+    Effect.Put put = profile.drawPut(channel, value, /* isPipelined= */ false);
+    steps.add(new Program.Put(channel.name(), put));
+    effects.add(put);
     if (scheduler.drawBoolean(profile.keyPredictionProbability)) {
       predictedChannels.add(channel.name());
     }

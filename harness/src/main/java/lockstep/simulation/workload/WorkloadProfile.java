@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import lockstep.checker.Effect;
 import lockstep.client.core.ClientCore;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
@@ -69,6 +70,8 @@ final class WorkloadProfile {
   private final List<Action> weightedActions = new ArrayList<>(List.of(Action.SWAP));
   private final double shortTimeoutProbability;
   private final double hotKeyProbability;
+  private final double delayedPutProbability;
+  private final int orderingKeyCount;
   private final int bundleCount;
   private final int maxPaddingBytes;
   private final Map<Long, Integer> paddingBytesByOperation = new HashMap<>();
@@ -89,6 +92,8 @@ final class WorkloadProfile {
     transactionalPutProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.4));
     shortTimeoutProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
     hotKeyProbability = scheduler.drawElement(List.of(0.0, 0.3, 0.7));
+    delayedPutProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.3));
+    orderingKeyCount = scheduler.drawElement(List.of(0, 0, 3, 30));
     bundleCount = (int) scheduler.drawLogUniform(1, 64);
     maxPaddingBytes = (int) scheduler.drawLogUniform(1, random.nextInt(40) == 0 ? 256 << 10 : 2048);
     for (Action action : Action.values()) {
@@ -133,6 +138,18 @@ final class WorkloadProfile {
 
   Channel selectChannel() {
     return scheduler.drawElement(channels);
+  }
+
+  /** Returns a put of {@code value} with a random delay and ordering key, or with neither. */
+  Effect.Put drawPut(Channel channel, long value, boolean isPipelined) {
+    long delayMillis =
+        scheduler.drawBoolean(delayedPutProbability) ? scheduler.drawLogUniform(1, 4000) : 0;
+    return new Effect.Put(
+        channel.id(),
+        value,
+        isPipelined,
+        delayMillis * MILLISECOND,
+        random.nextInt(orderingKeyCount + 1));
   }
 
   /** Returns a bundle for a call, or null for built-in code. A few are refused by the verifier. */
