@@ -42,6 +42,7 @@ public final class Relay implements Closeable {
   private final Map<Integer, Long> clientBytesByNode = new ConcurrentHashMap<>();
   private final Map<TunnelEnds, Integer> tunnelNodeIds = new ConcurrentHashMap<>();
   private volatile Cut cut = (source, destination) -> false;
+  private volatile boolean cutsTunnels;
 
   /** Starts to forward connections to {@code serverAddress}, and returns the address to use. */
   public Address addServer(int nodeId, Address serverAddress) throws IOException {
@@ -102,6 +103,11 @@ public final class Relay implements Closeable {
                 || (source == second && destination == first));
   }
 
+  /** Makes a cut between two nodes also block their tunnels through a third. */
+  public void extendCutsToTunnels() {
+    cutsTunnels = true;
+  }
+
   /** Ends the cut. What it held back is delivered. */
   public void endCut() {
     setCut((source, destination) -> false);
@@ -134,7 +140,7 @@ public final class Relay implements Closeable {
    */
   int identifySender(PeerHello hello, int receiverId) {
     TunnelEnds ends = new TunnelEnds(hello.boot().nodeId(), hello.targetNodeId());
-    if (hello.path() == PeerHello.Path.FROM_RELAY) {
+    if (hello.path() == PeerHello.Path.FROM_RELAY && !cutsTunnels) {
       return Objects.requireNonNull(tunnelNodeIds.get(ends));
     }
     if (hello.path() == PeerHello.Path.TO_RELAY) {

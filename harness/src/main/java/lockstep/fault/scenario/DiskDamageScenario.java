@@ -47,6 +47,8 @@ public final class DiskDamageScenario implements Scenario {
   @Override
   public void execute(ScenarioRun run) throws Exception {
     Relay relay = run.addResource(new Relay());
+    // A tunnel would give the two sound servers a majority, which may answer.
+    relay.extendCutsToTunnels();
     LocalCluster cluster = run.startCluster(SERVER_COUNT, relay);
     Keys atoms = run.createKeys(Keys.ofAtoms(0, run.getSettings().selectSize(500, 10_000)));
     Activity load =

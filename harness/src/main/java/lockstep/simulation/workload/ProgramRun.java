@@ -236,6 +236,7 @@ final class ProgramRun {
   }
 
   /** Returns the channel value of {@code put}, in its envelope. */
+  @SuppressWarnings("NullAway") // It misses @Nullable on the array parameters of other modules.
   static byte[] encodePut(Effect.Put put) {
     byte[] key = put.orderingKey() == 0 ? null : LONG_CODEC.encode((long) put.orderingKey());
     return new Envelope(TimeUnit.NANOSECONDS.toMillis(put.delayNanos()), key, null)
