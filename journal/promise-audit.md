@@ -359,3 +359,39 @@ until it ended. With a copy of the relay that lets relayed connections pass, no 
 | The upgraded cluster never became healthy | The directories had been copied with `cp`, and servers rightly quarantine a copy |
 
 Not audited: the full sizes, separate machines, a real power loss, TLS, the sandbox, and shortages of disk or heap.
+
+## Audit of delays, ordering keys, fencing, scans and TTLs
+
+A sixth model, which wrote none of the code, audited 7013980, with all runs side by side on one machine of 32 cores.
+
+**No history has a lost or doubled operation or a wrong answer. Nine `verify` scenarios passed at their default size, and `disk-damage` failed.**
+
+A Clojure program outside the repository recorded the public API for about 100 s, on three servers directly and on four through gateways. The 25 faults were
+kills of one, two and all servers, freezes, empty disks, SIGTERM and a frozen worker. In each history its checker caught all 17 planted errors.
+
+| Promise that held | Both runs |
+|---|---|
+| Writes apply once, in one order that agrees with real time; transfers conserve their sum | 143,768 swaps, 96,532 transfers, 72,140 reads |
+| Watches have no gaps | 336,832 events |
+| Values arrive once: plain ones in FIFO order, delayed ones never early | 30,041 puts |
+| Values of one `:key` are held one at a time, in order | 29,315 values |
+| `held?` fences; a timed-out or frozen handler cannot acknowledge | 56,828 checks, 7,007 of them false; 419 refused acknowledgements |
+| A scan has each object once | 224 scans of 40,000 lasting objects |
+| A TTL never ends early | 1,315 expirations |
+
+In `disk-damage`, the rollback in place answered 919 of 921 operations, where the scenario expects none. The TCP relay now lets servers tunnel past a cut link.
+The logs show that the rolled-back server quarantined its files, and that the two sound servers then formed a majority through it. So the scenario's cut no longer
+separates them, and has to block tunnels too.
+
+| Test changed since 6124b7d | Verdict |
+|---|---|
+| `bad_function_test.clj` | **Less strict.** It allowed no election, and now passes if one of ten calls of each function causes none |
+| `BenchCommandTest`, reconnection | **Narrower.** One server instead of a cluster, but an exact count |
+| A cut of one link in `random-faults` | Milder, because tunnels pass. `gateway-failure` now tests them |
+| `WatchTest`, `SlownessDetectorTest`, `CyclePacerTest`, lazy exception data | They follow changed rules |
+| The simulator's rule for skipped watch events | Stricter |
+
+A trial before the last changes had a clean history, but a frozen server shut down as the audit's launching shell exited, probably from SIGHUP. That did not recur.
+
+Not audited: the full sizes, the simulator, separate machines, power loss, clock changes, TLS, backups, the sandbox, dead letters, channel TTLs,
+and network cuts in the independent program.
