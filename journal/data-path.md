@@ -108,6 +108,9 @@ At 30,000/s with 16 clients that rule trades a p50 of 13 ms and 332 µs for 22 m
 two loops 204 µs with a backlog. No setting reaches 150 µs or a p99 of 25 ms there. A commit takes about four cycles, and a read or swap about nine.
 On five machines, halving the cycles cut a commit by a fifth, so their limit fell from 1 to 0.65 ms. A client window of a half or a quarter of the round trip changed nothing.
 
+Three alternating runs on a quiet machine, 6124b7d against all five changes: the highest rate rose from 52,600–61,700/s at 152–169 µs to
+63,200–68,800/s at 119–120 µs, and the counter from 392,000–430,000/s to 476,000–486,000/s.
+
 Servers allocate 40 to 58 KB per task. Young pauses take 12 ms on 8 cores, and 15 to 36 ms every second on 4 saturated ones.
 
 | 1,024 in flight, per second | Counter | Zipf |

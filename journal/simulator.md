@@ -131,3 +131,8 @@ Raising the taker timeout for every session was rejected: a frozen worker behind
 On real machines, a reconnection of 400 clients delayed tasks by 1.8 s and revoked a delivery, since the reconnect timeout is 500 ms.
 A longer timeout would delay the tasks of every killed worker, and a message before closing would not help after a real reset.
 So the timeout now grows with the hosts that are disconnected together, and restarts with each reconnection. That has scripted tests only.
+
+## Sweep of 56ee126
+
+One of 33,000 seeds fails, and is not diagnosed: in 69475, three operations wait on a live shard. On 9823971 a client withdrew
+demand forever after its channel was deleted and created again. The loop is gone (18f0a3f), but why its count drifted is not known.

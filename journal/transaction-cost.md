@@ -30,7 +30,7 @@ The times decide nothing at those loads. Slower commits make more keys busy, whi
 
 ## Changes
 
-**Plain result (measured, not merged; the last two columns above include it).** A transaction with deliveries returns a vector of its result and the acknowledged indexes. The driver is therefore encoded twice,
+**Plain result (measured; the last two columns above include it).** A transaction with deliveries returns a vector of its result and the acknowledged indexes. The driver is therefore encoded twice,
 and logged in full beside its own patch. The experiment made the indexes a separate part, absent if all deliveries were acknowledged. Alone this saves few bytes,
 because a patch implies the result only on the driver's own shard.
 
