@@ -5,7 +5,7 @@ import lockstep.transport.Connection;
 /** Bounds that clients and servers must agree on. */
 public final class Limits {
   /** Version of the messages in this package and of the messages between servers. */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 3;
 
   public static final int MAX_SHARD_COUNT = 1024;
   public static final int MAX_NAME_BYTES = 512;

@@ -169,7 +169,7 @@ class FormatFixtureTest {
     int truncatedChecksum = (int) checksum.getValue();
     writer.writeFixedLong(truncatedChecksum);
     Files.write(node.resolve("node.meta"), writer.toByteArray());
-    String message = "node.meta has format version 3, and this release reads versions 1 to 2";
+    String message = "node.meta has format version 4, and this release reads versions 1 to 3";
     runCommand("adopt", node).assertFailure(1, message);
     assertThatThrownBy(
             () -> LocalCluster.start(new LocalClusterOptions(directory).setInProcess(true)))
