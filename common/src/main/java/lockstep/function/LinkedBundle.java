@@ -1,10 +1,14 @@
 package lockstep.function;
 
+import clojure.lang.Associative;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import lockstep.value.HandleResolver;
+import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
+import lockstep.value.ValueLimitException;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +108,41 @@ public final class LinkedBundle {
   }
 
   /** Returns a payload for this bundle. {@code values} may hold closures that its code created. */
-  public byte[] encodeCall(@Nullable Object... values) {
-    return code.encodeCall(values);
+  public byte[] encodeCall(@Nullable Object[] values, @Nullable Associative bindings) {
+    return code.encodeCall(values, bindings);
+  }
+
+  public StoredBindings getStoredBindings() {
+    return new StoredBindings(code);
+  }
+
+  /**
+   * Returns {@code exception}, which has the classes of {@code source}, as a {@code catch} in this
+   * bundle's code must see it.
+   *
+   * @throws UnencodableValueException if this bundle has the exception's class, and no copy is
+   *     possible
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public Throwable convertException(Throwable exception, LinkedBundle source) {
+    boolean hasClass = false;
+    for (Class<?> type = exception.getClass(); type != null; type = type.getSuperclass()) {
+      hasClass |= code.findClass(type.getName()) != null;
+    }
+    if (source == this || !(hasClass || hasRecordClasses || exception.getCause() != null)) {
+      return exception;
+    }
+    try {
+      Throwable copy =
+          (Throwable) Objects.requireNonNull(valueCodec.convertValue(exception, source.valueCodec));
+      copy.setStackTrace(exception.getStackTrace());
+      return copy;
+    } catch (UnencodableValueException | ValueLimitException e) {
+      if (hasClass) {
+        throw e;
+      }
+      return exception;
+    }
   }
 
   /**

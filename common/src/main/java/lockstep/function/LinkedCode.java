@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import clojure.lang.Associative;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
@@ -237,7 +238,7 @@ final class LinkedCode implements CodeResolver {
   public byte[] encodeComparator(Comparator<?> comparator) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
       LinkedWriter writer = new LinkedWriter(output);
-      writer.writeCall(new Object[] {comparator});
+      writer.writeCall(new Object[] {comparator}, null);
       return StoredComparator.CODEC.encode(
           new StoredComparator(writer.usesBundle ? encodedBundle : null, output.toByteArray()));
     }
@@ -248,9 +249,13 @@ final class LinkedCode implements CodeResolver {
     return StoredComparator.CODEC.decode(encoded).load(policy, resolver, this);
   }
 
-  byte[] encodeCall(@Nullable Object[] values) {
+  boolean hasDefinition(Object value) {
+    return definitionIndexes.containsKey(value);
+  }
+
+  byte[] encodeCall(@Nullable Object[] values, @Nullable Associative bindings) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
-      new LinkedWriter(output).writeCall(values);
+      new LinkedWriter(output).writeCall(values, bindings);
       return output.toByteArray();
     }
   }
@@ -268,9 +273,9 @@ final class LinkedCode implements CodeResolver {
       return policy.createSystemClock(zone);
     }
 
-    void writeCall(@Nullable Object[] values) {
+    void writeCall(@Nullable Object[] values, @Nullable Associative bindings) {
       writeCallValues(values);
-      writeValue(null);
+      StoredBindings.writeBindings(this, bindings);
     }
 
     @Override

@@ -22,6 +22,16 @@ class ClojureApiTest {
   }
 
   @Test
+  void failedRuns() {
+    runNamespace("lockstep.objects.failed-run-test");
+  }
+
+  @Test
+  void validators() {
+    runNamespace("lockstep.objects.validator-test");
+  }
+
+  @Test
   void repeatedRuns() {
     runNamespace("lockstep.objects.repeated-run-test");
   }

@@ -64,6 +64,36 @@ class JavaApiTest {
     assertErrorType(counter::getValue, ErrorType.NOT_FOUND);
   }
 
+  private static final class OutOfStockException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
+  void transactionCatchesTheExceptionOfAValidatorByItsClass() {
+    AtomHandle<Long> stock = client.atom("validated-stock");
+    stock.create(
+        1L,
+        count -> {
+          if (count < 0) {
+            throw new OutOfStockException();
+          }
+          return true;
+        });
+    String status =
+        client.transact(
+            () -> {
+              try {
+                stock.update(count -> count - 5);
+                return "reserved";
+              } catch (OutOfStockException e) {
+                return "backordered";
+              } catch (RuntimeException e) {
+                return "failed";
+              }
+            });
+    assertThat(status).isEqualTo("backordered");
+  }
+
   @Test
   @Timeout(120)
   void scansValidatesAndExpiresObjects() throws InterruptedException {

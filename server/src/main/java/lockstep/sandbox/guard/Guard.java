@@ -75,17 +75,20 @@ public final class Guard {
   }
 
   static SandboxError exceedLimit(String subject, long size, long limit, String unit) {
-    return Meter.getCurrent()
-        .recordViolation(
-            FailureKind.LIMIT_EXCEEDED,
-            String.format(
-                Locale.ROOT,
-                "%s of %,d %s is refused because the limit is %,d. Use a smaller one, or compute"
-                    + " it in the client.",
-                subject,
-                size,
-                unit,
-                limit));
+    return exceedLimit(
+        String.format(
+            Locale.ROOT,
+            "%s of %,d %s is refused because the limit is %,d. Use a smaller one, or compute"
+                + " it in the client.",
+            subject,
+            size,
+            unit,
+            limit));
+  }
+
+  /** As {@link #refuse}, for a run that has exceeded a limit. */
+  public static SandboxError exceedLimit(String message) {
+    return Meter.getCurrent().recordViolation(FailureKind.LIMIT_EXCEEDED, message);
   }
 
   /** Returns an error for the caller to throw, which fails the current run. */

@@ -2,6 +2,7 @@ package lockstep.sandbox.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import clojure.lang.Associative;
 import clojure.lang.Var;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
 import lockstep.function.LinkedBundle;
 import lockstep.function.MutableData;
+import lockstep.function.StoredBindings;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
@@ -180,6 +182,17 @@ public final class IsolatedEvaluator implements Evaluator {
       run.unloadModifiedBundles();
       return new Evaluation.Expired();
     }
+    // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
+    if (evaluation instanceof Evaluation.NeedsBundle
+        || evaluation instanceof Evaluation.NeedsKeys) {
+      run.unloadModifiedBundles();
+      return unrepeatableOperation != null && evaluation instanceof Evaluation.NeedsKeys
+          ? createFailure(
+              FailureKind.FUNCTION_REJECTED,
+              "The function is refused because it must run again for a further key, and that run could differ: "
+                  + unrepeatableOperation)
+          : evaluation;
+    }
     if (run.exception != null && thrown != null && Failures.isExceededLimit(thrown)) {
       evaluation = run.describeExceptionWithoutLazyData(run.exception);
       thrown = evaluation == null ? thrown : null;
@@ -190,17 +203,7 @@ public final class IsolatedEvaluator implements Evaluator {
           "Modifying an array or other object that a Var holds is refused because other"
               + " calls share it. Modify a copy, such as the result of aclone.");
     }
-    if (unrepeatableOperation != null && evaluation instanceof Evaluation.NeedsKeys) {
-      return createFailure(
-          FailureKind.FUNCTION_REJECTED,
-          "The function is refused because it must run again for a further key, and that run could differ: "
-              + unrepeatableOperation);
-    }
-    // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
-    if (evaluation instanceof Evaluation.NeedsKeys
-        || evaluation instanceof Evaluation.NeedsBundle) {
-      return evaluation;
-    } else if (thrown != null) {
+    if (thrown != null) {
       return new Evaluation.Failed(Failures.describeUnexpected("Reporting the outcome", thrown));
     } else if (run.capturedData.isModified()) {
       return createFailure(
@@ -290,8 +293,24 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     @Override
-    public Call encodeCall(@Nullable Object[] values) {
-      return new Call(call.bundleId(), ownBundle.encodeCall(values));
+    public Call encodeCall(@Nullable Object[] values, @Nullable Associative bindings) {
+      return new Call(call.bundleId(), ownBundle.encodeCall(values, bindings));
+    }
+
+    @Override
+    public StoredBindings getStoredBindings(@Nullable Call validator) {
+      return (validator == null ? ownBundle : findBundle(validator.bundleId())).getStoredBindings();
+    }
+
+    @Override
+    public Throwable convertException(Throwable exception, Call validator) {
+      // The sandbox's own exceptions are the same for all bundles, and a call without one has no
+      // catch.
+      return ownEntry == null
+              || exception.getClass().getName().startsWith("lockstep.sandbox.")
+              || Failures.describeRefusal(exception) != null
+          ? exception
+          : ownBundle.convertException(exception, findBundle(validator.bundleId()));
     }
 
     @Override

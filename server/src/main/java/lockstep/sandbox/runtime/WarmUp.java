@@ -41,7 +41,7 @@ final class WarmUp {
         TransactionRunner.HANDLE_RESOLVER.resolveHandle(ObjectKind.ATOM, ObjectName.of("warm-up"));
     Object[] arguments = {RT.keyword(null, "key")};
     byte[] payload =
-        bundle.encodeCall(Procedure.SWAP.toCallValues((ReferenceHandle<?>) atom, arguments));
+        bundle.encodeCall(Procedure.SWAP.toCallValues((ReferenceHandle<?>) atom, arguments), null);
     byte[] value =
         bundle.getValueCodec().encode(RT.map(arguments[0], RT.vector("text", RT.set(2L))));
     Evaluation evaluation = evaluator.evaluate(new Call(id, payload), new AtomInput(value));

@@ -1,7 +1,9 @@
 package lockstep.sandbox.transaction;
 
+import clojure.lang.Associative;
 import java.util.List;
 import lockstep.function.DecodedCall;
+import lockstep.function.StoredBindings;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
@@ -18,7 +20,13 @@ public interface CallRuntime {
   DecodedCall decodeCall(Call call);
 
   /** Encodes {@code values}, which may be closures, against the bundle of the call. */
-  Call encodeCall(@Nullable Object[] values);
+  Call encodeCall(@Nullable Object[] values, @Nullable Associative bindings);
+
+  /** Returns those of the bundle of {@code validator}, or of the call's bundle if that is null. */
+  StoredBindings getStoredBindings(@Nullable Call validator);
+
+  /** Returns {@code exception}, which {@code validator} threw, as the call's bundle sees it. */
+  Throwable convertException(Throwable exception, Call validator);
 
   @Nullable Object decodeValue(byte[] bytes);
 

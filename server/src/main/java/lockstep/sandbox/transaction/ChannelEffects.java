@@ -11,7 +11,6 @@ import java.util.function.BiPredicate;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.handle.ChannelHandle;
-import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
 import lockstep.handle.PutOptions;
@@ -20,6 +19,7 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
+import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.RunEnvironment;
 import org.jspecify.annotations.Nullable;
 
@@ -141,13 +141,12 @@ final class ChannelEffects {
       }
       case OPEN -> {
         if (puts.size() == Limits.MAX_TRANSACTION_PUTS) {
-          throw new LockstepException(
-              ErrorType.LIMIT_EXCEEDED,
+          throw Guard.exceedLimit(
               "a transaction puts more than "
                   + Limits.MAX_TRANSACTION_PUTS
                   + " values, at "
                   + channel
-                  + "; split it into smaller transactions");
+                  + "; split it into smaller transactions.");
         }
         byte[] encoded = runtime.encodeValue(value);
         if (!options.isDefault()) {

@@ -1,9 +1,13 @@
 package lockstep.sandbox.transaction;
 
+import clojure.lang.Associative;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.RT;
+import clojure.lang.Util;
+import clojure.lang.Var;
 import java.util.concurrent.Callable;
+import lockstep.function.DecodedCall;
 import lockstep.handle.Validator;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;
@@ -38,6 +42,7 @@ final class ObjectState {
   private boolean isValueDecoded;
   private @Nullable Call encodedValidator;
   private @Nullable Object validator;
+  private @Nullable Associative validatorBindings;
   private byte @Nullable [] encodedMetadata;
   private @Nullable IPersistentMap metadata;
 
@@ -120,24 +125,53 @@ final class ObjectState {
 
   void setValidator(@Nullable Object newValidator) {
     validator = newValidator;
+    validatorBindings =
+        newValidator == null ? null : runtime.getStoredBindings(null).captureBindings();
     encodedValidator = null;
     isChanged = true;
   }
 
   /** Returns the validator's result for {@code candidate}, or true if there is no validator. */
   @Nullable Object callValidator(@Nullable Object candidate) {
-    if (encodedValidator == null) {
-      return validator == null ? true : invokeValidator(validator, candidate);
+    if (!hasValidator()) {
+      return true;
+    }
+    Call stored = encodedValidator;
+    if (stored == null) {
+      return invokeWithValidatorBindings(candidate);
     }
     if (validator == null) {
       try {
-        validator = runtime.decodeCall(encodedValidator).values()[0];
+        DecodedCall decoded = runtime.decodeCall(stored);
+        validator = decoded.values()[0];
+        validatorBindings = decoded.bindings();
       } catch (BundleNotLoadedException e) {
         workingSet.missingBundle = e.getId();
         throw e;
       }
     }
-    return invokeValidator(validator, runtime.convertValue(candidate, encodedValidator));
+    Object convertedCandidate = runtime.convertValue(candidate, stored);
+    try {
+      return invokeWithValidatorBindings(convertedCandidate);
+    } catch (Throwable thrown) {
+      throw Util.sneakyThrow(runtime.convertException(thrown, stored));
+    }
+  }
+
+  private @Nullable Object invokeWithValidatorBindings(@Nullable Object candidate) {
+    Associative overrides =
+        runtime.getStoredBindings(encodedValidator).findOverrides(validatorBindings);
+    if (overrides == null) {
+      return invokeValidator(validator, candidate);
+    }
+    // Encoding realizes the lazy sequences of the candidate, which must see the caller's bindings.
+    runtime.encodeValue(candidate);
+    Var.pushThreadBindings(overrides);
+    try {
+      return invokeValidator(validator, candidate);
+    } finally {
+      Var.popThreadBindings();
+    }
   }
 
   /** Throws what Clojure throws if the object's validator refuses {@code candidate}. */
@@ -197,7 +231,7 @@ final class ObjectState {
       encodedValue = (isSame(value, result.value()) ? result : encodeValue()).bytes();
     }
     if (encodedValidator == null && validator != null) {
-      encodedValidator = runtime.encodeCall(new Object[] {validator});
+      encodedValidator = runtime.encodeCall(new Object[] {validator}, validatorBindings);
     }
     if (encodedMetadata == null && metadata != null) {
       encodedMetadata = runtime.encodeValue(metadata);

@@ -17,9 +17,7 @@ import java.util.concurrent.Executors;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
-import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
-import lockstep.handle.LockstepException;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.handle.TransactionBody;
@@ -27,10 +25,12 @@ import lockstep.handle.Transactions;
 import lockstep.handle.UpdateFunction;
 import lockstep.protocol.CallResult;
 import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
+import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.CodedValue;
 import lockstep.value.UnencodableValueException;
@@ -151,11 +151,10 @@ final class Transaction {
 
   private void requireDosync(String operation) {
     if (!isInDosync) {
-      throw new LockstepException(
-          ErrorType.FUNCTION_REJECTED,
+      throw Guard.refuse(
           operation
               + " was called by an update function, a validator or a lazy sequence outside a"
-              + " transaction; call it in the body of ls/dosync, and force lazy sequences there");
+              + " transaction; call it in the body of ls/dosync, and force lazy sequences there.");
     }
   }
 
@@ -175,13 +174,12 @@ final class Transaction {
 
   @Nullable Object execute(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
-    if (procedure.requiresDosync() && !isInDosync) {
-      if (!isValidatingRefs) {
-        throw Transactions.createNoTransactionException(target);
-      } else if (procedure != Procedure.ENSURE) {
-        throw new IllegalStateException(
-            "a validator writes to " + target + "; write to it in the body of ls/dosync");
-      }
+    if (procedure.requiresDosync() && !isInDosync && !isValidatingRefs) {
+      throw Transactions.createNoTransactionException(target);
+    }
+    if (isValidatingRefs && target.getKind() == ObjectKind.REF && changesValue(procedure)) {
+      throw new IllegalStateException(
+          "a validator writes to " + target + "; write to it in the body of ls/dosync");
     }
     if (isEncodingWrites) {
       throw new IllegalStateException(
@@ -246,6 +244,13 @@ final class Transaction {
           throw new IllegalArgumentException(procedure + " has no target, but got " + target);
     }
     return null;
+  }
+
+  private static boolean changesValue(Procedure refProcedure) {
+    return switch (refProcedure) {
+      case ALTER, COMMUTE, REF_SET, CREATE, DELETE -> true;
+      default -> false;
+    };
   }
 
   /**
@@ -383,13 +388,12 @@ final class Transaction {
       byteCount += puts.get(index).value().length;
     }
     if (byteCount > Limits.MAX_TRANSACTION_BYTES) {
-      throw new LockstepException(
-          ErrorType.LIMIT_EXCEEDED,
+      throw Guard.exceedLimit(
           "a transaction writes "
               + byteCount
               + " bytes, over the limit of "
               + Limits.MAX_TRANSACTION_BYTES
-              + "; split it into smaller transactions");
+              + "; split it into smaller transactions.");
     }
     byte[] encodedOutputs = outputs == null ? null : runtime.encodeOutputs(outputs.listOutputs());
     IPersistentMap assignments = CallerBindings.findAssignments(call);

@@ -1,6 +1,7 @@
 package lockstep.sandbox.transaction;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import clojure.lang.Var;
 import java.util.ArrayList;
@@ -87,20 +88,33 @@ public final class TransactionRunner {
 
   private static Evaluation describeOutcome(
       Throwable thrown, Transaction transaction, CallRuntime runtime) {
+    Evaluation outcome = findOverridingOutcome(transaction, runtime);
+    if (outcome != null) {
+      return outcome;
+    } else if (thrown instanceof BundleNotLoadedException missing) {
+      return new Evaluation.NeedsBundle(missing.getId());
+    } else if (thrown instanceof LockstepException own) {
+      return new Evaluation.Failed(own.toFailure());
+    }
+    // Encoding realizes the lazy data of the exception, which may use further keys.
     try {
-      Evaluation outcome = transaction.findOverridingOutcome();
-      if (outcome != null) {
-        return outcome;
+      Evaluation failure = new Evaluation.Failed(runtime.describeFailure(thrown));
+      return requireNonNullElse(findOverridingOutcome(transaction, runtime), failure);
+    } catch (Throwable encodingFailure) {
+      outcome = findOverridingOutcome(transaction, runtime);
+      if (outcome == null) {
+        throw encodingFailure;
       }
+      return outcome;
+    }
+  }
+
+  private static @Nullable Evaluation findOverridingOutcome(
+      Transaction transaction, CallRuntime runtime) {
+    try {
+      return transaction.findOverridingOutcome();
     } catch (Throwable encodingFailure) {
       return new Evaluation.Failed(runtime.describeFailure(encodingFailure));
     }
-    if (thrown instanceof BundleNotLoadedException missing) {
-      return new Evaluation.NeedsBundle(missing.getId());
-    }
-    return new Evaluation.Failed(
-        thrown instanceof LockstepException own
-            ? own.toFailure()
-            : runtime.describeFailure(thrown));
   }
 }

@@ -19,8 +19,12 @@ import lockstep.handle.Store;
 import lockstep.handle.Transactions;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
+import lockstep.sandbox.guard.Guard;
+import lockstep.sandbox.guard.SandboxError;
 import lockstep.value.Handle;
 import lockstep.value.HandleResolver;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueLimitException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +47,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   private Transaction getTransaction() {
     Transaction transaction = currentTransaction.get();
     if (transaction == null) {
-      throw new LockstepException(
-          ErrorType.FUNCTION_REJECTED, "shipped code uses a handle while its bundle is loading");
+      throw Guard.refuse("shipped code uses a handle while its bundle is loading.");
     }
     return transaction;
   }
@@ -88,7 +91,23 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   @Override
   public @Nullable Object execute(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
-    return getTransaction().execute(procedure, target, arguments);
+    try {
+      return getTransaction().execute(procedure, target, arguments);
+    } catch (RuntimeException e) {
+      throw abortIfRefusal(e);
+    }
+  }
+
+  /** Returns {@code exception}, unless it refuses a value. No {@code catch} may receive that. */
+  private static RuntimeException abortIfRefusal(RuntimeException exception) {
+    if (exception instanceof ValueLimitException
+        || (exception instanceof LockstepException own
+            && own.getType() == ErrorType.LIMIT_EXCEEDED)) {
+      throw Guard.exceedLimit(exception.getMessage() + ".");
+    } else if (exception instanceof UnencodableValueException) {
+      throw Guard.refuse(exception.getMessage() + ".");
+    }
+    return exception;
   }
 
   @Override
@@ -131,13 +150,12 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     throw createRefusal("listing the watches", target);
   }
 
-  private static LockstepException createRefusal(String operation, Handle target) {
-    return new LockstepException(
-        ErrorType.FUNCTION_REJECTED,
+  private static SandboxError createRefusal(String operation, Handle target) {
+    return Guard.refuse(
         target
             + ": "
             + operation
-            + " is possible only in a client; move it out of the shipped function");
+            + " is possible only in a client; move it out of the shipped function.");
   }
 
   /** A channel as a shipped function sees it. */
@@ -165,7 +183,11 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
 
     @Override
     public boolean putInTransaction(Object value, PutOptions options) {
-      return store.getTransaction().getChannelEffects("lsa/put!").put(this, value, options);
+      try {
+        return store.getTransaction().getChannelEffects("lsa/put!").put(this, value, options);
+      } catch (RuntimeException e) {
+        throw abortIfRefusal(e);
+      }
     }
 
     @Override

@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.evaluation.TransactionInput;
-import lockstep.handle.ErrorType;
-import lockstep.handle.LockstepException;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
+import lockstep.sandbox.guard.Guard;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,9 +82,8 @@ final class WorkingSet {
   void countRead(ObjectName name, byte[] bytes) {
     readByteCount += bytes.length;
     if (readByteCount > Limits.MAX_TRANSACTION_BYTES) {
-      throw new LockstepException(
-          ErrorType.LIMIT_EXCEEDED,
-          "a transaction reads more than %d bytes, at \"%s\"; split it into smaller transactions"
+      throw Guard.exceedLimit(
+          "a transaction reads more than %d bytes, at \"%s\"; split it into smaller transactions."
               .formatted(Limits.MAX_TRANSACTION_BYTES, name));
     }
   }
@@ -119,13 +117,12 @@ final class WorkingSet {
     }
     if (states.size() + (missingKeys == null ? 0 : missingKeys.size())
         >= Limits.MAX_TRANSACTION_KEYS) {
-      throw new LockstepException(
-          ErrorType.LIMIT_EXCEEDED,
+      throw Guard.exceedLimit(
           "a transaction uses more than "
               + Limits.MAX_TRANSACTION_KEYS
               + " atoms and refs, at \""
               + name
-              + "\"; split it into smaller transactions");
+              + "\"; split it into smaller transactions.");
     }
     if (!input.isAvailable(name)) {
       addMissingKey(name);

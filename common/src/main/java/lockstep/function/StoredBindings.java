@@ -1,0 +1,71 @@
+package lockstep.function;
+
+import clojure.lang.Associative;
+import clojure.lang.IMapEntry;
+import clojure.lang.ISeq;
+import clojure.lang.RT;
+import clojure.lang.Var;
+import org.jspecify.annotations.Nullable;
+
+/** The dynamic bindings that a stored function of one bundle keeps from when it was stored. */
+public final class StoredBindings {
+  private final LinkedCode code;
+
+  StoredBindings(LinkedCode code) {
+    this.code = code;
+  }
+
+  /** Returns this thread's bindings that the bundle's code can read, or null if there is none. */
+  public @Nullable Associative captureBindings() {
+    Associative bindings = null;
+    for (ISeq rest = RT.seq(Var.getThreadBindings()); rest != null; rest = rest.next()) {
+      IMapEntry binding = (IMapEntry) rest.first();
+      if (code.hasDefinition(binding.key()) || findSettingIndex(binding.key()) >= 0) {
+        bindings = RT.assoc(bindings, binding.key(), binding.val());
+      }
+    }
+    return bindings;
+  }
+
+  /**
+   * Returns the bindings to push so that the bundle's code sees {@code stored} instead of this
+   * thread's, or null if it already does. The extension table of the running call stays, because it
+   * covers the classes of that call's values.
+   */
+  public @Nullable Associative findOverrides(@Nullable Associative stored) {
+    Associative expected = stored;
+    for (ISeq rest = RT.keys(captureBindings()); rest != null; rest = rest.next()) {
+      Var var = (Var) rest.first();
+      expected = RT.assoc(expected, var, RT.get(stored, var, var.getRawRoot()));
+    }
+    Associative overrides = null;
+    for (ISeq rest = RT.seq(expected); rest != null; rest = rest.next()) {
+      IMapEntry binding = (IMapEntry) rest.first();
+      Var var = (Var) binding.key();
+      boolean isCallerTable = var.equals(BuiltIns.EXTENSION_TABLE) && var.deref() != null;
+      if (var.deref() != binding.val() && !isCallerTable) {
+        overrides = RT.assoc(overrides, var, binding.val());
+      }
+    }
+    return overrides;
+  }
+
+  /** Writes {@code bindings} as {@link FunctionReader#readCall} reads them, with their end. */
+  static void writeBindings(FunctionWriter writer, @Nullable Associative bindings) {
+    for (ISeq rest = RT.seq(bindings); rest != null; rest = rest.next()) {
+      IMapEntry binding = (IMapEntry) rest.first();
+      long settingIndex = findSettingIndex(binding.key());
+      writer.writeValue(settingIndex < 0 ? binding.key() : (Object) settingIndex);
+      writer.writeValue(binding.val());
+    }
+    writer.writeValue(null);
+  }
+
+  private static int findSettingIndex(Object var) {
+    int index = BuiltIns.SETTINGS.size() - 1;
+    while (index >= 0 && !BuiltIns.SETTINGS.get(index).var().equals(var)) {
+      index--;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,46 @@
+(ns lockstep.objects.validator-test
+  "What a stored validator shares with the call that it checks."
+  (:require [clojure.test :refer [deftest is use-fixtures]]
+            [lockstep.core :as ls]
+            [lockstep.objects.fixture :as fixture :refer [create-atom]]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once fixture/with-client)
+
+(def ^:dynamic *capacity* 1000)
+
+(defn- within-capacity? [loads] (every? #(<= % *capacity*) loads))
+
+(deftest validator-keeps-the-bindings-from-when-it-was-set
+  (let [created (binding [*capacity* 10] (create-atom [0] :validator within-capacity?))
+        replaced (create-atom [0])]
+    (ls/dosync (binding [*capacity* 10] (set-validator! replaced within-capacity?)))
+    (doseq [target [created replaced]]
+      (is (thrown? IllegalStateException (binding [*capacity* 10] (reset! target [500]))))
+      (is (thrown? IllegalStateException (reset! target [500])))
+      (is (= [10] (reset! target [10]))))))
+
+(deftest validator-keeps-its-math-context
+  (let [target (with-precision 2 (create-atom 1M :validator #(< (/ % 3M) 1M)))]
+    (is (= 2M (reset! target 2M)))))
+
+(deftest bindings-of-a-call-and-a-validator-with-the-same-code-stay-separate
+  (let [target (create-atom [1])
+        run-step (fn [divisor]
+                   (ls/dosync (if divisor
+                                (swap! target (partial map (fn [_] (quot *capacity* divisor))))
+                                (set-validator! target within-capacity?))))]
+    (binding [*capacity* 10] (run-step nil))
+    (is (= [8] (binding [*capacity* 80] (run-step 10))))
+    (run-step nil)
+    (is (thrown? IllegalStateException (binding [*capacity* 5000] (run-step 1))))))
+
+(defrecord Shortage [amount])
+
+(deftest catch-receives-the-records-in-the-exception-of-a-validator
+  (let [stock (create-atom 1 :validator #(or (nat-int? %)
+                                             (throw (ex-info "short" {:cause (->Shortage %)}))))]
+    (is (true? (ls/dosync (try (swap! stock - 5)
+                               (catch clojure.lang.ExceptionInfo e
+                                 (= (->Shortage -4) (:cause (ex-data e))))))))))
