@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delayMillis the time from the put until the value joins the end of its queue
  * @param orderingKey values with the same bytes here are held one at a time, in order
- * @param failure why a consumer gave up on the value, in a form that only clients read
+ * @param failure why a consumer gave up on the value, as an encoded {@link StoredFailure}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Envelope(long delayMillis, byte @Nullable [] orderingKey, byte @Nullable [] failure) {

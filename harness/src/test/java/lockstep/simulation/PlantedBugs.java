@@ -253,6 +253,11 @@ final class PlantedBugs {
             "long silenceNanos = measureSilence(session); if (silenceNanos <=",
             "long silenceNanos = session.client == null ? Long.MAX_VALUE : measureSilence(session); if (silenceNanos <="),
         new PlantedBug(
+            "a snapshot omits whether a due value has been offered",
+            "shard.channel.ChannelSnapshots",
+            "table.delays.scheduleChannel(channel, image.hasDueValue());",
+            ""),
+        new PlantedBug(
             "a snapshot omits grants",
             "shard.transaction.ClaimTable",
             "claim.isGranted = image.isGranted();",

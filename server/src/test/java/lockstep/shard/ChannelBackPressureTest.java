@@ -2,14 +2,17 @@ package lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import lockstep.cluster.Shortage;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.StoredFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,5 +127,19 @@ class ChannelBackPressureTest {
     assertThat(worker.call(put).isRefusal()).isTrue();
     worker.call(new Operation.Ack(worker.deliveries.get(0).id()));
     assertThat(worker.call(put)).isEqualTo(DONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Shortage.Resource.class)
+  void failedTaskGrowsByNoExceptionDuringAShortage(Shortage.Resource resource) {
+    DeliveryId task = takeTask();
+    fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, resource));
+    byte[] failure = new StoredFailure(tasks.toString(), 5, new byte[30_000]).encode();
+    assertThat(worker.call(new Operation.DelayedNack(task, 0, failure))).isEqualTo(DONE);
+    worker.demand(tasks, 1);
+    fixture.advanceTime(Duration.ofMillis(50));
+    byte[] value = worker.deliveries.get(0).value();
+    assertThat(value.length).isLessThan(TASK_BYTES + 16);
+    assertThat(StoredFailure.decode(Envelope.parse(value).failure()).attemptCount()).isEqualTo(5);
   }
 }

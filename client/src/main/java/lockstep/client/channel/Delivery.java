@@ -70,7 +70,7 @@ public final class Delivery<T> {
     this.value = value;
     byte[] storedFailure = Envelope.parse(delivered.value()).failure();
     if (storedFailure != null) {
-      failure = storedFailure;
+      failure = DeliveryFailure.expandFailure(storedFailure, channel);
     }
   }
 

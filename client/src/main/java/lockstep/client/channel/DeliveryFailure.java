@@ -2,7 +2,9 @@ package lockstep.client.channel;
 
 import java.util.Objects;
 import lockstep.client.runtime.ClientRuntime;
-import lockstep.wire.Codec;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
+import lockstep.protocol.StoredFailure;
 import lockstep.wire.MalformedDataException;
 
 /**
@@ -15,28 +17,45 @@ import lockstep.wire.MalformedDataException;
 public record DeliveryFailure(String channelName, int attemptCount, Throwable error) {
   private static final int MAX_ERROR_BYTES = 32 << 10;
   private static final int MAX_SUMMARY_LENGTH = 1024;
-  private static final Codec<Image> CODEC = Codec.of(Image.class);
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Image(String channelName, int attemptCount, byte[] error) {}
 
   static DeliveryFailure decode(byte[] bytes, ClientRuntime runtime) {
-    Image image = CODEC.decode(bytes);
-    Throwable error = (Throwable) Objects.requireNonNull(runtime.decodeValue(image.error));
-    return new DeliveryFailure(image.channelName, image.attemptCount, error);
+    StoredFailure stored = StoredFailure.decode(bytes);
+    Throwable error = (Throwable) Objects.requireNonNull(runtime.decodeValue(stored.error()));
+    return new DeliveryFailure(stored.channelName(), stored.attemptCount(), error);
+  }
+
+  /**
+   * Returns {@code bytes}, or a complete failure if the shard of {@code channel} abbreviated it.
+   */
+  static byte[] expandFailure(byte[] bytes, RemoteChannel<?> channel) {
+    try {
+      StoredFailure stored = StoredFailure.decode(bytes);
+      if (!stored.isAbbreviated()) {
+        return bytes;
+      }
+      Throwable error =
+          new LockstepException(
+              ErrorType.LIMIT_EXCEEDED,
+              "the last exception was not stored, because a server was short of heap or disk");
+      error.setStackTrace(new StackTraceElement[0]);
+      return new DeliveryFailure(channel.getName().toString(), stored.attemptCount(), error)
+          .encode(channel.channels.runtime);
+    } catch (MalformedDataException e) {
+      return bytes;
+    }
   }
 
   /** Returns whether the failure in {@code bytes} happened on {@code channel}. */
   static boolean isFromChannel(byte[] bytes, RemoteChannel<?> channel) {
     try {
-      return CODEC.decode(bytes).channelName.equals(channel.getName().toString());
+      return StoredFailure.decode(bytes).channelName().equals(channel.getName().toString());
     } catch (MalformedDataException e) {
       return false;
     }
   }
 
   byte[] encode(ClientRuntime runtime) {
-    return CODEC.encode(new Image(channelName, attemptCount, encodeError(runtime)));
+    return new StoredFailure(channelName, attemptCount, encodeError(runtime)).encode();
   }
 
   /** Substitutes a summary for an exception that is too large, or whose data has no encoding. */

@@ -50,6 +50,7 @@ public record ClusterProfile(
         variesAllTimeouts && random.nextBoolean()
             ? Duration.ofMillis(scheduler.drawLogUniform(50, takerTimeout.toMillis()))
             : defaults.reconnectTimeout();
+    List<Integer> batchSizes = List.of(defaults.maxBatchSize(), 1, 2, 3);
     return new ClusterProfile(
         replicaCount + Math.max(0, random.nextInt(-2, replicaCount == 3 ? 3 : 2)),
         replicaCount,
@@ -67,7 +68,8 @@ public record ClusterProfile(
             takerTimeout.plusMillis(scheduler.drawLogUniform(100, 6000)),
             takerTimeout,
             reconnectTimeout,
-            failureTimeout),
+            failureTimeout,
+            batchSizes.get(Math.floorMod(scheduler.getSeed(), batchSizes.size()))),
         scheduler.drawLogUniform(50 * MICROSECOND, 4 * MILLISECOND),
         scheduler.drawLogUniform(4 << 10, 256 << 10),
         scheduler.drawLogUniform(50 * MICROSECOND, 8 * MILLISECOND),

@@ -15,6 +15,7 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.checker.SequencingChecker;
+import lockstep.checker.SnapshotReplayChecker;
 import lockstep.checker.ViolationException;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.node.NodeOptions;
@@ -270,7 +271,9 @@ public final class SimulatedCluster {
         throw new ViolationException(
             "log agreement", "the replicas of shard " + shard + " ended at " + positions);
       }
-      logs.add(comparator.findLog(positions.get(0).hash()));
+      long logHash = positions.get(0).hash();
+      logs.add(comparator.findLog(logHash));
+      SnapshotReplayChecker.checkLog(shard, profile.shardCount(), logs.get(shard), logHash);
     }
     return SequencingChecker.checkLogs(logs);
   }

@@ -23,6 +23,7 @@ public final class Scheduler {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final long seed;
   private final SplittableRandom random;
   private final @Nullable Consumer<String> traceOutput;
   private long time;
@@ -34,6 +35,7 @@ public final class Scheduler {
 
   /** Creates a scheduler that passes trace lines to {@code traceOutput}, if that is not null. */
   public Scheduler(long seed, @Nullable Consumer<String> traceOutput) {
+    this.seed = seed;
     this.random = new SplittableRandom(seed).split();
     this.traceOutput = traceOutput;
   }
@@ -47,6 +49,10 @@ public final class Scheduler {
   public long takeTimestamp() {
     lastTimestamp = Math.max(time, lastTimestamp + 1);
     return lastTimestamp;
+  }
+
+  public long getSeed() {
+    return seed;
   }
 
   public long getEventCount() {

@@ -31,6 +31,9 @@ public final class ChannelSnapshots {
       long matchCount,
       int transactionReservationCount) {}
 
+  /** Both flags can lag behind the state that they describe, so a reader cannot derive them. */
+  private record ProgressImage(boolean hasDueValue, boolean wasDrained) {}
+
   private record TableImage(
       int logFormatVersion, long clockMillis, List<ArrivalTimes.Range> arrivalRanges) {}
 
@@ -58,6 +61,7 @@ public final class ChannelSnapshots {
 
   private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
   private static final Codec<ChannelImage> CHANNEL_CODEC = Codec.of(ChannelImage.class);
+  private static final Codec<ProgressImage> PROGRESS_CODEC = Codec.of(ProgressImage.class);
   private static final Codec<TakerImage> TAKER_CODEC = Codec.of(TakerImage.class);
   private static final Codec<BufferedValue> VALUE_CODEC = Codec.of(BufferedValue.class);
   private static final Codec<TableImage> TABLE_CODEC = Codec.of(TableImage.class);
@@ -161,6 +165,7 @@ public final class ChannelSnapshots {
     }
     snapshot.addAll(REQUEST_CODEC, requests);
     snapshot.addLazily(VALUE_CODEC, channel.orderingKeys.captureValues());
+    snapshot.add(PROGRESS_CODEC, new ProgressImage(channel.hasDueValue, channel.wasDrained));
   }
 
   /** Fills the empty {@code table}, whose sessions have been restored. */
@@ -191,6 +196,11 @@ public final class ChannelSnapshots {
     }
     for (Channel channel : table.channels.values()) {
       restoreContent(table, channel, snapshot);
+      if (snapshot.getFormatVersion() > 2) {
+        ProgressImage image = snapshot.read(PROGRESS_CODEC);
+        table.delays.scheduleChannel(channel, image.hasDueValue());
+        channel.wasDrained = image.wasDrained();
+      }
     }
     if (snapshot.getFormatVersion() > 1) {
       for (UnstartedPutImage put : snapshot.readAll(UNSTARTED_CODEC)) {
@@ -198,7 +208,9 @@ public final class ChannelSnapshots {
         table.delays.addUnstartedPut(channel, put.id(), put.value());
       }
     }
-    table.channels.values().forEach(channel -> channel.wasDrained = channel.isDrained());
+    if (snapshot.getFormatVersion() < 3) {
+      table.channels.values().forEach(channel -> channel.wasDrained = channel.isDrained());
+    }
   }
 
   /** Counts a value that has joined the queue, and that no ordering key blocks. */

@@ -64,14 +64,24 @@ public final class DelaySchedule {
     channel.byteCount += value.length;
   }
 
-  /** Starts the delays of the puts that have arrived since the previous reading. */
-  void startDelays() {
+  /**
+   * Starts the delays of the puts that have arrived since the previous reading. Returns the
+   * channels that this found to have a newly due value, which {@link #pollDueChannel} will not
+   * report.
+   */
+  List<Channel> startDelays() {
+    List<Channel> dueChannels = new ArrayList<>();
     for (UnstartedPut put : unstartedPuts) {
       long dueMillis = computeDueMillis(Envelope.parse(put.value).delayMillis());
       put.channel.unstartedPutCount--;
+      boolean hadDueValue = put.channel.hasDueValue;
       addPut(put.channel, new DelayedValue(dueMillis, put.id, 0, 0, put.value));
+      if (put.channel.hasDueValue && !hadDueValue) {
+        dueChannels.add(put.channel);
+      }
     }
     unstartedPuts.clear();
+    return dueChannels;
   }
 
   void addPut(Channel channel, DelayedValue put) {
@@ -128,7 +138,13 @@ public final class DelaySchedule {
   /** Must follow {@link #pollDuePut}. */
   void updateChannel(Channel channel) {
     DelayedValue first = channel.delayedValues.peek();
-    channel.hasDueValue = first != null && first.dueMillis() <= clockMillis;
+    scheduleChannel(channel, first != null && first.dueMillis() <= clockMillis);
+  }
+
+  /** Without {@code hasDueValue}, a value that is due waits for {@link #pollDueChannel}. */
+  void scheduleChannel(Channel channel, boolean hasDueValue) {
+    DelayedValue first = channel.delayedValues.peek();
+    channel.hasDueValue = hasDueValue;
     long millis = first == null || channel.hasDueValue ? UNSCHEDULED : first.dueMillis();
     if (!channel.delayedPuts.isEmpty()) {
       millis = Math.min(millis, channel.delayedPuts.element().dueMillis());

@@ -1,5 +1,6 @@
 package lockstep.shard.channel;
 
+import java.util.List;
 import java.util.Set;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -49,8 +50,27 @@ final class ParkedRequest implements PendingRequest {
 
   @Override
   public void cancel() {
+    findContinuations().forEach(request -> request.complete(new Result.NotApplied()));
     leaveQueue();
     table.matcher.settleChannel(channel);
+  }
+
+  /** Returns whether this has further outputs of the input of its session's previous put. */
+  boolean isContinuation() {
+    return operation instanceof Operation.PutAll put && put.isContinuation();
+  }
+
+  /** Returns the parked requests that are admitted or cancelled together with this one. */
+  List<ParkedRequest> findContinuations() {
+    if (channel.parkedContinuationCount == 0 || table.getLogFormatVersion() < 3) {
+      return List.of();
+    }
+    return channel.parkedWrites.stream()
+        .filter(request -> request.session.equals(session) && request.operation.isPut())
+        .dropWhile(request -> !request.equals(this))
+        .skip(1)
+        .takeWhile(ParkedRequest::isContinuation)
+        .toList();
   }
 
   @Override
@@ -74,6 +94,7 @@ final class ParkedRequest implements PendingRequest {
   private void updateCounts(int delta) {
     if (operation.isPut()) {
       channel.parkedPutCount += delta;
+      channel.parkedContinuationCount += isContinuation() ? delta : 0;
     } else if (isAwait()) {
       table.getTaker(session.getId()).subscribe(channel).addAwaitCount(delta);
     }

@@ -19,6 +19,7 @@ final class DelayTimer {
 
   private final LeaderLog log;
   private final DelaySchedule schedule;
+  private final int maxPutCount;
   private final long startMillis;
   private final long startNanos;
   private final ArrivalTimes arrivalTimes;
@@ -29,8 +30,9 @@ final class DelayTimer {
   private long lastBacklogCheckMillis;
   private boolean isReadingScheduled;
 
-  DelayTimer(LeaderLog log) {
+  DelayTimer(LeaderLog log, int maxPutCount) {
     this.log = log;
+    this.maxPutCount = maxPutCount;
     schedule = log.state.channels.delays;
     arrivalTimes = log.state.channels.arrivalTimes;
     lastArrivalId = arrivalTimes.isEmpty() ? 0 : log.state.channels.getLastId();
@@ -43,7 +45,7 @@ final class DelayTimer {
   void advanceClock() {
     long nowMillis = getNowMillis();
     if (nowMillis > schedule.getClockMillis()) {
-      log.appendCommand(new Command.AdvanceClock(nowMillis));
+      log.appendCommand(new Command.AdvanceClock(nowMillis, maxPutCount));
     }
   }
 
@@ -55,7 +57,7 @@ final class DelayTimer {
           () -> {
             isReadingScheduled = false;
             if (schedule.needsReading()) {
-              log.appendCommand(new Command.AdvanceClock(getNowMillis()));
+              log.appendCommand(new Command.AdvanceClock(getNowMillis(), maxPutCount));
             }
           });
     }

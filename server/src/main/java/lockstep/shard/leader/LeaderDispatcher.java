@@ -44,10 +44,12 @@ public final class LeaderDispatcher implements ShardLeader {
     gateway = new SessionGateway(log);
     originHints = new OriginHintSender(log, gateway);
     expiry = new SessionExpiry(log, gateway, options);
-    delayTimer = new DelayTimer(log);
+    delayTimer = new DelayTimer(log, options.maxBatchSize());
     bundles = new BundleManager(log, evaluator);
     transactions = new TransactionLeader(log, gateway, bundles, evaluator);
-    expiryTimer = new ExpiryTimer(log, delayTimer, transactions.scheduler, transactions.clock);
+    expiryTimer =
+        new ExpiryTimer(
+            log, delayTimer, transactions.scheduler, transactions.clock, options.maxBatchSize());
     keySampler = new KeySampler(context::nanoTime);
     watches = new WatchStreams(log, gateway);
     reads = new ReadResponder(log, transactions.scheduler, transactions.releaseWaiters, watches);

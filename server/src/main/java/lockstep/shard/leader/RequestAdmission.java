@@ -401,7 +401,9 @@ final class RequestAdmission {
         delayTimer.advanceClock();
         delayTimer.recordArrivals();
       }
-      log.appendCommand(new Command.UseChannel(session.getId(), sequence, channelOperation));
+      log.appendCommand(
+          new Command.UseChannel(
+              session.getId(), sequence, ShortageChecks.removeGrowth(log, channelOperation)));
     } else if (operation instanceof Operation.Watch watch) {
       log.appendCommand(new Command.Watch(session.getId(), sequence, watch.name()));
       watches.startWatch(

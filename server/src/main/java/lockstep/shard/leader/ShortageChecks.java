@@ -7,6 +7,7 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.StoredFailure;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
 import lockstep.shard.channel.Channel;
@@ -47,6 +48,21 @@ final class ShortageChecks {
     boolean isExempt =
         operation instanceof Operation.ChannelOperation use && isBeingDrained(log, use.channel());
     return addsData && !isExempt ? createFailure(shortage, log.state.shard) : null;
+  }
+
+  /**
+   * Returns {@code operation} without the exception that it would add to a value during a shortage.
+   * Refusing it would leave the value held.
+   */
+  static Operation.ChannelOperation removeGrowth(
+      LeaderLog log, Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.DelayedNack nack
+        && nack.failure() != null
+        && log.context.getShortages().containsKey(log.state.shard)) {
+      return new Operation.DelayedNack(
+          nack.delivery(), nack.delayMillis(), StoredFailure.abbreviateFailure(nack.failure()));
+    }
+    return operation;
   }
 
   /**

@@ -186,12 +186,27 @@ public sealed interface Command {
     }
   }
 
-  /** Sets the clock of delays and TTLs, which only moves forward. */
+  /** The {@link AdvanceClock} of format 2, whose limit was not logged. */
   @Tag(50)
-  record AdvanceClock(long clockMillis) implements Command {
+  record LegacyAdvanceClock(long clockMillis) implements Command {
+    private static final int MAX_PUT_COUNT = 1024;
+
     @Override
     public void applyTo(ShardState state) {
-      state.channels.advanceClock(clockMillis);
+      new AdvanceClock(clockMillis, MAX_PUT_COUNT).applyTo(state);
+    }
+  }
+
+  /**
+   * Sets the clock of delays and TTLs, which only moves forward.
+   *
+   * @param maxPutCount the most due puts that join their queues, which bounds the command's time
+   */
+  @Tag(100)
+  record AdvanceClock(long clockMillis, int maxPutCount) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.advanceClock(clockMillis, maxPutCount);
       state.channels.expiries.startTtls(clockMillis);
       state.objects.expiries.startTtls(clockMillis);
     }

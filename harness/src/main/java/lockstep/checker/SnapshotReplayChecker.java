@@ -1,0 +1,144 @@
+package lockstep.checker;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
+import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.object.WatchTable;
+import lockstep.shard.state.Command;
+import lockstep.shard.state.ShardState;
+import lockstep.wire.Codec;
+import lockstep.wire.WireReader;
+import lockstep.wire.WireWriter;
+
+/**
+ * Checks that what a replica does depends only on its snapshot and the later commands. It applies a
+ * log to one replica that never restarts, and to one that keeps restarting from its own snapshot.
+ * Equal snapshot bytes alone would not show a field that the snapshot omits.
+ */
+public final class SnapshotReplayChecker {
+  /** The expected number of random restarts in one log. */
+  private static final int RESTART_COUNT = 100;
+
+  private static final Codec<Result> RESULT_CODEC = Codec.of(Result.class);
+  private static final Codec<DeliveredValue> DELIVERY_CODEC = Codec.of(DeliveredValue.class);
+  private static final Codec<LinkCommand> LINK_CODEC = Codec.of(LinkCommand.class);
+  private static final Codec<WatchTable.Event> EVENT_CODEC = Codec.of(WatchTable.Event.class);
+  private static final Codec<Long> LONG_CODEC = Codec.of(Long.class);
+
+  private SnapshotReplayChecker() {}
+
+  /** Checks the {@code entries} of {@code shard}, with restarts that {@code seed} selects. */
+  public static void checkLog(int shard, int shardCount, List<byte[]> entries, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Replica running = new Replica(new ShardState(shard, shardCount));
+    Replica restarted = new Replica(new ShardState(shard, shardCount));
+    List<Command> commands = new ArrayList<>();
+    for (byte[] entry : entries) {
+      for (WireReader reader = new WireReader(entry); reader.hasRemaining(); ) {
+        commands.add(Command.CODEC.read(reader));
+      }
+    }
+    for (int index = 0; index < commands.size(); index++) {
+      Command command = commands.get(index);
+      if (!Arrays.equals(running.applyCommand(command), restarted.applyCommand(command))) {
+        throw createViolation("outputs", shard, index, command);
+      }
+      boolean isBatchUnfinished = running.state.channels.delays.needsReading();
+      if (random.nextInt(commands.size()) < RESTART_COUNT
+          || (isBatchUnfinished && random.nextBoolean())
+          || index == commands.size() - 1) {
+        byte[] snapshot = restarted.encodeSnapshot();
+        if (!Arrays.equals(running.encodeSnapshot(), snapshot)
+            || running.state.channels.countBytes() != restarted.state.channels.countBytes()) {
+          throw createViolation("state", shard, index, command);
+        }
+        restarted = Replica.restoreSnapshot(shard, shardCount, snapshot);
+      }
+    }
+  }
+
+  private static ViolationException createViolation(
+      String subject, int shard, int index, Command command) {
+    return new ViolationException(
+        "snapshot replay",
+        "a replica of shard %d that restarted from snapshots differs in its %s at command %d, %s"
+            .formatted(shard, subject, index, command));
+  }
+
+  /** A state, and the encoding of what its leader would send. */
+  private static final class Replica implements ChannelListener {
+    private final ShardState state;
+    private final WireWriter outputs = new WireWriter();
+    private final List<String> drainNotices = new ArrayList<>();
+
+    Replica(ShardState state) {
+      this.state = state;
+      state.channels.setListener(this);
+      state.sessions.setListener(
+          (session, sequence, result) ->
+              recordOutput(RESULT_CODEC, result, session.getId(), sequence));
+      state.watches.setListener(
+          (event, sessionIds) -> recordOutput(EVENT_CODEC, event, sessionIds.toLongArray()));
+      state.links.setListener((link, command) -> recordOutput(LINK_CODEC, command));
+      state.heldPuts.setListener(
+          (coordinator, attemptId) -> recordOutput(LONG_CODEC, attemptId, coordinator));
+    }
+
+    static Replica restoreSnapshot(int shard, int shardCount, byte[] snapshot) {
+      ShardState state = new ShardState(shard, shardCount);
+      try {
+        state.restoreSnapshot(new ByteArrayInputStream(snapshot));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return new Replica(state);
+    }
+
+    byte[] encodeSnapshot() {
+      try {
+        return state.captureSnapshot().openStream().readAllBytes();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** Returns the outputs of {@code command}. */
+    byte[] applyCommand(Command command) {
+      outputs.clear();
+      command.applyTo(state);
+      // A deletion notifies its sessions in no particular order.
+      drainNotices.stream().sorted().forEach(outputs::writeString);
+      drainNotices.clear();
+      return outputs.toByteArray();
+    }
+
+    private <T> void recordOutput(Codec<T> codec, T content, long... ids) {
+      codec.write(outputs, content);
+      Arrays.stream(ids).forEach(outputs::writeFixedLong);
+    }
+
+    @Override
+    public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
+      recordOutput(DELIVERY_CODEC, delivery, sessionId, deliveryNumber);
+    }
+
+    @Override
+    public void onDrained(long sessionId, ObjectName channel) {
+      drainNotices.add(sessionId + " " + channel);
+    }
+
+    @Override
+    public void onTakerExpired(long sessionId, long takerEpoch) {
+      recordOutput(LONG_CODEC, takerEpoch, sessionId);
+    }
+  }
+}
