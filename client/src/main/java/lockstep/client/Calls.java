@@ -18,6 +18,7 @@ import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.CallResult;
 import lockstep.protocol.Result;
+import lockstep.sandbox.SandboxedComparator;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueLimitException;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Encodes calls, and relates the handles in them to clients. */
 final class Calls {
   /** Shared by all clients, because a transaction is encoded before its client is known. */
-  static final CallEncoder ENCODER = new CallEncoder(new BundleVerifier());
+  static final CallEncoder ENCODER =
+      new CallEncoder(new BundleVerifier(), SandboxedComparator::new);
 
   private Calls() {}
 

@@ -103,12 +103,8 @@ final class BundleBuilder implements Reachability.Listener {
     byte[] bytes = Bundle.CODEC.encode(bundle);
     checkBundleSize(bytes.length);
     verifier.verifyBundle(bundle);
-    BundleId id = BundleId.compute(bytes);
     return new CapturedBundle(
-        id,
-        bundle.countCollectionBytes() == 0
-            ? id
-            : BundleId.compute(Bundle.CODEC.encode(bundle.removeCollections())),
+        BundleId.compute(bytes),
         bytes,
         roots.keySet().toArray(new Var[0]),
         roots.values().toArray(),

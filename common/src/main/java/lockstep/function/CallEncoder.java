@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Result;
@@ -70,9 +69,9 @@ public final class CallEncoder {
   private long cachedBundleBytes;
   private volatile @Nullable ExtensionTables extensionTables;
 
-  public CallEncoder(CodeVerifier verifier) {
+  public CallEncoder(CodeVerifier verifier, ComparatorFactory comparatorFactory) {
     this.verifier = verifier;
-    this.codeResolver = new ClientCodeResolver(this, verifier);
+    this.codeResolver = new ClientCodeResolver(this, comparatorFactory);
   }
 
   /**
@@ -215,11 +214,6 @@ public final class CallEncoder {
       extensionTables = tables;
     }
     return tables;
-  }
-
-  /** Returns whether this process built the bundle {@code id} from its own code. */
-  boolean hasBuiltBundle(BundleId id) {
-    return bundles.values().stream().anyMatch(bundle -> bundle.codeId().equals(id));
   }
 
   private CapturedBundle getBundle(List<Object> roots) {

@@ -12,14 +12,12 @@ import org.jspecify.annotations.Nullable;
  * An encoded bundle with what a client needs to reuse it. The handle lists and {@code store} are
  * those of {@link CapturedCall}, for the bundle's data.
  *
- * @param codeId the id of {@link Bundle#removeCollections}
  * @param roots the value that each of {@code vars} had
  * @param assumptions what else must still hold for the bundle to be current
  * @param namesPrintingFunction whether its code or data names a built-in function that prints
  */
 record CapturedBundle(
     BundleId id,
-    BundleId codeId,
     byte[] bytes,
     Var[] vars,
     Object[] roots,

@@ -1,8 +1,8 @@
 package lockstep.function;
 
 /**
- * The allowlist, as a client applies it: to its own calls for an early error, and to the stored
- * comparators that it loads. A method refuses by throwing an unchecked exception. Thread-safe.
+ * The allowlist, as a client applies it to its own calls for an early error. A method refuses by
+ * throwing an unchecked exception. Thread-safe.
  */
 public interface CodeVerifier {
   void verifyBundle(Bundle bundle);

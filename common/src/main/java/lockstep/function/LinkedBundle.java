@@ -2,6 +2,7 @@ package lockstep.function;
 
 import clojure.lang.Associative;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -81,6 +82,12 @@ public final class LinkedBundle {
     return hasRecordClasses && source != valueCodec
         ? valueCodec.convertValue(value, source)
         : value;
+  }
+
+  /** Returns the stored comparator {@code storedForm}, for elements with this bundle's classes. */
+  @SuppressWarnings("unchecked")
+  public Comparator<Object> loadComparator(byte[] storedForm) {
+    return (Comparator<Object>) code.decodeComparator(storedForm, code.handleResolver);
   }
 
   /** Returns the size of the captured collections that are in this bundle and not in its calls. */

@@ -1,9 +1,13 @@
 package lockstep.function;
 
+import clojure.lang.Keyword;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
 import lockstep.value.ValueCodec;
+import lockstep.value.ValueReader;
 import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +18,25 @@ import org.jspecify.annotations.Nullable;
  */
 record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
   static final Codec<StoredComparator> CODEC = Codec.of(StoredComparator.class);
+
+  private static final List<String> BUILT_IN_ORDER_NAMES = List.of("<", "<=", ">", ">=", "compare");
+
+  /**
+   * Returns this comparator if it is one of Clojure's own, which needs no sandbox, or else null.
+   */
+  @Nullable Comparator<?> findBuiltInOrder(
+      HandleResolver handleResolver, CodeResolver codeResolver) {
+    if (payload.length < 2 || payload[0] != 1 || payload[1] != CodeTags.BUILT_IN_FUNCTION) {
+      return null;
+    }
+    byte[] content = Arrays.copyOfRange(payload, 2, payload.length);
+    Keyword name =
+        new ValueReader(content, handleResolver, codeResolver) {}.readValue(Keyword.class);
+    return "clojure.core".equals(name.getNamespace())
+            && BUILT_IN_ORDER_NAMES.contains(name.getName())
+        ? (Comparator<?>) BuiltIns.getCoreVar(name.getName()).getRawRoot()
+        : null;
+  }
 
   /** Returns the comparator for elements that have the classes of {@code elementResolver}. */
   @SuppressWarnings("unchecked")

@@ -55,8 +55,7 @@ public final class SandboxEvaluator implements Evaluator {
 
   private Evaluator createIsolatedEvaluator(
       Class<?> type, SandboxLimits limits, MemoryBudget memory, Executor backgroundExecutor) {
-    Budget budget =
-        new Budget(limits.maxSteps(), limits.maxCpuMillis(), limits.maxAllocatedBytes());
+    Budget budget = limits.toBudget();
     try {
       return (Evaluator)
           type.getConstructor(
@@ -70,27 +69,7 @@ public final class SandboxEvaluator implements Evaluator {
 
   /** Starts the initialization on first use. */
   private static final class IsolatedRuntime {
-    static final CompletableFuture<Class<?>> EVALUATOR_CLASS = new CompletableFuture<>();
-
-    static {
-      Thread thread = new Thread(IsolatedRuntime::initialize, "lockstep-sandbox-initialization");
-      thread.setDaemon(true);
-      thread.start();
-    }
-
-    private static void initialize() {
-      try {
-        IsolatedClassLoader loader = new IsolatedClassLoader();
-        // Clojure finds its namespaces through the context class loader.
-        Thread.currentThread().setContextClassLoader(loader);
-        Class<?> type = Class.forName(ISOLATED_EVALUATOR, true, loader);
-        type.getMethod("warmUp").invoke(null);
-        EVALUATOR_CLASS.complete(type);
-        loader.initializeReferencedClasses();
-      } catch (ReflectiveOperationException | RuntimeException | Error e) {
-        EVALUATOR_CLASS.completeExceptionally(e);
-        throw new IllegalStateException("cannot initialize the sandbox", e);
-      }
-    }
+    static final CompletableFuture<Class<?>> EVALUATOR_CLASS =
+        IsolatedClassLoader.startLoading(ISOLATED_EVALUATOR);
   }
 }

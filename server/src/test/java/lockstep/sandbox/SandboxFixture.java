@@ -41,7 +41,8 @@ final class SandboxFixture {
 
             @Override
             public void verifyVar(String name) {}
-          });
+          },
+          SandboxedComparator::new);
 
   static final ValueCodec CODEC = ENCODER.createValueCodec(TransactionRunner.HANDLE_RESOLVER);
 

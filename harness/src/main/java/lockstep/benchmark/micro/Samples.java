@@ -5,6 +5,7 @@ import lockstep.function.CallEncoder;
 import lockstep.function.verifier.BundleVerifier;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
+import lockstep.sandbox.SandboxedComparator;
 import lockstep.value.Handle;
 import lockstep.value.HandleResolver;
 import lockstep.value.StoreMarker;
@@ -12,7 +13,8 @@ import lockstep.value.StoreMarker;
 /** The values and functions of the microbenchmarks, which resemble those of the dispatch job. */
 final class Samples implements HandleResolver, StoreMarker {
   static final Samples RESOLVER = new Samples();
-  static final CallEncoder ENCODER = new CallEncoder(new BundleVerifier());
+  static final CallEncoder ENCODER =
+      new CallEncoder(new BundleVerifier(), SandboxedComparator::new);
 
   private record SampleHandle(ObjectKind getKind, ObjectName getName) implements Handle {}
 

@@ -2,26 +2,20 @@ package lockstep.sandbox.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import clojure.lang.Var;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.time.Clock;
-import java.time.ZoneId;
 import java.util.List;
 import lockstep.function.Bundle;
-import lockstep.function.LinkPolicy;
 import lockstep.function.LinkedBundle;
 import lockstep.function.verifier.BundleVerifier;
 import lockstep.function.verifier.VerificationException;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
-import lockstep.sandbox.guard.Guard;
-import lockstep.sandbox.guard.RepeatableTime;
 import lockstep.sandbox.transaction.TransactionRunner;
 
 /** Verifies, instruments and links bundles. Linking can run shipped code, so callers meter it. */
-final class BundleLinker implements LinkPolicy {
+final class BundleLinker extends SandboxLinkPolicy {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** The class loader of a bundle, with its tables and its first chunks of metaspace. */
@@ -30,14 +24,13 @@ final class BundleLinker implements LinkPolicy {
   /** The size of a loaded, instrumented class relative to its class file. */
   private static final int CLASS_SIZE_FACTOR = 4;
 
-  private final ClojureRuntime clojure;
   private final BundleVerifier verifier = new BundleVerifier();
 
   /** The bundles of stored comparators, which decoding finds inside values. */
   private final BundleCache embeddedBundles;
 
   BundleLinker(ClojureRuntime clojure, int maxEmbeddedBundles, MemoryBudget memory) {
-    this.clojure = clojure;
+    super(clojure);
     this.embeddedBundles =
         new BundleCache(
             maxEmbeddedBundles,
@@ -79,34 +72,8 @@ final class BundleLinker implements LinkPolicy {
   }
 
   @Override
-  public Var resolveVar(String name) {
-    return clojure.resolveVar(name);
-  }
-
-  /** Allows any visible class, since the members that code uses through it are checked. */
-  @Override
-  public Class<?> resolveClass(String name) {
-    try {
-      return Class.forName(name, false, BundleLinker.class.getClassLoader());
-    } catch (ClassNotFoundException e) {
-      throw new VerificationException(
-          "", "The server lacks the class " + name + ". Refer to it only in the client.");
-    }
-  }
-
-  @Override
-  public Clock createSystemClock(ZoneId zone) {
-    return RepeatableTime.createClock(zone);
-  }
-
-  @Override
   public void emitOutput(List<?> output) {
     TransactionRunner.offerOutput(output);
-  }
-
-  @Override
-  public Error refuseCall(String message) {
-    return Guard.refuse(message);
   }
 
   @Override

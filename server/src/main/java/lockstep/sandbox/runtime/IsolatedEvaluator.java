@@ -37,12 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The evaluator inside the isolated class loader. Initializing this class loads Clojure. */
 public final class IsolatedEvaluator implements Evaluator {
-  /** Loading blocks no event loop, and its verdict is cached, so it gets more time than a call. */
-  private static final int LOAD_TIME_FACTOR = 10;
-
   private static final int MIN_RECORDED_KEY_COUNT = 10;
 
-  private static final ClojureRuntime CLOJURE = new ClojureRuntime();
+  private static final ClojureRuntime CLOJURE = new ClojureRuntime(TransactionRunner::offerOutput);
   private static final Object NO_THREAD_BINDINGS = Var.getThreadBindingFrame();
 
   private final Budget callBudget;
@@ -69,11 +66,7 @@ public final class IsolatedEvaluator implements Evaluator {
       StalledCalls stalledCalls) {
     this.stalledCalls = stalledCalls;
     this.callBudget = budget;
-    this.loadBudget =
-        new Budget(
-            budget.maxSteps(),
-            Math.min(budget.maxCpuMillis(), Integer.MAX_VALUE) * LOAD_TIME_FACTOR,
-            budget.maxAllocatedBytes());
+    this.loadBudget = budget.forLoading();
     this.backgroundExecutor = backgroundExecutor;
     this.largeLoadExecutor = new SerialExecutor(backgroundExecutor);
     this.valueCache = new DecodedValueCache(memory.openAccount(MemoryBudget.Use.DECODED_VALUES));

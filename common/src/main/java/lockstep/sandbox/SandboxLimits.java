@@ -1,5 +1,7 @@
 package lockstep.sandbox;
 
+import lockstep.sandbox.guard.Budget;
+
 /**
  * The resources that one run of a call may use, and the size of the bundle cache. The first three
  * limits rise in proportion to the data that the call reads, to 2.25 times at 4 MiB.
@@ -22,6 +24,10 @@ public record SandboxLimits(
     requirePositive("maxCpuMillis", maxCpuMillis);
     requirePositive("maxAllocatedBytes", maxAllocatedBytes);
     requirePositive("maxLoadedBundles", maxLoadedBundles);
+  }
+
+  Budget toBudget() {
+    return new Budget(maxSteps, maxCpuMillis, maxAllocatedBytes);
   }
 
   private static void requirePositive(String name, long value) {

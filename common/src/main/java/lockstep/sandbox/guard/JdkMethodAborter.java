@@ -1,5 +1,7 @@
 package lockstep.sandbox.guard;
 
+import io.netty.util.internal.logging.InternalLogger;
+import io.netty.util.internal.logging.InternalLoggerFactory;
 import java.io.IOException;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -18,8 +20,6 @@ import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Aborts a run that is over its limit inside the JDK, whose methods have no steps: a regular
@@ -41,7 +41,9 @@ public final class JdkMethodAborter implements ClassFileTransformer {
       Pattern.compile(
           "java\\.lang\\.(Object|System|Thread|Throwable)|.*/.*|.*\\.(invoke|reflect)\\..*");
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(JdkMethodAborter.class);
+  /** Writes to SLF4J where that is present, which it need not be in a client. */
+  private static final InternalLogger LOGGER =
+      InternalLoggerFactory.getInstance(JdkMethodAborter.class);
 
   private final Set<Class<?>> checkedClasses = ConcurrentHashMap.newKeySet();
   private @Nullable Instrumentation instrumentation;

@@ -8,6 +8,7 @@ import java.security.ProtectionDomain;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -72,8 +73,36 @@ final class IsolatedClassLoader extends ClassLoader {
   /** Reading and instrumenting take longer than loading, so other threads do them ahead. */
   private final Map<String, FutureTask<byte[]>> classFileTasks = new ConcurrentHashMap<>();
 
-  IsolatedClassLoader() {
+  private IsolatedClassLoader() {
     super("lockstep-sandbox", getPlatformClassLoader());
+  }
+
+  /**
+   * Initializes the class {@code className} in a new loader, on a background thread, and calls its
+   * static method {@code warmUp}.
+   */
+  static CompletableFuture<Class<?>> startLoading(String className) {
+    CompletableFuture<Class<?>> result = new CompletableFuture<>();
+    Thread thread =
+        new Thread(() -> initializeRuntime(className, result), "lockstep-sandbox-initialization");
+    thread.setDaemon(true);
+    thread.start();
+    return result;
+  }
+
+  private static void initializeRuntime(String className, CompletableFuture<Class<?>> result) {
+    try {
+      IsolatedClassLoader loader = new IsolatedClassLoader();
+      // Clojure finds its namespaces through the context class loader.
+      Thread.currentThread().setContextClassLoader(loader);
+      Class<?> type = Class.forName(className, true, loader);
+      type.getMethod("warmUp").invoke(null);
+      result.complete(type);
+      loader.initializeReferencedClasses();
+    } catch (ReflectiveOperationException | RuntimeException | Error e) {
+      result.completeExceptionally(e);
+      throw new IllegalStateException("cannot initialize the sandbox", e);
+    }
   }
 
   @Override

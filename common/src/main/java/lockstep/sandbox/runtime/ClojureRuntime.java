@@ -10,12 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import lockstep.function.CallerOutputs;
 import lockstep.function.verifier.VarAllowlist;
 import lockstep.function.verifier.VerificationException;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.RepeatableRandom;
-import lockstep.sandbox.transaction.TransactionRunner;
 import org.jspecify.annotations.Nullable;
 
 /** The isolated copy of Clojure, which the one instance of this class sets up. */
@@ -23,8 +23,12 @@ final class ClojureRuntime {
   private final Map<String, Var> allowedVars = new HashMap<>();
   private final ExtensionDispatch extensionDispatch;
 
-  /** Avoids {@code RT.init}, which would load {@code user.clj} and start socket servers. */
-  ClojureRuntime() {
+  /**
+   * Avoids {@code RT.init}, which would load {@code user.clj} and start socket servers.
+   *
+   * @param outputSink receives each tap, and returns whether it had room
+   */
+  ClojureRuntime(Predicate<List<?>> outputSink) {
     IFn require = RT.var("clojure.core", "require");
     for (String name : List.of("clojure.string", "clojure.set", "clojure.walk", "clojure.math")) {
       require.invoke(Symbol.intern(name));
@@ -39,7 +43,11 @@ final class ClojureRuntime {
     // The context class loader of an event loop would resolve names outside the sandbox.
     RT.var("clojure.core", "*use-context-classloader*").bindRoot(false);
     RT.var("clojure.core", "gensym").bindRoot(new Gensym());
-    RT.var("clojure.core", "tap>").bindRoot(new Tap());
+    RT.var("clojure.core", "tap>").bindRoot(new Tap(outputSink));
+    for (String name : List.of("derive", "underive")) {
+      Var variable = RT.var("clojure.core", name);
+      variable.bindRoot(new HierarchyUpdate(name, (IFn) variable.getRawRoot()));
+    }
     RT.OUT.bindRoot(new RefusingWriter());
     RT.ERR.bindRoot(new RefusingWriter());
   }
@@ -76,9 +84,40 @@ final class ClojureRuntime {
 
   @SuppressWarnings("serial")
   private static final class Tap extends AFunction {
+    private final Predicate<List<?>> outputSink;
+
+    Tap(Predicate<List<?>> outputSink) {
+      this.outputSink = outputSink;
+    }
+
     @Override
     public Object invoke(@Nullable Object value) {
-      return TransactionRunner.offerOutput(CallerOutputs.createTap(value));
+      return outputSink.test(CallerOutputs.createTap(value));
+    }
+  }
+
+  /** {@code derive} or {@code underive}, without the arity that changes the global hierarchy. */
+  @SuppressWarnings("serial")
+  private static final class HierarchyUpdate extends AFunction {
+    private final String name;
+    private final IFn original;
+
+    HierarchyUpdate(String name, IFn original) {
+      this.name = name;
+      this.original = original;
+    }
+
+    @Override
+    public Object invoke(Object tag, Object parent) {
+      throw Guard.refuse(
+          "clojure.core/"
+              + name
+              + " without a hierarchy is refused because it changes the global hierarchy, which other calls share. Pass a hierarchy, or call it in the client.");
+    }
+
+    @Override
+    public Object invoke(Object hierarchy, Object tag, Object parent) {
+      return original.invoke(hierarchy, tag, parent);
     }
   }
 

@@ -1,0 +1,92 @@
+package lockstep.sandbox;
+
+import static java.util.Objects.requireNonNull;
+
+import clojure.lang.RT;
+import clojure.lang.Tuple;
+import clojure.lang.Util;
+import clojure.lang.Var;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import lockstep.function.CallEncoder;
+import lockstep.function.CapturedCall;
+import lockstep.handle.LockstepException;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Result;
+import lockstep.sandbox.guard.Budget;
+import lockstep.sandbox.guard.ComparisonEvaluator;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueCodec;
+import lockstep.value.ValueLimitException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored comparator in a client. Any process may have written its code, so it runs as on a
+ * server: on copies of the elements, in an isolated copy of Clojure, within the default limits.
+ * Thread-safe.
+ */
+public final class SandboxedComparator implements Comparator<Object> {
+  /** A call that names it carries the application's methods of {@code print-method}. */
+  private static final Var PRINTING_FUNCTION = RT.var("clojure.core", "str");
+
+  private final CallEncoder encoder;
+  private final ValueCodec codec;
+  private final ComparisonEvaluator evaluator;
+
+  /** Blocks until this JVM's isolated runtime has loaded. */
+  public SandboxedComparator(byte[] storedForm, CallEncoder encoder, ValueCodec codec) {
+    this.encoder = encoder;
+    this.codec = codec;
+    Class<?> type = IsolatedRuntime.COMPARATOR_CLASS.join();
+    try {
+      evaluator =
+          (ComparisonEvaluator)
+              type.getConstructor(byte[].class, Budget.class)
+                  .newInstance(storedForm, SandboxLimits.DEFAULTS.toBudget());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot create " + type.getName(), e);
+    }
+  }
+
+  /** Throws the comparator's exception, or {@link LockstepException} if the sandbox stops it. */
+  @Override
+  public int compare(@Nullable Object first, @Nullable Object second) {
+    Result result = evaluatePair(Tuple.create(first, second));
+    if (result instanceof Result.Failed failure) {
+      throw failure.kind() == FailureKind.THROWN
+          ? Util.sneakyThrow((Throwable) codec.decode(requireNonNull(failure.exception())))
+          : LockstepException.fromFailure(
+              failure.kind(), "the comparator of a sorted collection failed: " + failure.message());
+    }
+    return RT.intCast(codec.decode(((Result.Returned) result).value()));
+  }
+
+  private Result evaluatePair(Object pair) {
+    byte[] elements = encodeAsState(pair);
+    while (true) {
+      CapturedCall call = encoder.encode(elements == null ? pair : null, PRINTING_FUNCTION);
+      Result result = evaluator.compareElements(call.call(), call.bundle(), elements);
+      if (!encoder.acceptClassRequest(call.requestedClasses(), result)) {
+        return result;
+      }
+    }
+  }
+
+  /**
+   * Unlike a call, state can hold a record whose class cannot be shipped. Returns null if only a
+   * call can hold {@code pair}.
+   */
+  private byte @Nullable [] encodeAsState(Object pair) {
+    try {
+      return codec.encode(pair);
+    } catch (UnencodableValueException | ValueLimitException e) {
+      return null;
+    }
+  }
+
+  /** Starts the initialization on first use. */
+  private static final class IsolatedRuntime {
+    static final CompletableFuture<Class<?>> COMPARATOR_CLASS =
+        IsolatedClassLoader.startLoading("lockstep.sandbox.runtime.IsolatedComparator");
+  }
+}

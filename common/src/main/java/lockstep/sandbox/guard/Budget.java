@@ -1,0 +1,12 @@
+package lockstep.sandbox.guard;
+
+/** The resources that one metered run may use if its input is small. */
+public record Budget(long maxSteps, long maxCpuMillis, long maxAllocatedBytes) {
+  private static final int LOAD_TIME_FACTOR = 10;
+
+  /** Loading blocks no event loop, and its verdict is cached, so it gets more time than a call. */
+  public Budget forLoading() {
+    return new Budget(
+        maxSteps, Math.min(maxCpuMillis, Integer.MAX_VALUE) * LOAD_TIME_FACTOR, maxAllocatedBytes);
+  }
+}

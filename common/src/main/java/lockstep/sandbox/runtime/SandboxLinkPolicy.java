@@ -1,0 +1,44 @@
+package lockstep.sandbox.runtime;
+
+import clojure.lang.Var;
+import java.time.Clock;
+import java.time.ZoneId;
+import lockstep.function.LinkPolicy;
+import lockstep.function.verifier.VerificationException;
+import lockstep.sandbox.guard.Guard;
+import lockstep.sandbox.guard.RepeatableTime;
+
+/** Resolves the built-in code that a bundle names to the isolated copy of it. */
+abstract class SandboxLinkPolicy implements LinkPolicy {
+  private final ClojureRuntime clojure;
+
+  SandboxLinkPolicy(ClojureRuntime clojure) {
+    this.clojure = clojure;
+  }
+
+  @Override
+  public Var resolveVar(String name) {
+    return clojure.resolveVar(name);
+  }
+
+  /** Allows any visible class, since the members that code uses through it are checked. */
+  @Override
+  public Class<?> resolveClass(String name) {
+    try {
+      return Class.forName(name, false, SandboxLinkPolicy.class.getClassLoader());
+    } catch (ClassNotFoundException e) {
+      throw new VerificationException(
+          "", "The server lacks the class " + name + ". Refer to it only in the client.");
+    }
+  }
+
+  @Override
+  public Clock createSystemClock(ZoneId zone) {
+    return RepeatableTime.createClock(zone);
+  }
+
+  @Override
+  public Error refuseCall(String message) {
+    return Guard.refuse(message);
+  }
+}

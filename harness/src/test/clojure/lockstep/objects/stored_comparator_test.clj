@@ -1,0 +1,51 @@
+(ns lockstep.objects.stored-comparator-test
+  "A stored comparator runs in the sandbox with its own bindings, also in a client that reads it."
+  (:require [clojure.test :refer [are deftest is use-fixtures]]
+            [lockstep.objects.fixture :as fixture :refer [catch-error-type catch-exception create-atom]])
+  (:import (lockstep.objects SampleTypes$Priority)))
+
+(use-fixtures :once fixture/with-client)
+
+(defrecord Stop [minute]
+  Comparable
+  (compareTo [_ other] (compare minute (:minute other))))
+
+(defrecord Manifest [id]
+  Object
+  (toString [_] (slurp "manifest")))
+
+(deftype Probe [id]
+  clojure.lang.ILookup
+  (valAt [_ _] id))
+
+(defn- read-set [comparator & elements]
+  @(create-atom (apply sorted-set-by comparator elements)))
+
+(deftest a-client-limits-a-stored-comparator
+  (are [comparator] (= :lockstep/limit-exceeded (catch-error-type (conj (read-set comparator 1) 2)))
+    (fn [a _] (loop [index 0 sum 0] (if (< index 10000000000) (recur (inc index) (bit-xor sum index)) a)))
+    (fn [_ _] (Long/signum (reduce + (range 1000000000))))
+    (fn [_ _] (count (byte-array 70000000)))
+    (fn compare-recursively [a b] (inc (compare-recursively a b)))))
+
+(deftest a-client-refuses-the-side-effects-of-a-stored-comparator
+  (are [comparator] (= :lockstep/function-rejected (catch-error-type (conj (read-set comparator 1) 2)))
+    (fn [a _] (count (.getMethods (identity (class a)))))
+    (fn [a _] (print "") (println) a)
+    (fn [a _] (derive ::van ::vehicle) a)
+    (fn [a _] (alter-meta! #'inc assoc ::changed true) a))
+  (is (not (::changed (meta #'inc)))))
+
+(deftest a-client-compares-as-the-original-does
+  (are [comparator elements] (= (seq (into (sorted-set-by comparator) elements))
+                                (seq (into (read-set comparator) elements)))
+    > [1 3 2]
+    #(compare (.length %1) (.length %2)) ["ccc" "a" "bb"]
+    #(compare %2 %1) (map ->Stop [1 3 2])
+    #(compare %2 %1) (SampleTypes$Priority/values)
+    #(compare (:id %1) (:id %2)) (map ->Manifest [1 3 2]))
+  (let [handles (repeatedly 3 #(create-atom 0))]
+    (is (= (sort-by str handles) (seq (into (read-set #(compare (str %1) (str %2))) handles)))))
+  (is (contains? (read-set #(compare (:id %1) (:id %2)) {:id 1}) (->Probe 1)))
+  (is (= {:element 2}
+         (ex-data (catch-exception (conj (read-set (fn [a _] (throw (ex-info "" {:element a}))) 1) 2))))))

@@ -1,0 +1,13 @@
+package lockstep.objects;
+
+import static lockstep.test.ClojureTests.runNamespace;
+
+import org.junit.jupiter.api.Test;
+
+/** Runs the Clojure tests that compare shipped code and its data with local execution. */
+class ShippingDifferentialTest {
+  @Test
+  void storedComparators() {
+    runNamespace("lockstep.objects.stored-comparator-test");
+  }
+}
