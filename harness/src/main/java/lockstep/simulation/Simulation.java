@@ -13,6 +13,7 @@ import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.simulation.fault.FaultInjector;
+import lockstep.simulation.workload.RestoreCheck;
 import lockstep.simulation.workload.SimulatedWorkload;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +30,18 @@ public final class Simulation {
   public record Summary(
       long fingerprint, long virtualNanos, long eventCount, long committedOperationCount) {}
 
+  private final @Nullable Consumer<String> traceOutput;
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final SimulatedCluster cluster;
   private final SimulatedWorkload workload;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+    this.traceOutput = traceOutput;
     scheduler = new Scheduler(seed, traceOutput);
     ClusterProfile profile = ClusterProfile.drawProfile(scheduler);
     scheduler.trace(profile);
-    network =
-        new SimulatedNetwork(scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
+    network = createNetwork(scheduler, profile);
     long progressTimeout = profile.scaleDuration(PROGRESS_TIMEOUT);
     cluster = new SimulatedCluster(scheduler, network, profile, progressTimeout);
     workload = new SimulatedWorkload(scheduler, network, cluster.getAddresses(), progressTimeout);
@@ -68,11 +70,40 @@ public final class Simulation {
     }
     HistoryChecker.checkHistory(workload.getHistory(), workload::allowsWatchSkip);
     checkNothingLeaked();
+    checkRestore();
     return new Summary(
         scheduler.getFingerprint(),
         scheduler.getTime(),
         scheduler.getEventCount(),
         workload.getHistory().stream().filter(HistoryEvent.Committed.class::isInstance).count());
+  }
+
+  /** Restores the last backup, if any, to new servers in a simulation of their own. */
+  private void checkRestore() {
+    RestoreCheck.Backup backup = workload.findLastBackup();
+    if (backup == null) {
+      return;
+    }
+    ClusterProfile profile = cluster.getProfile();
+    long timeout = profile.scaleDuration(PROGRESS_TIMEOUT);
+    Scheduler restoreScheduler = new Scheduler(scheduler.getRandom().nextLong(), traceOutput);
+    SimulatedNetwork restoreNetwork = createNetwork(restoreScheduler, profile);
+    SimulatedCluster restored =
+        new SimulatedCluster(restoreScheduler, restoreNetwork, profile, timeout);
+    RestoreCheck check =
+        new RestoreCheck(restoreScheduler, restoreNetwork, restored.getAddresses(), backup);
+    restored.restoreCluster(backup.states);
+    check.checkKeys(timeout);
+    restored.waitForStatus(
+        "the restored cluster is healthy, with no transaction left",
+        status ->
+            status.isHealthy()
+                && status.sumStatistic(ShardStatistics::pendingTransactionCount) == 0);
+  }
+
+  private static SimulatedNetwork createNetwork(Scheduler scheduler, ClusterProfile profile) {
+    return new SimulatedNetwork(
+        scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
   }
 
   private void checkProgress() {

@@ -120,7 +120,7 @@ class BackupUnderLoadTest {
                 : CompletableFuture.completedFuture(0);
         Path file = directory.resolve("cluster.backup");
         ClusterBackup.writeBackup(cluster.getAdmin(), file);
-        List<Long> values = readCounters(new BackupFile(file, 8), names);
+        List<Long> values = readCounters(BackupFile.verify(file), names);
         assertThat(values).isSortedAccordingTo(Comparator.reverseOrder());
         assertThat(values.get(0) - values.get(values.size() - 1)).isLessThanOrEqualTo(1);
         observedValues.add(values.get(0));

@@ -14,6 +14,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import lockstep.protocol.Limits;
+import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.MalformedDataException;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * A backup whose content has been verified: a ZIP archive of {@value #MANIFEST_ENTRY} and one
  * snapshot per shard.
  */
-public record BackupFile(Path path, int shardCount) {
+public record BackupFile(Path path, int shardCount, BackupDecisions decisions) {
   static final String MANIFEST_ENTRY = "backup.properties";
   static final String VERSION_KEY = "format-version";
   static final String SHARD_COUNT_KEY = "shard-count";
@@ -46,10 +47,10 @@ public record BackupFile(Path path, int shardCount) {
               manifest.load(input);
               return parseShardCount(manifest);
             });
-    BackupFile file = new BackupFile(path, shardCount);
+    BackupFile file = new BackupFile(path, shardCount, new BackupDecisions());
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
-      file.readState(shard);
+      file.decisions.addOutboxes(file.readState(shard));
       progress.countShard();
     }
     LOGGER.info(

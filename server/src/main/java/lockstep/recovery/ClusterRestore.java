@@ -16,7 +16,6 @@ import lockstep.admin.client.ClusterLayout;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
 import lockstep.shard.state.ShardState;
-import lockstep.shard.state.StateRecovery;
 
 /**
  * Creates a cluster with a new id from a backup. It exists only once every replica has its state.
@@ -51,7 +50,9 @@ public final class ClusterRestore {
             Placement.getInitialMembership(descriptor, shard).members().stream()
                 .map(member -> requireNonNull(connections.get(member.nodeId())))
                 .toList();
-        uploadState(backup.readState(shard), replicas, progress);
+        ShardState state = backup.readState(shard);
+        backup.decisions().prepareRestore(state);
+        uploadState(state, replicas, progress);
       }
     } finally {
       connections.values().forEach(AdminConnection::close);
@@ -64,7 +65,6 @@ public final class ClusterRestore {
 
   private static void uploadState(
       ShardState state, List<AdminConnection> replicas, Progress progress) throws IOException {
-    StateRecovery.closeSessions(state);
     InputStream input = state.captureSnapshot().openStream();
     byte[] data;
     do {

@@ -164,7 +164,7 @@ final class RandomWorkload {
         new TestClient(fixture, key.getShard(fixture.shardCount), new SessionNonce(0, 0));
     int id = history.invokeOperation();
     long readId = reader.read(key);
-    int term = fixture.shards.get(reader.shard).term;
+    long term = fixture.shards.get(reader.shard).term;
     pendingOperations.add(
         new Pending(
             () -> {

@@ -14,6 +14,7 @@ import java.util.Map;
 import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ServerMessage;
+import lockstep.shard.link.Epochs;
 
 /** A leader and one follower. Outputs are held until {@link #commit}, as on a node. */
 final class TestShard implements LeaderContext {
@@ -29,7 +30,7 @@ final class TestShard implements LeaderContext {
   ShardLeader leader;
   long lastIndex;
   long logBytes;
-  int term;
+  long term;
 
   /** Whether the shard has no majority: it gets no input and commits nothing. */
   boolean isDown;
@@ -67,6 +68,7 @@ final class TestShard implements LeaderContext {
   /** Makes {@code survivor}, in {@code epoch}, the state that the next leader starts from. */
   void forceState(StateMachine survivor, int epoch) {
     survivor.startEpoch(epoch);
+    term = Epochs.getBase(epoch);
     replaceState(survivor);
   }
 

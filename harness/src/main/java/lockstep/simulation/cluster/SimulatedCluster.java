@@ -22,6 +22,7 @@ import lockstep.node.NodeOptions;
 import lockstep.node.ResourceLimits;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachineFactory;
+import lockstep.shard.state.ShardState;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
@@ -103,31 +104,47 @@ public final class SimulatedCluster {
 
   /** Starts the servers, creates the cluster through one of them, and waits until it is healthy. */
   public void createCluster() {
-    servers.forEach(SimulatedServer::endOutage);
-    List<NodeStatus> nodes = waitForStatus("all servers answer", StatusRound::hasAllNodes).nodes();
-    ClusterDescriptor descriptor =
-        new ClusterDescriptor(
-            scheduler.getRandom().nextLong() | 1,
-            profile.shardCount(),
-            profile.replicaCount(),
-            nodes.stream()
-                .map(
-                    node ->
-                        new ClusterDescriptor.Founder(
-                            node.nodeId(), node.incarnation(), node.zone()))
-                .toList(),
-            nodes.stream()
-                .map(
-                    node ->
-                        new ClusterDescriptor.NodeDescriptor(
-                            node.nodeId(), addresses.get(node.nodeId()), node.zone()))
-                .toList());
+    ClusterDescriptor descriptor = startServers();
     sendUntilDone(scheduler.drawElement(addresses), new AdminRequest.CreateCluster(descriptor));
     if (scheduler.drawBoolean(0.1)) {
       servers.forEach(this::interruptCreation);
       scheduler.runFor(250 * MILLISECOND);
     }
     waitForStatus("the new cluster is healthy", StatusRound::isHealthy);
+  }
+
+  /** Starts the servers, and creates the cluster from {@code states}, as a restore does. */
+  public void restoreCluster(List<ShardState> states) {
+    ClusterDescriptor descriptor = startServers();
+    for (int nodeId = 0; nodeId < addresses.size(); nodeId++) {
+      admin.runRequests(
+          addresses.get(nodeId),
+          RestoreRequests.createRequests(descriptor, nodeId, states),
+          progressTimeout);
+    }
+    addresses.forEach(
+        address -> sendUntilDone(address, new AdminRequest.CreateCluster(descriptor)));
+  }
+
+  /** Returns the descriptor of a new cluster. */
+  private ClusterDescriptor startServers() {
+    servers.forEach(SimulatedServer::endOutage);
+    List<NodeStatus> nodes = waitForStatus("all servers answer", StatusRound::hasAllNodes).nodes();
+    return new ClusterDescriptor(
+        scheduler.getRandom().nextLong() | 1,
+        profile.shardCount(),
+        profile.replicaCount(),
+        nodes.stream()
+            .map(
+                node ->
+                    new ClusterDescriptor.Founder(node.nodeId(), node.incarnation(), node.zone()))
+            .toList(),
+        nodes.stream()
+            .map(
+                node ->
+                    new ClusterDescriptor.NodeDescriptor(
+                        node.nodeId(), addresses.get(node.nodeId()), node.zone()))
+            .toList());
   }
 
   private void interruptCreation(SimulatedServer server) {

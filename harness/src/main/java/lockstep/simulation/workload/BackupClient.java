@@ -23,11 +23,8 @@ import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Link;
-import lockstep.shard.link.LinkCommand;
-import lockstep.shard.state.Command;
+import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
-import lockstep.shard.state.StateRecovery;
-import lockstep.shard.transaction.Claim;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedLoop;
 import lockstep.simulation.environment.SimulatedNetwork;
@@ -54,6 +51,7 @@ final class BackupClient {
   private final List<Key> keys;
   private final HistoryRecorder history;
   private boolean isStopped;
+  private List<ShardState> lastStates = List.of();
 
   BackupClient(
       Scheduler scheduler,
@@ -78,6 +76,11 @@ final class BackupClient {
       scheduler.schedule(
           scheduler.drawLogUniform(20 * Scheduler.MILLISECOND, TIMEOUT), this::startBackup);
     }
+  }
+
+  /** Returns the states of the last complete backup, ready for a restore, or an empty list. */
+  List<ShardState> getLastStates() {
+    return lastStates;
   }
 
   void stop() {
@@ -188,13 +191,14 @@ final class BackupClient {
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
-      StateRecovery.closeSessions(state);
       return state;
     }
 
     private void recordCut() {
-      states.forEach(this::deliverOutboxes);
-      states.forEach(this::abortClaims);
+      states.forEach(this::checkOutboxes);
+      BackupDecisions decisions = new BackupDecisions();
+      states.forEach(decisions::addOutboxes);
+      states.forEach(decisions::prepareRestore);
       List<HistoryEvent.Access> accesses = new ArrayList<>();
       for (Key key : keys) {
         StoredObject object =
@@ -210,19 +214,11 @@ final class BackupClient {
         long id = history.takeId();
         history.addEvent(new HistoryEvent.Invoked(id, CLIENT_ID, startTime, List.of()));
         history.addEvent(new HistoryEvent.Committed(id, captureTime, accesses, List.of()));
+        lastStates = states;
       }
     }
 
-    /** Does what the coordinators of a restored cluster do with attempts that never executed. */
-    private void abortClaims(ShardState state) {
-      for (Claim claim : state.claims.copyClaims()) {
-        new Command.Receive(claim.getCoordinator(), LinkCommand.Apply.createAbort(claim.getId()))
-            .applyTo(state);
-      }
-    }
-
-    /** Does what the links of a restored cluster do first. */
-    private void deliverOutboxes(ShardState source) {
+    private void checkOutboxes(ShardState source) {
       for (ShardState target : states) {
         Link link = source.links.getLink(target.shard);
         long receivedCount = target.links.getLink(source.shard).getReceivedCount();
@@ -237,10 +233,6 @@ final class BackupClient {
                       link.getFirstOutboxSequence(),
                       link.getSentCount()));
         }
-        link.copyOutbox().stream()
-            .skip(receivedCount - link.getFirstOutboxSequence())
-            .toList()
-            .forEach(command -> new Command.Receive(source.shard, command).applyTo(target));
       }
     }
 

@@ -88,6 +88,13 @@ public final class SimulatedWorkload {
     }
   }
 
+  /** Returns the last complete backup, or null. */
+  public RestoreCheck.@Nullable Backup findLastBackup() {
+    return backups == null || backups.getLastStates().isEmpty()
+        ? null
+        : new RestoreCheck.Backup(backups.getLastStates(), profile.keys);
+  }
+
   public SimulatedClient addClient() {
     SimulatedClient client = createClient();
     client.scheduleBursts();

@@ -2,6 +2,8 @@ package lockstep.shard.leader;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
@@ -16,9 +18,12 @@ import lockstep.shard.ordering.Ticket;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Queues the attempts of other coordinators, grants them their keys, and logs their decisions. */
 final class ParticipantLeader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ParticipantLeader.class);
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** An attempt of another shard. It has a {@link Claim} in the state while it holds its keys. */
@@ -56,6 +61,10 @@ final class ParticipantLeader {
   private final CoordinatorSelector selector;
   private final OriginLeader origin;
   private final IdTable<RemoteAttempt> attempts = new IdTable<>();
+
+  /** By coordinator, the keys of its next decision, if that cannot be applied. */
+  private final Map<Integer, List<ObjectName>> blockedLinkKeys = new TreeMap<>();
+
   private long lastCheckNanos;
 
   ParticipantLeader(
@@ -224,7 +233,10 @@ final class ParticipantLeader {
 
   private void handleDecision(int source, LinkCommand.Decision decision) {
     if (!state.participant.canApply(source, decision.apply())) {
+      reportBlockedLink(source, decision);
       return;
+    } else if (!blockedLinkKeys.isEmpty()) {
+      blockedLinkKeys.remove(source);
     }
     RemoteAttempt attempt = attempts.findEntry(source, decision.attemptId());
     gateway.appendCompletion(
@@ -241,6 +253,20 @@ final class ParticipantLeader {
       if (claim != null) {
         adoptClaim(claim);
       }
+    }
+  }
+
+  /** The decision stays in the outbox of {@code source}, which repeats it. */
+  private void reportBlockedLink(int source, LinkCommand.Decision decision) {
+    List<ObjectName> keys = decision.apply().effects().listWrittenKeys();
+    if (blockedLinkKeys.put(source, keys) == null) {
+      LOGGER.warn(
+          "shard {}: cannot apply the transaction on {} that shard {} committed, and later ones of"
+              + " that shard wait behind it. This is harmless on a leader that has just been"
+              + " replaced. If `status` keeps listing these keys, take a backup and restore it",
+          state.shard,
+          keys,
+          source);
     }
   }
 
@@ -271,6 +297,7 @@ final class ParticipantLeader {
       }
     }
     log.appendCommand(new Command.Receive(source, command));
+    blockedLinkKeys.remove(source);
     for (RemoteAttempt attempt : affected) {
       Claim claim = state.claims.findClaim(source, attempt.getId());
       if (claim == null || !claim.isGranted()) {
@@ -280,7 +307,10 @@ final class ParticipantLeader {
   }
 
   void handlePutQuery(int source, LinkMessage.QueryPuts query) {
+    // A restart of the link raises its count before the decision is replayed.
+    Claim claim = state.claims.findClaim(source, query.attemptId());
     if (state.links.getLink(source).getReceivedCount() >= query.commandCount()
+        && (claim == null || claim.getReservations().isEmpty())
         && !state.heldPuts.hasPuts(source, query.attemptId())) {
       log.context.sendToShard(source, new LinkMessage.PutsAppended(query.attemptId()));
     }
@@ -292,10 +322,13 @@ final class ParticipantLeader {
   }
 
   List<ObjectName> findStuckKeys(int limit) {
-    return attempts.copyEntries().stream()
-        .filter(
-            attempt -> attempt.isHolding() && !log.context.isShardReachable(attempt.coordinator))
-        .flatMap(attempt -> attempt.proposal.footprint().keys().stream())
+    Stream<ObjectName> grantedKeys =
+        attempts.copyEntries().stream()
+            .filter(
+                attempt ->
+                    attempt.isHolding() && !log.context.isShardReachable(attempt.coordinator))
+            .flatMap(attempt -> attempt.proposal.footprint().keys().stream());
+    return Stream.concat(blockedLinkKeys.values().stream().flatMap(List::stream), grantedKeys)
         .distinct()
         .limit(limit)
         .toList();

@@ -40,6 +40,10 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
     return selected;
   }
 
+  public List<ObjectName> listWrittenKeys() {
+    return writes.stream().map(ObjectWrite::name).distinct().toList();
+  }
+
   public boolean isEmpty() {
     return writes.isEmpty() && acknowledgements.isEmpty() && puts.isEmpty();
   }

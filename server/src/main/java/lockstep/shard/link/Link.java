@@ -112,23 +112,30 @@ public final class Link {
    * sent again, and then the other shard drops whatever else it holds for this one.
    */
   public void restart(int epoch) {
-    List<LinkCommand> commands = copyOutbox();
+    List<LinkCommand.Replay> replays = createReplays();
     trimOutbox(getSentCount());
     firstOutboxSequence = Epochs.getBase(epoch);
     receivedCount = Epochs.getBase(epoch);
-    for (LinkCommand command : commands) {
-      if (command instanceof LinkCommand.Replay) {
-        addCommand(command);
+    replays.forEach(this::addCommand);
+    addCommand(new LinkCommand.DropAttempts());
+  }
+
+  /** Returns the committed effects in the outbox, as commands that need no sequence number. */
+  public List<LinkCommand.Replay> createReplays() {
+    List<LinkCommand.Replay> replays = new ArrayList<>();
+    for (LinkCommand command : copyOutbox()) {
+      if (command instanceof LinkCommand.Replay replay) {
+        replays.add(replay);
       } else if (command instanceof LinkCommand.Decision decision
           && !decision.apply().effects().isEmpty()) {
-        addCommand(
+        replays.add(
             decision instanceof LinkCommand.Apply apply
                 ? new LinkCommand.ReplayApply(apply)
                 : new LinkCommand.ReplayCommit(
                     new LinkCommand.Commit(decision.apply(), decision.position())));
       }
     }
-    addCommand(new LinkCommand.DropAttempts());
+    return replays;
   }
 
   void addCommand(LinkCommand command) {

@@ -2,6 +2,7 @@ package lockstep.shard.link;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
@@ -50,6 +51,12 @@ public final class LinkTable {
 
   public int findHighestEpoch() {
     return findUsedLinks().stream().mapToInt(Link::getEpoch).reduce(ownEpoch, Math::max);
+  }
+
+  /** Forgets every link, and keeps the highest epoch, in which this state may have ids. */
+  public void clearLinks() {
+    ownEpoch = findHighestEpoch();
+    Arrays.fill(links, null);
   }
 
   public Link getLink(int shard) {

@@ -6,13 +6,17 @@ import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.session.Session;
 import lockstep.shard.transaction.Claim;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The changes that turn an old copy of a shard's state into one that can serve again. */
 public final class StateRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateRecovery.class);
+
   private StateRecovery() {}
 
   /** Ends every session: requests are cancelled, and held deliveries return to their channels. */
-  public static void closeSessions(ShardState state) {
+  static void closeSessions(ShardState state) {
     // Otherwise a returned value would go to the next session, and count as failed once more.
     state.channels.cancelAllDemand();
     for (Session session : List.copyOf(state.sessions.getSessions())) {
@@ -38,9 +42,7 @@ public final class StateRecovery {
   /** Applies a command that {@link Link#restart} put in the outbox of {@code source}. */
   static void applyCommand(ShardState state, int source, LinkCommand.Recovery command) {
     if (command instanceof LinkCommand.Replay replay) {
-      if (canReplay(state, source, replay.decision())) {
-        state.participant.applyDecision(source, replay.decision());
-      }
+      replayDecision(state, source, replay.decision());
       return;
     }
     for (Claim claim : state.claims.copyClaims()) {
@@ -50,22 +52,34 @@ public final class StateRecovery {
     }
   }
 
+  private static void replayDecision(ShardState state, int source, LinkCommand.Decision decision) {
+    if (!isClaimed(state, source, decision)) {
+      return;
+    } else if (state.participant.canApply(source, decision.apply())) {
+      state.participant.applyDecision(source, decision);
+    } else {
+      LOGGER.error(
+          "shard {}: dropping its part of a transaction that shard {} committed, because the writes"
+              + " to {} do not match the stored values",
+          state.shard,
+          source,
+          decision.apply().effects().listWrittenKeys());
+    }
+  }
+
   /**
    * Returns whether the attempt still holds everything that it changes. If not, it has either been
    * applied, or its earlier steps are lost and other transactions may have used its keys since.
    */
-  private static boolean canReplay(ShardState state, int source, LinkCommand.Decision decision) {
+  private static boolean isClaimed(ShardState state, int source, LinkCommand.Decision decision) {
     LinkCommand.Apply apply = decision.apply();
     Claim claim = state.claims.findClaim(source, apply.attemptId());
     // A late copy of the proposal can have made a new claim, which is then above the position.
-    if (claim == null
-        || claim.getLowestPosition() > decision.position()
-        || !state.participant.canApply(source, apply)) {
+    if (claim == null || claim.getLowestPosition() > decision.position()) {
       return false;
     }
     Footprint footprint = claim.getFootprint();
     return footprint.deliveries().containsAll(apply.effects().acknowledgements())
-        && apply.effects().writes().stream()
-            .allMatch(write -> footprint.keys().contains(write.name()));
+        && footprint.keys().containsAll(apply.effects().listWrittenKeys());
   }
 }

@@ -1,0 +1,162 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.shard.link.Epochs;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.state.BackupDecisions;
+import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.AttemptIds;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions that are in flight at a backup or at a forced recovery. */
+class RecoveredTransactionTest {
+  private final ShardFixture fixture = new ShardFixture(2);
+  private final TestClient client = fixture.connect(0);
+  private final ObjectName localKey = fixture.createName("local", 0);
+  private final ObjectName remoteKey = fixture.createName("remote", 1);
+  private final ObjectName channel = fixture.createName("tasks", 1);
+
+  private void holdDecisions() {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Deliver);
+  }
+
+  private long putInTransaction() {
+    fixture
+        .connect(1)
+        .call(new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    holdDecisions();
+    long sequence =
+        client.transact(
+            List.of(localKey),
+            List.of(),
+            List.of(channel),
+            run -> run.append(localKey, "a") + run.put(channel, "task"));
+    fixture.settle();
+    return sequence;
+  }
+
+  private ShardState copyState(int shard) throws IOException {
+    ShardState state = new ShardState(shard, fixture.shardCount);
+    state.restoreSnapshot(
+        fixture.shards.get(shard).copyCommittedState().captureSnapshot().openStream());
+    return state;
+  }
+
+  private static void startLeader(ShardFixture target, ShardState state, long term)
+      throws IOException {
+    TestShard shard = target.shards.get(state.shard);
+    shard.replaceState(
+        target.factory.restore(
+            state.shard, state.shardCount, state.captureSnapshot().openStream()));
+    shard.term = term - 1;
+    shard.failOver();
+  }
+
+  private ShardFixture restoreBackup() throws IOException {
+    BackupDecisions decisions = new BackupDecisions();
+    List<ShardState> states = List.of(copyState(0), copyState(1));
+    states.forEach(decisions::addOutboxes);
+    ShardFixture restored = new ShardFixture(2);
+    for (ShardState state : states) {
+      decisions.prepareRestore(state);
+      startLeader(restored, state, 1);
+    }
+    return restored;
+  }
+
+  /** A change of the longer value is sent as a patch. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void firstTransactionAfterRestoreSeesDecisionThatWasInFlight(int valueLength) throws IOException {
+    String initial = "x".repeat(valueLength);
+    client.append(initial, localKey, remoteKey);
+    fixture.settle();
+    holdDecisions();
+    client.append("a", localKey, remoteKey);
+    fixture.settle();
+
+    ShardFixture restored = restoreBackup();
+    restored.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Deliver);
+    restored.connect(0).append("b", localKey, remoteKey);
+    restored.advanceTime(Duration.ofMillis(200));
+    restored.releaseMessages();
+    restored.checkQuiescence();
+    assertThat(restored.readValue(localKey)).isEqualTo(initial + "ab");
+    assertThat(restored.readValue(remoteKey)).isEqualTo(initial + "ab");
+  }
+
+  @Test
+  void restoreAppendsCommittedPutOnce() throws IOException {
+    putInTransaction();
+    ShardFixture beforeDecision = restoreBackup();
+    fixture.releaseMessages();
+    for (ShardFixture restored : List.of(beforeDecision, restoreBackup())) {
+      TestClient worker = restored.connect(1);
+      worker.demand(channel, 2);
+      restored.checkQuiescence();
+      assertThat(worker.getDeliveredValues()).containsExactly("task");
+    }
+  }
+
+  @Test
+  void restoreAbortsAttemptThatHadNotExecuted() throws IOException {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    client.append("a", localKey, remoteKey);
+    fixture.settle();
+    ShardFixture restored = restoreBackup();
+    restored.checkQuiescence();
+    assertThat(restored.readValue(localKey) + restored.readValue(remoteKey)).isEmpty();
+  }
+
+  @Test
+  void leadersOfDifferentEpochsCreateDifferentIds() {
+    List<Long> ids = new ArrayList<>();
+    for (int epoch = 0; epoch < 100; epoch++) {
+      long base = Epochs.getBase(epoch);
+      LongStream.rangeClosed(1, 1000).forEach(term -> ids.add(AttemptIds.createId(base + term, 1)));
+    }
+    assertThat(ids.stream().distinct().count()).isEqualTo(ids.size());
+  }
+
+  @Test
+  void putIsNotConfirmedBeforeItsReplayArrives() {
+    long sequence = putInTransaction();
+    TestShard participant = fixture.shards.get(1);
+    participant.forceState(participant.copyCommittedState(), 1);
+    fixture.failOver(1);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(client.results).doesNotContainKey(sequence);
+
+    fixture.releaseMessages();
+    assertThat(client.getReturned(sequence)).isEqualTo("atrue");
+    assertThat(fixture.countCommands(LinkCommand.Replay.class)).isPositive();
+    assertThat(participant.getStatistics().bufferedValueCount()).isEqualTo(1);
+  }
+
+  @Test
+  void keysOfDecisionThatCannotBeAppliedAreReportedAsStuck() throws IOException {
+    client.append("x".repeat(500), localKey, remoteKey);
+    fixture.settle();
+    holdDecisions();
+    client.append("a", localKey, remoteKey);
+    fixture.settle();
+    ShardState damaged = copyState(1);
+    damaged.objects.setValue(remoteKey, new byte[] {'y'});
+    startLeader(fixture, damaged, 2);
+    fixture.releaseMessages();
+
+    assertThat(fixture.shards.get(1).leader.findStuckKeys(10)).containsExactly(remoteKey);
+    assertThat(restoreBackup().readValue(remoteKey)).isEqualTo("y");
+  }
+}
