@@ -7,12 +7,14 @@ import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.Handles;
 import lockstep.handle.ReferenceHandle;
+import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,15 +67,47 @@ final class WatchNotifier implements WatchHandler {
   /** Subscribes, and waits until the shard has confirmed it. */
   void start() {
     Cancellable newSubscription =
-        runtime.getCore().watch(target.getName(), runtime.getTimeoutNanos(), this);
+        runtime
+            .getCore()
+            .watch(target.getName(), target.getKind(), runtime.getTimeoutNanos(), this);
     synchronized (this) {
       subscription = newSubscription;
       if (isStopped) {
         newSubscription.cancel();
-        return;
       }
     }
     started.await();
+  }
+
+  /**
+   * Waits until the events of all earlier commits are queued. Removing a watch must not depend on
+   * the cluster, so a timeout goes to the uncaught exception handler.
+   */
+  void awaitEarlierEvents() {
+    if (isCallbackThread()) {
+      return;
+    }
+    PendingResult<Boolean> completion = runtime.createPendingResult();
+    runtime
+        .getCore()
+        .awaitWatchEvents(
+            target.getName(),
+            runtime.getTimeoutNanos(),
+            new ResultHandler() {
+              @Override
+              public void handleResult(Result result) {
+                completion.complete(() -> true);
+              }
+
+              @Override
+              public void handleFailure(RequestFailure failure) {
+                if (!failure.equals(RequestFailure.CLIENT_CLOSED)) {
+                  handleSuspension(failure);
+                }
+                completion.complete(() -> true);
+              }
+            });
+    completion.await();
   }
 
   /** Queues no further event. A callback that stops its own watch is not called again. */
@@ -100,7 +134,7 @@ final class WatchNotifier implements WatchHandler {
     return callback;
   }
 
-  boolean isCallbackThread() {
+  private boolean isCallbackThread() {
     return Thread.currentThread().equals(callbackThread);
   }
 

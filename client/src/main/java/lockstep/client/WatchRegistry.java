@@ -6,17 +6,15 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.PersistentHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.client.runtime.ClientRuntime;
-import lockstep.handle.LockstepException;
 import lockstep.handle.ReferenceHandle;
-import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
-/** The watches of one client, by object name and key. Thread-safe. */
+/** The watches of one client, by handle and key. Thread-safe. */
 final class WatchRegistry {
   private final ClientRuntime runtime;
 
   /** Each value maps keys, with Clojure's equality, to {@link WatchNotifier}s. */
-  private final ConcurrentHashMap<ObjectName, IPersistentMap> watchesByName =
+  private final ConcurrentHashMap<ReferenceHandle<?>, IPersistentMap> watchesByHandle =
       new ConcurrentHashMap<>();
 
   WatchRegistry(ClientRuntime runtime) {
@@ -27,7 +25,7 @@ final class WatchRegistry {
   void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
     WatchNotifier existing = findWatch(target, key);
     if (existing != null) {
-      awaitEarlierEvents(target, existing);
+      existing.awaitEarlierEvents();
       if (existing.replaceCallback(callback)) {
         return;
       }
@@ -35,8 +33,8 @@ final class WatchRegistry {
     ClientRuntime.throwIfRefused(
         runtime.getCore().getBudget().watches.findRefusal(), () -> "adding a watch to " + target);
     WatchNotifier watch = new WatchNotifier(runtime, target, key, callback, this::unregisterWatch);
-    watchesByName.compute(
-        target.getName(),
+    watchesByHandle.compute(
+        target,
         (name, watches) -> {
           IPersistentMap current = watches == null ? PersistentHashMap.EMPTY : watches;
           if (current.valAt(key) instanceof WatchNotifier concurrentlyAdded) {
@@ -51,7 +49,7 @@ final class WatchRegistry {
   void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
     WatchNotifier watch = findWatch(target, key);
     if (watch != null) {
-      awaitEarlierEvents(target, watch);
+      watch.awaitEarlierEvents();
       watch.stop();
       unregisterWatch(watch);
     }
@@ -59,7 +57,7 @@ final class WatchRegistry {
 
   IPersistentMap getCallbacks(ReferenceHandle<?> target) {
     IPersistentMap callbacks = PersistentHashMap.EMPTY;
-    for (Object element : watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY)) {
+    for (Object element : watchesByHandle.getOrDefault(target, PersistentHashMap.EMPTY)) {
       IMapEntry entry = (IMapEntry) element;
       callbacks = callbacks.assoc(entry.key(), ((WatchNotifier) entry.val()).getCallback());
     }
@@ -67,30 +65,17 @@ final class WatchRegistry {
   }
 
   private @Nullable WatchNotifier findWatch(ReferenceHandle<?> target, @Nullable Object key) {
-    return (WatchNotifier)
-        watchesByName.getOrDefault(target.getName(), PersistentHashMap.EMPTY).valAt(key);
+    return (WatchNotifier) watchesByHandle.getOrDefault(target, PersistentHashMap.EMPTY).valAt(key);
   }
 
   @SuppressWarnings("ReferenceEquality")
   private void unregisterWatch(WatchNotifier watch) {
-    watchesByName.computeIfPresent(
-        watch.target.getName(),
+    watchesByHandle.computeIfPresent(
+        watch.target,
         (name, watches) -> {
           IPersistentMap remaining =
               watches.valAt(watch.key) == watch ? watches.without(watch.key) : watches;
           return remaining.count() == 0 ? null : remaining;
         });
-  }
-
-  /** Relies on a shard's leader sending earlier watch events before the reply to a read. */
-  private void awaitEarlierEvents(ReferenceHandle<?> target, WatchNotifier watch) {
-    if (watch.isCallbackThread()) {
-      return;
-    }
-    try {
-      runtime.read(target, /* failsFast= */ false, object -> object).await();
-    } catch (LockstepException unavailable) {
-      // No more events can arrive now, and removing a watch must not depend on the cluster.
-    }
   }
 }

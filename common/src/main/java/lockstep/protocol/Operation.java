@@ -53,10 +53,15 @@ public sealed interface Operation {
 
   /**
    * Subscribes the session to {@link ServerMessage.WatchEvent}s of an atom or a ref. Idempotent.
-   * Result: {@link Result.Watching}.
+   * Result: {@link Result.Watching}, or {@code NOT_FOUND} if the object is absent or is not of
+   * {@code kind}. A null {@code kind} accepts both.
    */
   @Tag(1)
-  record Watch(ObjectName name) implements Operation {}
+  record Watch(ObjectName name, @Nullable ObjectKind kind) implements Operation {
+    public Watch(ObjectName name) {
+      this(name, null);
+    }
+  }
 
   /** Ends a {@link Watch}. Result: {@link Result.Done}. */
   @Tag(2)

@@ -32,6 +32,11 @@ class ClojureApiTest {
   }
 
   @Test
+  void watches() {
+    runNamespace("lockstep.objects.watch-test");
+  }
+
+  @Test
   void repeatedRuns() {
     runNamespace("lockstep.objects.repeated-run-test");
   }

@@ -43,12 +43,22 @@ public sealed interface Evaluation {
    * @param isValueChanged false if only the validator, the metadata or the TTL was set, which
    *     watches ignore
    * @param ttl replaces the TTL of {@code object}, unless it is null
+   * @param isRecreated whether the run deleted the stored object before it created {@code object}
    */
   record Write(
       ObjectName name,
       @Nullable StoredObject object,
       boolean isValueChanged,
-      @Nullable TimeToLive ttl) {
+      @Nullable TimeToLive ttl,
+      boolean isRecreated) {
+    public Write(
+        ObjectName name,
+        @Nullable StoredObject object,
+        boolean isValueChanged,
+        @Nullable TimeToLive ttl) {
+      this(name, object, isValueChanged, ttl, false);
+    }
+
     public Write(ObjectName name, @Nullable StoredObject object, boolean isValueChanged) {
       this(name, object, isValueChanged, null);
     }

@@ -15,6 +15,8 @@ import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.WatchTable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WatchTest {
   private final ShardFixture fixture = new ShardFixture(2);
@@ -272,13 +274,78 @@ class WatchTest {
     assertThat(getEvents()).containsExactly("1", "deleted");
   }
 
+  @Test
+  void deletionEndsAStaleWatchThatCanReceiveAgain() {
+    startWatch();
+    watcher.connection.isCongested = true;
+    writeLargeValues(340);
+    fixture.settle();
+    watcher.connection.isCongested = false;
+    writer.transact(List.of(key), run -> run.delete(key));
+    assertThat(getEvents()).containsExactly("deleted");
+  }
+
+  /**
+   * Overflows the resume buffer with events of {@code objectCount} objects that nobody confirms.
+   */
+  private void overflowResumeBuffer(int objectCount, String value, int eventCount) {
+    TestClient deadWatcher = fixture.connect(0);
+    List<ObjectName> names =
+        IntStream.range(0, objectCount)
+            .mapToObj(index -> fixture.createName("busy-" + index + "-", 0))
+            .toList();
+    for (ObjectName name : names) {
+      writer.transact(List.of(name), run -> run.write(name, "0"));
+      deadWatcher.call(new Operation.Watch(name));
+    }
+    deadWatcher.connection.close();
+    for (int index = 0; index < eventCount; index++) {
+      ObjectName name = names.get(index % objectCount);
+      writer.release(1, writer.transact(List.of(name), run -> run.write(name, value)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 80000", "100000, 400"})
+  void eventsOfADeadWatcherDoNotEvictThoseOfAQuietObject(int valueBytes, int eventCount) {
+    startWatch();
+    watcher.connection.losesOutput = true;
+    writeValues("1", "2", "3");
+    overflowResumeBuffer(1, "x".repeat(valueBytes), eventCount);
+
+    fixture.checkReplicas();
+    fixture.failOver(0);
+    watcher.reconnect();
+    assertThat(getEvents()).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void leaderKeepsEvictedEventsThatWereSentAndNotConfirmed() {
+    startWatch();
+    watcher.connection.losesOutput = true;
+    String[] values = writeLargeValues(3);
+    overflowResumeBuffer(400, "x".repeat(100_000), 400);
+    assertThat(getEvents()).isEmpty();
+
+    watcher.reconnect();
+    assertThat(getEvents().equals(List.of(values))).as("all events, in order").isTrue();
+  }
+
+  @Test
+  void confirmationFreesEvictedEvents() {
+    startWatch();
+    writeLargeValues(400);
+    assertThat(getBacklogBytes()).isPositive();
+    confirmEvents(watcher);
+    assertThat(getBacklogBytes()).isZero();
+  }
+
   private void confirmEvents(TestClient client) {
     fixture.settle();
     client.confirmEvents();
     fixture.advanceTime(Duration.ofMillis(250));
   }
 
-  /** A client removes a watch once a read has returned, and expects no further event for it. */
   @Test
   void readOfAWatchedObjectFollowsItsQueuedEvents() {
     startWatch();

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.transport.Address;
@@ -184,9 +185,20 @@ public final class ClientCore {
 
   /** Watches an atom or a ref. The timeout applies until {@link WatchHandler#handleStart}. */
   public Cancellable watch(ObjectName name, long timeoutNanos, WatchHandler handler) {
-    WatchCursor watch = new WatchCursor(commands, name, timeoutNanos, handler);
+    return watch(name, null, timeoutNanos, handler);
+  }
+
+  /** As {@link #watch(ObjectName, long, WatchHandler)}; an object of another kind is absent. */
+  public Cancellable watch(
+      ObjectName name, @Nullable ObjectKind kind, long timeoutNanos, WatchHandler handler) {
+    WatchCursor watch = new WatchCursor(commands, name, kind, timeoutNanos, handler);
     commands.addBounded(watch, 0);
     return watch;
+  }
+
+  /** Tells {@code handler} when the watches of {@code name} have handled all earlier commits. */
+  public void awaitWatchEvents(ObjectName name, long timeoutNanos, ResultHandler handler) {
+    commands.add(new WatchBarrier(commands, name, timeoutNanos, handler));
   }
 
   /** Runs {@code task} on the event loop after {@code delayNanos}. */

@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import java.util.Arrays;
+import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -9,16 +10,23 @@ final class WatchCursor extends ClientCommand implements Cancellable {
   private final CommandQueue commands;
   private final WatchHandler handler;
   final ObjectName name;
+  final @Nullable ObjectKind kind;
   private @Nullable WatchSubscriptions watches;
   private long version;
 
   /** Null until the watch has started. */
   private byte @Nullable [] value;
 
-  WatchCursor(CommandQueue commands, ObjectName name, long timeoutNanos, WatchHandler handler) {
+  WatchCursor(
+      CommandQueue commands,
+      ObjectName name,
+      @Nullable ObjectKind kind,
+      long timeoutNanos,
+      WatchHandler handler) {
     super(timeoutNanos);
     this.commands = commands;
     this.name = name;
+    this.kind = kind;
     this.handler = handler;
   }
 

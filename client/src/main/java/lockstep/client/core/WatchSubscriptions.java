@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -78,6 +79,21 @@ final class WatchSubscriptions {
     subscription.sendNextRequest();
   }
 
+  void addBarrier(WatchBarrier barrier) {
+    Subscription subscription = subscriptions.computeIfAbsent(barrier.name, Subscription::new);
+    subscription.barriers.add(barrier);
+    if (barrier.deadline != ClientScheduler.NEVER) {
+      scheduler.loop.schedule(
+          Math.max(0, barrier.deadline - scheduler.getTime()),
+          () -> {
+            if (subscription.barriers.remove(barrier)) {
+              barrier.fail(RequestFailure.createUnavailable(session.describeTimeout(barrier)));
+            }
+          });
+    }
+    subscription.sendNextRequest();
+  }
+
   /** Returns whether {@code watch} was present. */
   boolean remove(WatchCursor watch) {
     Subscription subscription = subscriptions.get(watch.name);
@@ -94,6 +110,7 @@ final class WatchSubscriptions {
     Subscription subscription = subscriptions.get(event.name());
     if (subscription != null && subscription.value != null) {
       subscription.handleEvent(event.version(), event.value());
+      subscription.completeBarriers();
     }
   }
 
@@ -109,6 +126,7 @@ final class WatchSubscriptions {
       subscription.unconfirmedWatches.clear();
       subscription.confirmedWatches.clear();
       subscription.setValue(null);
+      subscription.completeBarriers();
     }
     subscriptions.clear();
   }
@@ -126,7 +144,15 @@ final class WatchSubscriptions {
     /** The watches that preceded the request in flight; null if there is no such request. */
     private @Nullable List<WatchCursor> requestingWatches;
 
+    final List<WatchBarrier> barriers = new ArrayList<>(0);
+
+    /** The barriers for which the request in flight gets the object's version. */
+    private List<WatchBarrier> requestingBarriers = List.of();
+
     long version;
+
+    /** The version in the last result, which can overtake the events before it. */
+    private long subscribedVersion;
 
     /** Null unless the shard sends this session the events after {@link #version}. */
     byte @Nullable [] value;
@@ -193,12 +219,32 @@ final class WatchSubscriptions {
       }
     }
 
+    /** Completes the barriers for which no watch can get a further event. */
+    void completeBarriers() {
+      boolean hasWatch = !confirmedWatches.isEmpty() || !unconfirmedWatches.isEmpty();
+      for (int index = barriers.size() - 1; index >= 0; index--) {
+        long targetVersion = barriers.get(index).targetVersion;
+        if (!hasWatch
+            || (targetVersion != 0 && Math.max(version, droppedVersion) >= targetVersion)) {
+          barriers.remove(index).complete();
+        }
+      }
+    }
+
     void sendNextRequest() {
+      completeBarriers();
       if (requestingWatches != null || !equals(subscriptions.get(name))) {
         return;
       }
       if (!unconfirmedWatches.isEmpty()) {
-        requestingWatches = List.copyOf(unconfirmedWatches);
+        ObjectKind kind = unconfirmedWatches.iterator().next().kind;
+        requestingWatches =
+            unconfirmedWatches.stream().filter(watch -> watch.kind == kind).toList();
+        session.submitInternal(new Operation.Watch(name, kind), ClientScheduler.NEVER, this);
+      } else if (barriers.stream().anyMatch(barrier -> barrier.targetVersion == 0)) {
+        requestingWatches = List.of();
+        requestingBarriers =
+            barriers.stream().filter(barrier -> barrier.targetVersion == 0).toList();
         session.submitInternal(new Operation.Watch(name), ClientScheduler.NEVER, this);
       } else if (confirmedWatches.isEmpty() && needsUnwatch) {
         needsUnwatch = false;
@@ -213,6 +259,11 @@ final class WatchSubscriptions {
     /** Accounts for the end of the shard's subscription. */
     void restart() {
       needsUnwatch = false;
+      resubscribe();
+    }
+
+    private void resubscribe() {
+      barriers.forEach(barrier -> barrier.targetVersion = 0);
       setValue(null);
       unconfirmedWatches.addAll(confirmedWatches);
       confirmedWatches.clear();
@@ -226,7 +277,8 @@ final class WatchSubscriptions {
             confirmedWatches.stream().filter(watch -> watch.getVersion() < newVersion).toList();
         endedWatches.forEach(confirmedWatches::remove);
         endedWatches.forEach(WatchCursor::reportAbsent);
-        restart();
+        needsUnwatch = subscribedVersion > newVersion;
+        resubscribe();
       } else if (newVersion > version && tryAdvance(newVersion, newValue)) {
         confirmedWatches.forEach(watch -> watch.advance(newVersion, newValue));
       }
@@ -234,6 +286,15 @@ final class WatchSubscriptions {
 
     @Override
     public void handleResult(Result result) {
+      boolean needsRetry = result.isRefusal() && !requestingBarriers.isEmpty();
+      if (result instanceof Result.Watching watching) {
+        subscribedVersion = watching.version();
+        requestingBarriers.forEach(barrier -> barrier.targetVersion = watching.version());
+      } else if (!needsRetry) {
+        // The object is absent, and the event of its deletion follows every version.
+        requestingBarriers.forEach(barrier -> barrier.targetVersion = Long.MAX_VALUE);
+      }
+      requestingBarriers = List.of();
       boolean lacksMemory = false;
       if (result instanceof Result.Watching watching
           && value == null
@@ -243,7 +304,6 @@ final class WatchSubscriptions {
       } else if (result instanceof Result.Watching watching && value != null && isBehind()) {
         handleEvent(watching.version(), watching.value());
       }
-      boolean needsRetry = false;
       for (WatchCursor watch :
           requestingWatches == null ? List.<WatchCursor>of() : requestingWatches) {
         if (lacksMemory || (result.isRefusal() && watch.hasStarted())) {
@@ -280,6 +340,7 @@ final class WatchSubscriptions {
     @Override
     public void handleFailure(RequestFailure failure) {
       requestingWatches = null;
+      requestingBarriers = List.of();
     }
   }
 }

@@ -51,6 +51,31 @@ class WatchSubscriptionsTest {
   }
 
   @Test
+  void barrierWaitsForTheEventsThatANewLeaderRepeats() {
+    startWatch();
+    client.awaitWatchEvents(NAME, NO_TIMEOUT, handler);
+    leader.drain();
+    leader.reply(2, createWatching(3));
+    follower.announceLeadership(2);
+    leader.send(createEvent(2), createEvent(3));
+    follower.acceptAttach();
+    follower.send(createEvent(2));
+    assertThat(handler.events).containsExactly("start 1", "1 to 2");
+    follower.send(createEvent(3));
+    assertThat(handler.events).containsExactly("start 1", "1 to 2", "2 to 3", new Result.Done());
+  }
+
+  @Test
+  void barrierOfADeletedObjectWaitsForItsLastEvent() {
+    startWatch();
+    client.awaitWatchEvents(NAME, NO_TIMEOUT, handler);
+    leader.drain();
+    leader.reply(2, new Result.Failed(FailureKind.NOT_FOUND, "absent"));
+    leader.send(createEvent(2), new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 3, null));
+    assertThat(handler.events).containsExactly("start 1", "1 to 2", "absent", new Result.Done());
+  }
+
+  @Test
   void sharesOneSubscriptionUntilTheLastWatchIsCancelled() {
     Cancellable first = startWatch();
     RecordingHandler secondHandler = new RecordingHandler();

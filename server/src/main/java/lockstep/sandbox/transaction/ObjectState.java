@@ -34,6 +34,7 @@ final class ObjectState {
   private @Nullable ObjectKind kind;
   private boolean isChanged;
   private boolean isValueChanged;
+  private boolean isRecreated;
   private @Nullable TimeToLive newTtl;
 
   // Each part has an encoded form, a decoded form, or both. A write clears the encoded form.
@@ -70,6 +71,7 @@ final class ObjectState {
    */
   void replaceObject(@Nullable ObjectKind newKind, @Nullable Object initialValue) {
     kind = newKind;
+    isRecreated = wasPresent && newKind != null;
     isCommuted = false;
     needsValidation = false;
     setValue(initialValue);
@@ -213,6 +215,10 @@ final class ObjectState {
   /** Returns whether the stored state must be replaced. */
   boolean needsWrite() {
     return isChanged && (wasPresent || kind != null);
+  }
+
+  boolean isRecreated() {
+    return isRecreated;
   }
 
   boolean isValueChanged() {

@@ -379,7 +379,12 @@ final class Transaction {
       if (state.needsWrite()) {
         StoredObject object = state.encode(encodedResult);
         writes.add(
-            new Evaluation.Write(state.name, object, state.isValueChanged(), state.findNewTtl()));
+            new Evaluation.Write(
+                state.name,
+                object,
+                state.isValueChanged(),
+                state.findNewTtl(),
+                state.isRecreated()));
         byteCount += object == null ? 0 : object.value().length;
       }
     }

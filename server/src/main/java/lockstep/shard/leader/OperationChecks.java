@@ -39,6 +39,7 @@ final class OperationChecks {
           "bytes",
           Limits.MAX_VALUE_BYTES);
     } else if (operation instanceof Operation.Watch
+        && !isRepeatedWatch(state, session, operation)
         && state.watches.countWatches(session.getId()) >= Limits.MAX_WATCHES) {
       return createLimitFailure(
           "the session", Limits.MAX_WATCHES + 1, "watches on one shard", Limits.MAX_WATCHES);
@@ -116,6 +117,12 @@ final class OperationChecks {
     return operation instanceof Operation.Watch watch
         ? watch.name()
         : ((Operation.Unwatch) operation).name();
+  }
+
+  /** Returns whether {@code operation} only asks for the version of a watch that exists. */
+  static boolean isRepeatedWatch(ShardState state, LeaderSession session, Operation operation) {
+    return operation instanceof Operation.Watch watch
+        && state.watches.getVersion(session.getId(), watch.name()) != 0;
   }
 
   private static boolean hasDuplicate(List<?> elements) {

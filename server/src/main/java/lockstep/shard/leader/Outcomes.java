@@ -83,10 +83,14 @@ final class Outcomes {
         writes.add(new ObjectWrite.SetTtl(write.name(), ttl));
         continue;
       }
-      ObjectWrite encoded = encodeWrite(write, previous);
+      ObjectWrite encoded = encodeWrite(write, write.isRecreated() ? null : previous);
       // Followers have no base for the patch of another shard's object.
       boolean isValueKnown = !(encoded instanceof ObjectWrite.Patch) || view.isLocal(write.name());
-      if (isValueKnown && object != null && Arrays.equals(result, object.value())) {
+      if (write.isRecreated()) {
+        // The deletion ends the object's watches.
+        writes.add(new ObjectWrite.Delete(write.name()));
+        writes.add(encoded);
+      } else if (isValueKnown && object != null && Arrays.equals(result, object.value())) {
         result = null;
         writes.add(0, encoded);
       } else {

@@ -251,7 +251,7 @@ final class RequestAdmission {
       return true;
     }
     Result.Failed violation = OperationChecks.findViolation(log.state, session, operation);
-    if (violation == null) {
+    if (violation == null && !OperationChecks.isRepeatedWatch(log.state, session, operation)) {
       violation = ShortageChecks.findViolation(log, operation);
     }
     if (violation != null) {
@@ -405,9 +405,7 @@ final class RequestAdmission {
           new Command.UseChannel(
               session.getId(), sequence, ShortageChecks.removeGrowth(log, channelOperation)));
     } else if (operation instanceof Operation.Watch watch) {
-      log.appendCommand(new Command.Watch(session.getId(), sequence, watch.name()));
-      watches.startWatch(
-          session, watch.name(), log.state.watches.getVersion(session.getId(), watch.name()));
+      watches.runWatchRequest(session, sequence, watch);
     } else {
       ObjectName name = ((Operation.Unwatch) operation).name();
       log.appendCommand(new Command.Unwatch(session.getId(), sequence, name));

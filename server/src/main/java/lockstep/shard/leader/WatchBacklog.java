@@ -5,6 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.object.WatchTable;
@@ -94,6 +95,13 @@ final class WatchBacklog {
     for (WatchTable.Event event = pollEvent(); event != null; event = pollEvent()) {
       markStale(event.name());
     }
+  }
+
+  /** Keeps only the events that {@code filter} accepts, and no stale name. */
+  void retainEvents(Predicate<WatchTable.Event> filter) {
+    List<WatchTable.Event> retained = events.stream().filter(filter).toList();
+    clear();
+    retained.forEach(this::addEvent);
   }
 
   void clear() {

@@ -49,6 +49,11 @@ final class WatchConfirmations {
     }
   }
 
+  /** Returns the version that the session has confirmed, or 0 if that is not known. */
+  long getConfirmedVersion(long sessionId, ObjectName name) {
+    return versionsByName.getOrDefault(name, Long2LongMaps.EMPTY_MAP).get(sessionId);
+  }
+
   void handleTick() {
     if (!hasNewConfirmation || log.context.nanoTime() - lastReleaseNanos < RELEASE_INTERVAL_NANOS) {
       return;

@@ -10,17 +10,23 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ClientMessage.WatchPosition;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
+import lockstep.protocol.StoredObject;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.object.WatchTable;
+import lockstep.shard.state.Command;
 
 /**
  * Sends watch events. Those of a session that reads too slowly wait in its {@link WatchBacklog}, so
- * that it delays no writer. The backlog of a disconnected session keeps the events that the resume
- * buffer drops.
+ * that it delays no writer. When the resume buffer drops an event, each session that may still need
+ * it keeps it.
  */
 final class WatchStreams implements WatchTable.Listener {
   private final LeaderLog log;
@@ -30,6 +36,10 @@ final class WatchStreams implements WatchTable.Listener {
   private final IdentityHashMap<WatchTable.Event, Integer> referenceCounts =
       new IdentityHashMap<>();
   private final Map<LeaderSession, WatchBacklog> backlogs = new LinkedHashMap<>();
+
+  /** The evicted events that a session was sent and has not confirmed. They may have been lost. */
+  private final Map<LeaderSession, WatchBacklog> unconfirmedEvents = new LinkedHashMap<>();
+
   private final List<EventWaiter> waiters = new ArrayList<>();
 
   /** An action that waits until {@code session} has been sent {@code version} of {@code name}. */
@@ -45,9 +55,19 @@ final class WatchStreams implements WatchTable.Listener {
 
   void confirmEvents(ClientEndpoint client, List<WatchPosition> positions) {
     LeaderSession session = gateway.findAttachedSession(client);
-    if (session != null) {
-      confirmations.confirmPositions(session.getId(), positions);
+    if (session == null) {
+      return;
     }
+    confirmations.confirmPositions(session.getId(), positions);
+    WatchBacklog unconfirmed = unconfirmedEvents.get(session);
+    if (unconfirmed != null) {
+      unconfirmed.retainEvents(event -> isUnconfirmed(session, event));
+    }
+  }
+
+  private boolean isUnconfirmed(LeaderSession session, WatchTable.Event event) {
+    return event.version() <= session.watchVersions.getOrDefault(event.name(), 0L)
+        && event.version() > confirmations.getConfirmedVersion(session.getId(), event.name());
   }
 
   void resumeWatches(LeaderSession session, List<WatchPosition> positions) {
@@ -55,13 +75,30 @@ final class WatchStreams implements WatchTable.Listener {
     for (WatchPosition position : positions) {
       session.watchVersions.put(position.name(), position.version());
     }
-    WatchBacklog previous = backlogs.remove(session);
-    List<WatchTable.Event> queuedEvents = List.of();
-    if (previous != null) {
-      queuedEvents = previous.getEvents();
-      previous.clear();
+    List<WatchTable.Event> queuedEvents = new ArrayList<>();
+    for (Map<LeaderSession, WatchBacklog> source : List.of(unconfirmedEvents, backlogs)) {
+      WatchBacklog previous = source.remove(session);
+      if (previous != null) {
+        queuedEvents.addAll(previous.getEvents());
+        previous.clear();
+      }
     }
+    queuedEvents.sort(Comparator.comparingLong(WatchTable.Event::version));
     sendMissedEvents(session, session.watchVersions, queuedEvents);
+  }
+
+  void runWatchRequest(LeaderSession session, long sequence, Operation.Watch watch) {
+    ObjectName name = watch.name();
+    StoredObject object = watch.kind() == null ? null : log.state.objects.findObject(name);
+    if (object != null && object.kind() != watch.kind()) {
+      String message = "cannot watch " + name + ": its kind is " + object.kind();
+      log.appendCommand(
+          new Command.Reject(
+              session.getId(), sequence, new Result.Failed(FailureKind.NOT_FOUND, message)));
+    } else {
+      log.appendCommand(new Command.Watch(session.getId(), sequence, name));
+      startWatch(session, name, log.state.watches.getVersion(session.getId(), name));
+    }
   }
 
   /** Starts the events of {@code name} after {@code version}; 0 means that the watch failed. */
@@ -101,6 +138,10 @@ final class WatchStreams implements WatchTable.Listener {
       LeaderSession session = gateway.findSession(iterator.nextLong());
       if (session != null && !SessionGateway.isConnected(session)) {
         getBacklog(session).addEvent(event);
+      } else if (session != null && isUnconfirmed(session, event)) {
+        unconfirmedEvents
+            .computeIfAbsent(session, unused -> new WatchBacklog(account, referenceCounts))
+            .addEvent(event);
       }
     }
   }
@@ -131,6 +172,8 @@ final class WatchStreams implements WatchTable.Listener {
 
   void handleTick() {
     backlogs.entrySet().removeIf(entry -> sendBacklog(entry.getKey(), entry.getValue()));
+    unconfirmedEvents.forEach(this::clearIfSessionEnded);
+    unconfirmedEvents.values().removeIf(WatchBacklog::isEmpty);
     limitBacklogs();
     List<EventWaiter> previousWaiters = List.copyOf(waiters);
     waiters.clear();
@@ -161,7 +204,7 @@ final class WatchStreams implements WatchTable.Listener {
       return;
     }
     List<WatchBacklog> longestFirst =
-        backlogs.values().stream()
+        Stream.concat(backlogs.values().stream(), unconfirmedEvents.values().stream())
             .sorted(Comparator.comparingLong(WatchBacklog::getEventBytes).reversed())
             .toList();
     for (int index = 0; index < longestFirst.size() && isOverShare(); index++) {
@@ -191,9 +234,7 @@ final class WatchStreams implements WatchTable.Listener {
 
   /** Sends what the client has room for, and returns whether {@code backlog} is then empty. */
   private boolean sendBacklog(LeaderSession session, WatchBacklog backlog) {
-    if (gateway.findSession(session.getId()) == null) {
-      backlog.clear();
-    }
+    clearIfSessionEnded(session, backlog);
     while (!backlog.isEmpty() && canSend(session)) {
       ObjectName staleName = backlog.pollStaleName();
       if (staleName != null) {
@@ -208,6 +249,12 @@ final class WatchStreams implements WatchTable.Listener {
       }
     }
     return backlog.isEmpty();
+  }
+
+  private void clearIfSessionEnded(LeaderSession session, WatchBacklog backlog) {
+    if (gateway.findSession(session.getId()) == null) {
+      backlog.clear();
+    }
   }
 
   private void sendCurrentValue(LeaderSession session, ObjectName name) {

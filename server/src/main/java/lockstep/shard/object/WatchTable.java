@@ -1,7 +1,5 @@
 package lockstep.shard.object;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -16,9 +14,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class WatchTable {
   public static final int MAX_BUFFERED_EVENTS = 65_536;
   public static final int MAX_BUFFERED_BYTES = 32 << 20;
+
+  /** An eviction scans the buffer, so that may first exceed its limits by this fraction. */
+  private static final int SLACK_DIVISOR = 16;
 
   /** The objects that record one session's watch, here and on the leader. */
   private static final int WATCH_OVERHEAD_BYTES = 192;
@@ -97,6 +100,11 @@ public final class WatchTable {
   private long watchBytes;
   private long lastVersion;
   private Listener listener = Listener.NONE;
+  private final IntSupplier logFormatVersion;
+
+  public WatchTable(IntSupplier logFormatVersion) {
+    this.logFormatVersion = logFormatVersion;
+  }
 
   public void setListener(Listener listener) {
     this.listener = listener;
@@ -111,10 +119,14 @@ public final class WatchTable {
     return bufferedBytes + (long) EVENT_OVERHEAD_BYTES * events.size();
   }
 
-  /** Drops the oldest buffered events until the others take at most {@code maxBytes}. */
+  /** Drops buffered events until the others take at most {@code maxBytes}. */
   public void trimHistory(long maxBytes) {
+    if (logFormatVersion.getAsInt() > 2) {
+      evictExcess(Event::estimateHeapBytes, maxBytes);
+      return;
+    }
     while (!events.isEmpty() && estimateHistoryBytes() > maxBytes) {
-      evictOldestEvent();
+      recordEviction(events.removeFirst());
     }
   }
 
@@ -165,8 +177,11 @@ public final class WatchTable {
     return watched == null ? LongSet.of() : watched.sessionIds;
   }
 
-  private void evictOldestEvent() {
-    Event event = events.removeFirst();
+  private void evictExcess(ToLongFunction<Event> getSize, long maxSize) {
+    WatchEviction.removeExcess(events, getSize, maxSize).forEach(this::recordEviction);
+  }
+
+  private void recordEviction(Event event) {
     bufferedBytes -= event.countBytes();
     WatchedObject watched = watchedObjects.get(event.name());
     if (watched != null) {
@@ -239,6 +254,7 @@ public final class WatchTable {
     Event event = new Event(name, watched.version, ++lastVersion, value);
     watched.version = event.version();
     bufferEvent(event);
+    limitBuffer();
     listener.onWrite(event, watched.sessionIds);
     if (value == null) {
       for (long sessionId : watched.sessionIds.toLongArray()) {
@@ -250,8 +266,17 @@ public final class WatchTable {
   private void bufferEvent(Event event) {
     events.addLast(event);
     bufferedBytes += event.countBytes();
-    while (events.size() > MAX_BUFFERED_EVENTS || bufferedBytes > MAX_BUFFERED_BYTES) {
-      evictOldestEvent();
+  }
+
+  private void limitBuffer() {
+    if (logFormatVersion.getAsInt() <= 2) {
+      while (events.size() > MAX_BUFFERED_EVENTS || bufferedBytes > MAX_BUFFERED_BYTES) {
+        recordEviction(events.removeFirst());
+      }
+    } else if (bufferedBytes > MAX_BUFFERED_BYTES + MAX_BUFFERED_BYTES / SLACK_DIVISOR) {
+      evictExcess(Event::countBytes, MAX_BUFFERED_BYTES);
+    } else if (events.size() > MAX_BUFFERED_EVENTS + MAX_BUFFERED_EVENTS / SLACK_DIVISOR) {
+      evictExcess(event -> 1, MAX_BUFFERED_EVENTS);
     }
   }
 
@@ -293,10 +318,11 @@ public final class WatchTable {
   public Event createCatchUpEvent(
       long sessionId, ObjectName name, long version, ObjectTable objects) {
     long currentVersion = getVersion(sessionId, name);
-    return currentVersion == 0
+    // The listener of a deletion runs before the object's watches end.
+    StoredObject object = currentVersion == 0 ? null : objects.findObject(name);
+    return object == null
         ? new Event(name, version, Math.max(lastVersion, version + 1), null)
-        : new Event(
-            name, version, currentVersion, requireNonNull(objects.findObject(name)).value());
+        : new Event(name, version, currentVersion, object.value());
   }
 
   public void capture(SnapshotWriter snapshot) {

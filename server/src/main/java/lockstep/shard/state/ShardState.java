@@ -33,9 +33,9 @@ public final class ShardState {
   public final int shardCount;
   public final SessionTable sessions = new SessionTable();
   public final BundleStore bundles = new BundleStore();
-  public final WatchTable watches = new WatchTable();
-  public final ObjectTable objects = new ObjectTable(bundles, watches);
   public final ChannelTable channels = new ChannelTable(sessions);
+  public final WatchTable watches = new WatchTable(channels::getLogFormatVersion);
+  public final ObjectTable objects = new ObjectTable(bundles, watches);
   public final HeldPuts heldPuts = new HeldPuts(channels);
   public final LinkTable links;
   public final ClaimTable claims;

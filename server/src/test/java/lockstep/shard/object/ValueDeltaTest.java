@@ -12,6 +12,7 @@ import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 
 class ValueDeltaTest {
@@ -19,7 +20,8 @@ class ValueDeltaTest {
   private static final ObjectName NAME = ObjectName.of("parcel");
 
   private final Random random = new Random(1);
-  private final ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
+  private final ObjectTable table =
+      new ObjectTable(new BundleStore(), new WatchTable(() -> FormatVersion.CURRENT));
 
   @Test
   void reproducesRandomlyEditedValuesInAtMostHalfTheirSize() {

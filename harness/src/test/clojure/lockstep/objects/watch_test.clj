@@ -1,0 +1,41 @@
+(ns lockstep.objects.watch-test
+  "When a watch cannot start, and when it ends."
+  (:require [clojure.test :refer [deftest is use-fixtures]]
+            [lockstep.core :as ls]
+            [lockstep.objects.fixture :as fixture
+             :refer [catch-error-type client create-atom generate-name]]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once fixture/with-client)
+
+(deftest deletion-inside-a-transaction-ends-a-watch
+  (let [targets (vec (repeatedly 8 #(create-atom 0)))
+        events (atom [])]
+    (doseq [target targets]
+      (add-watch target :key (fn [_ _ _ value] (swap! events conj value))))
+    (ls/dosync (doseq [target targets]
+                 (ls/delete! target)
+                 (ls/create! target 1)))
+    (is (= (repeat 8 2) (mapv #(swap! % inc) targets)))
+    (is (fixture/wait-until
+         #(every? (fn [^clojure.lang.IRef target] (empty? (.getWatches target))) targets)))
+    (is (= [] @events))))
+
+(deftest add-watch-checks-the-kind
+  (let [object-name (generate-name)
+        target (ls/ref client object-name 0)
+        atom-handle (ls/atom client object-name)
+        event (promise)]
+    (is (= :lockstep/not-found (catch-error-type (add-watch atom-handle :atom vector))))
+    (add-watch target :ref (fn [_ _ _ value] (deliver event value)))
+    (doseq [watch-key [:atom :ref]]
+      (is (= :lockstep/not-found (catch-error-type (add-watch atom-handle watch-key vector)))))
+    (remove-watch atom-handle :ref)
+    (ls/dosync (alter target inc))
+    (is (fixture/wait-until #(realized? event)))))
+
+(deftest add-watch-fails-on-a-closed-client
+  (let [target (with-open [closed-client (fixture/connect)]
+                 (ls/atom closed-client (generate-name) 0))]
+    (is (thrown? RuntimeException (add-watch target :key vector)))))
