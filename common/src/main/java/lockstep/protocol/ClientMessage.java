@@ -54,7 +54,7 @@ public sealed interface ClientMessage {
    * @param nonce random; makes opening idempotent, and proves ownership of the session
    * @param sessionId 0 to open a session. A client sends no request until it knows the id, so that
    *     a request is never sent on two sessions.
-   * @param highestIndex the highest log index that this client has seen from the shard
+   * @param receipt the latest one that this client has from the shard
    */
   @Tag(1)
   record Attach(
@@ -62,7 +62,7 @@ public sealed interface ClientMessage {
       long attachId,
       SessionNonce nonce,
       long sessionId,
-      long highestIndex,
+      CommitReceipt receipt,
       long lastDeliveryNumber,
       List<WatchPosition> watches)
       implements ShardMessage {}
@@ -126,7 +126,7 @@ public sealed interface ClientMessage {
   sealed interface Query extends ShardMessage, Timed {
     long readId();
 
-    long highestIndex();
+    CommitReceipt receipt();
   }
 
   /**
@@ -137,14 +137,14 @@ public sealed interface ClientMessage {
   record Read(
       int shard,
       long readId,
-      long highestIndex,
+      CommitReceipt receipt,
       long sentMillis,
       long remainingMillis,
       boolean failsFast,
       ObjectName name)
       implements Query {
-    public Read(int shard, long readId, long highestIndex, ObjectName name) {
-      this(shard, readId, highestIndex, 0, NO_DEADLINE, false, name);
+    public Read(int shard, long readId, CommitReceipt receipt, ObjectName name) {
+      this(shard, readId, receipt, 0, NO_DEADLINE, false, name);
     }
   }
 
@@ -157,7 +157,7 @@ public sealed interface ClientMessage {
   record Scan(
       int shard,
       long readId,
-      long highestIndex,
+      CommitReceipt receipt,
       long sentMillis,
       long remainingMillis,
       boolean failsFast,

@@ -89,10 +89,10 @@ public sealed interface ServerMessage {
   /**
    * The result of a request. Replies need not arrive in sequence order.
    *
-   * @param index a committed log index that covers the result
+   * @param receipt names a committed log entry that covers the result
    */
   @Tag(7)
-  record Reply(int shard, long sessionId, long sequence, long index, Result result)
+  record Reply(int shard, long sessionId, long sequence, CommitReceipt receipt, Result result)
       implements ServerMessage {}
 
   /**
@@ -105,12 +105,13 @@ public sealed interface ServerMessage {
 
   /** Answers {@link ClientMessage.Read}; {@code object} is null if the name is absent. */
   @Tag(8)
-  record ReadReply(int shard, long readId, long index, @Nullable StoredObject object)
+  record ReadReply(int shard, long readId, CommitReceipt receipt, @Nullable StoredObject object)
       implements ServerMessage {}
 
   /** Answers {@link ClientMessage.Scan}. A page that is not the last can be empty. */
   @Tag(70)
-  record ScanReply(int shard, long readId, long index, ScanPage page) implements ServerMessage {}
+  record ScanReply(int shard, long readId, CommitReceipt receipt, ScanPage page)
+      implements ServerMessage {}
 
   /** Uses one unit of demand. {@code deliveryNumber} increases per session, from 1. */
   @Tag(9)
@@ -141,8 +142,8 @@ public sealed interface ServerMessage {
       implements ServerMessage {}
 
   /**
-   * Answers a {@link ClientMessage.Read} that would wait behind too many others, or whose index is
-   * beyond the log.
+   * Answers a {@link ClientMessage.Read} that would wait behind too many others, or whose receipt
+   * is invalid.
    */
   @Tag(20)
   record ReadRefused(int shard, long readId, String reason) implements ServerMessage {}
@@ -152,8 +153,8 @@ public sealed interface ServerMessage {
   record ReadBlocked(int shard, long readId, int unreachableShard) implements ServerMessage {}
 
   /**
-   * Answers a {@link ClientMessage.Attach} that would open one session too many, or whose index is
-   * beyond the log.
+   * Answers a {@link ClientMessage.Attach} that would open one session too many, or whose receipt
+   * is invalid.
    */
   @Tag(21)
   record AttachRefused(int shard, String reason) implements ServerMessage {}

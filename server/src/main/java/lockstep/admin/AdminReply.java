@@ -56,7 +56,7 @@ public sealed interface AdminReply {
    * A replica on the answering node.
    *
    * @param members the shard's replicas as the leader sees them; empty on other nodes
-   * @param awaitedNodeIds the absent voters that may have writes that this replica's disk has lost
+   * @param awaitedNodeIds the absent members that may have writes that this replica's disk has lost
    * @param isReplicating it has caught up since the node started, and leads or hears from a leader
    * @param statistics null while the state is being loaded
    */
@@ -97,6 +97,8 @@ public sealed interface AdminReply {
     CANDIDATE,
     LEADER,
     /** Has committed entries that the leader lacks; keeps them, and takes no part. */
-    DIVERGED
+    DIVERGED,
+    /** Lacks committed entries, as do the others; a client or a quarantine has the proof. */
+    OUTDATED
   }
 }

@@ -87,17 +87,23 @@ final class ForceCommand extends AdminCommand {
               + " leader moments ago. If they stay so, repeat the command.%n",
           skippedCount);
     }
-    if (!waitingShards.isEmpty()) {
+    long outdatedCount = waitingShards.stream().filter(status::isOutdated).count();
+    if (outdatedCount > 0) {
+      output.printf(
+          "%n%d shards continue without acknowledged writes that their disks have lost.%n",
+          outdatedCount);
+    }
+    if (waitingShards.size() > outdatedCount) {
       output.printf(
           "%n%d shards have a majority, and continue without nodes %s. They lose acknowledged writes%n"
               + "only if a remaining disk was rolled back or damaged.%n",
-          waitingShards.size(),
+          waitingShards.size() - outdatedCount,
           waitingShards.stream()
               .flatMap(shard -> status.findAwaitedNodeIds(shard).stream())
               .distinct()
               .sorted()
               .toList());
-    } else if (steps.isEmpty()) {
+    } else if (steps.isEmpty() && outdatedCount == 0) {
       output.println("nothing to force");
     }
     if (steps.isEmpty()) {

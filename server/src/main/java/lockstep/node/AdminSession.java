@@ -37,14 +37,14 @@ final class AdminSession implements InboundSession {
     } else if (request instanceof AdminRequest.CreateCluster create) {
       node.getEnvironment()
           .controlLoop()
-          .execute(() -> sendOutcome(node.joinCluster(create.descriptor())));
+          .execute(() -> sendOutcome(node.createCluster(create.descriptor())));
     } else if (request instanceof AdminRequest.GetStatus) {
       node.collectStatus(this::send);
     } else if (request instanceof AdminRequest.Recover recover) {
       recovery = recovery != null ? recovery : new RecoverySession(node);
       recovery.handleRequest(recover.step(), this::send);
     } else if (cluster == null) {
-      sendOutcome(Node.NO_CLUSTER_MESSAGE);
+      sendOutcome(node.describeMissingCluster());
     } else if (request instanceof AdminRequest.UpdateNode update) {
       node.getEnvironment()
           .controlLoop()

@@ -2,6 +2,7 @@ package lockstep.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
 import lockstep.cluster.Route;
@@ -12,6 +13,7 @@ import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerHello;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.peer.Witness;
+import lockstep.raft.EntryId;
 import lockstep.raft.RaftTimeouts;
 import lockstep.replica.NodeServices;
 import lockstep.replica.RecoveredShard;
@@ -41,7 +43,8 @@ final class ClusterNode implements ShardLoops {
       NodeEnvironment environment,
       NodeStorage storage,
       NodeLifecycle lifecycle,
-      ClusterDescriptor descriptor) {
+      ClusterDescriptor descriptor,
+      Map<Integer, EntryId> quarantinedCommits) {
     this.controlLoop = environment.controlLoop();
     this.lifecycle = lifecycle;
     witness = new Witness(controlLoop::nanoTime, options.failureTimeout().toNanos());
@@ -60,7 +63,8 @@ final class ClusterNode implements ShardLoops {
             environment.stateMachineFactory(),
             new RaftTimeouts(options.failureTimeout().toNanos()),
             options.logCacheBytes(),
-            environment.memory());
+            environment.memory(),
+            quarantinedCommits);
     networkLoop =
         new NetworkLoop(
             options,

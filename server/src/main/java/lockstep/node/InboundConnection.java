@@ -113,7 +113,7 @@ final class InboundConnection implements ConnectionHandler {
       accept();
       session = new AdminSession(getConnection(), node, handshake.role());
     } else if (cluster == null) {
-      refuse(Node.NO_CLUSTER_MESSAGE);
+      refuse(node.describeMissingCluster());
     } else if (lane == ControlMessage.LANE) {
       refuse("lane " + lane + " is reserved for servers; clients use lanes 1 to 255");
     } else {
@@ -143,7 +143,7 @@ final class InboundConnection implements ConnectionHandler {
     String refusal = checkPeerHello(hello);
     ClusterNode cluster = node.getCluster();
     if (refusal != null || cluster == null) {
-      refuse(refusal != null ? refusal : Node.NO_CLUSTER_MESSAGE);
+      refuse(refusal != null ? refusal : node.describeMissingCluster());
       return;
     }
     Peer peer = cluster.getServices().directory().findPeer(hello.boot().nodeId());

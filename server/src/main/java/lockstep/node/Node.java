@@ -3,10 +3,13 @@ package lockstep.node;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.raft.EntryId;
+import lockstep.replica.QuarantinedReplica;
 import lockstep.replica.RecoveredShard;
 import lockstep.replica.WalReplay;
 import lockstep.storage.DamagedStorageException;
@@ -21,8 +24,6 @@ import org.slf4j.LoggerFactory;
  * peer introduces it.
  */
 public final class Node {
-  static final String NO_CLUSTER_MESSAGE =
-      "this server belongs to no cluster yet; create one with `lockstep init`";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
@@ -30,6 +31,7 @@ public final class Node {
   private final NodeEnvironment environment;
   private final NodeStorage storage;
   private final NodeLifecycle lifecycle;
+  private Map<Integer, EntryId> quarantinedCommits = Map.of();
   private final AtomicReference<@Nullable ClusterNode> cluster = new AtomicReference<>();
   private @Nullable Closeable listener;
 
@@ -122,6 +124,24 @@ public final class Node {
     return cluster.get();
   }
 
+  /** Explains a refusal by a node that has no cluster. */
+  String describeMissingCluster() {
+    return storage.hasQuarantine()
+        ? "this server has lost its node.meta, and waits for a peer of its cluster. A new cluster would"
+            + " delete its quarantine-* files: to create one, move them out of the data directory and restart it"
+        : "this server belongs to no cluster yet; create one with `lockstep init`";
+  }
+
+  /** Like {@link #joinCluster}, at an administrator's request. */
+  @Nullable String createCluster(ClusterDescriptor descriptor) {
+    boolean isFounder =
+        descriptor.founders().stream()
+            .anyMatch(founder -> founder.incarnation() == storage.getIncarnation());
+    return isFounder && storage.hasQuarantine()
+        ? describeMissingCluster()
+        : joinCluster(descriptor);
+  }
+
   boolean isStopped() {
     return lifecycle.isStopped();
   }
@@ -158,12 +178,15 @@ public final class Node {
   }
 
   private void resumeCluster(WalReplay replay) throws IOException {
+    quarantinedCommits = QuarantinedReplica.readLastCommits(environment.disk());
     byte[] descriptor = storage.getDescriptor();
     if (descriptor != null) {
       startCluster(ClusterDescriptor.CODEC.decode(descriptor), replay);
     } else if (!replay.isEmpty()) {
       throw new DamagedStorageException(
           "the log has records, but the cluster descriptor is missing");
+    } else if (storage.hasQuarantine()) {
+      LOGGER.warn(describeMissingCluster());
     } else {
       LOGGER.info(
           "node {} has no data; waiting for `lockstep init` or for a peer", options.nodeId());
@@ -172,7 +195,8 @@ public final class Node {
 
   private void startCluster(ClusterDescriptor descriptor, WalReplay replay) throws IOException {
     List<RecoveredShard> recovered = replay.finish(descriptor, storage.getSnapshots());
-    ClusterNode started = new ClusterNode(options, environment, storage, lifecycle, descriptor);
+    ClusterNode started =
+        new ClusterNode(options, environment, storage, lifecycle, descriptor, quarantinedCommits);
     cluster.set(started);
     started.start(recovered);
     LOGGER.info(

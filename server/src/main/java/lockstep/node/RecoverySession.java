@@ -92,7 +92,7 @@ final class RecoverySession {
     } else if (request instanceof RecoveryRequest.Upload upload) {
       return restore.writeChunk(upload);
     } else if (cluster == null) {
-      return refuse(Node.NO_CLUSTER_MESSAGE);
+      return refuse(node.describeMissingCluster());
     }
     if (backup == null || force == null) {
       backup = new BackupSource(node, cluster);

@@ -27,6 +27,8 @@ final class RestoreTarget {
     if (node.getCluster() != null) {
       return RecoverySession.refuse(
           "the server already belongs to a cluster: restore to servers with empty data directories");
+    } else if (node.getStorage().hasQuarantine()) {
+      return RecoverySession.refuse(node.describeMissingCluster());
     }
     try {
       node.getStorage().beginRestore(planned.clusterId());

@@ -21,7 +21,7 @@ final class CandidateRole implements Role {
     this.previousElection = previousElection;
     this.state = state;
     this.isPreVote = isPreVote;
-    this.electionTerm = state.getTerm() + 1;
+    this.electionTerm = Math.max(state.getTerm() + 1, state.minElectionTerm);
     if (!isPreVote) {
       state.setVote(electionTerm, state.replicaId);
     }

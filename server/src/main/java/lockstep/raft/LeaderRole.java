@@ -80,6 +80,11 @@ public final class LeaderRole implements Role {
     advanceQuorumState();
   }
 
+  /** Returns whether the commit index covers the entries of all earlier terms. */
+  public boolean hasCommittedEntry() {
+    return state.getCommitIndex() >= termStartIndex;
+  }
+
   /** Returns whether {@code member} answers and has been sent the whole log. */
   public boolean isCaughtUp(Member member) {
     Replicator replicator = findReplicator(member.replicaId());

@@ -12,6 +12,9 @@ import java.util.TreeMap;
  * entry after its base, and keeps the entries themselves only for a suffix, the cache.
  */
 public final class RaftLog {
+  /** Bounds the terms that the log remembers up to its base. */
+  private static final int MAX_EARLIER_TERM_COUNT = 1024;
+
   private final LongArrayList positions = new LongArrayList();
   private final List<LogEntry> cache = new ArrayList<>();
 
@@ -66,7 +69,50 @@ public final class RaftLog {
 
   /** Returns the lowest known index that has the same term as {@code index}. */
   long getTermStartIndex(long index) {
-    return getFloorEntry(terms, index).getKey();
+    return Math.max(baseIndex, getFloorEntry(terms, index).getKey());
+  }
+
+  public EntryId getEntryId(long index) {
+    return new EntryId(getTerm(index), index);
+  }
+
+  /** Returns whether {@code entry} is known to be in the log, or in the snapshot before it. */
+  public boolean hasEntry(EntryId entry) {
+    Map.Entry<Long, Long> term = terms.floorEntry(entry.index());
+    return entry.index() <= getLastIndex() && term != null && term.getValue() == entry.term();
+  }
+
+  /** The opposite of {@link #hasEntry}, except that both are false before the first known term. */
+  public boolean lacksEntry(EntryId entry) {
+    return entry.index() >= terms.firstKey() && !hasEntry(entry);
+  }
+
+  /** Returns the first known entry of each of the last terms up to {@code index}, latest first. */
+  public List<EntryId> listTermStarts(long index) {
+    return terms.headMap(index, true).descendingMap().entrySet().stream()
+        .limit(MAX_EARLIER_TERM_COUNT)
+        .map(start -> new EntryId(start.getValue(), start.getKey()))
+        .toList();
+  }
+
+  /** Replaces the terms before the base by {@code termStarts}, which its snapshot recorded. */
+  public void restoreEarlierTerms(List<EntryId> termStarts) {
+    long baseTerm = getTerm(baseIndex);
+    terms.headMap(baseIndex, true).clear();
+    termStarts.forEach(start -> terms.put(start.index(), start.term()));
+    setBaseTerm(baseTerm);
+    refreshLatestValues();
+  }
+
+  private void setBaseTerm(long term) {
+    Map.Entry<Long, Long> known = terms.floorEntry(baseIndex);
+    if (known == null || known.getValue() != term) {
+      terms.put(baseIndex, term);
+    }
+    while (terms.size() > MAX_EARLIER_TERM_COUNT
+        && terms.firstKey() < getFloorEntry(terms, baseIndex).getKey()) {
+      terms.pollFirstEntry();
+    }
   }
 
   public boolean contains(long index, long term) {
@@ -151,8 +197,7 @@ public final class RaftLog {
     positions.trim(2 * positions.size() + 1024);
     baseIndex = base.index();
     syncedIndex = Math.max(syncedIndex, baseIndex);
-    terms.headMap(baseIndex, true).clear();
-    terms.put(baseIndex, base.term());
+    setBaseTerm(base.term());
     memberships.headMap(baseIndex, true).clear();
     memberships.put(baseIndex, base.membership());
     refreshLatestValues();

@@ -87,6 +87,11 @@ public final class RaftReplica {
     electionTimer.scheduleByRank(NO_NODE);
   }
 
+  /** Makes this replica stand in no term below {@code term}, until it hears from a leader. */
+  public void setMinElectionTerm(long term) {
+    state.minElectionTerm = term;
+  }
+
   /** Makes this replica vote for no other in any term up to {@code term}. */
   public void abstainThrough(long term) {
     if (term > getTerm()) {
@@ -267,6 +272,7 @@ public final class RaftReplica {
     }
     FollowerRole follower = role instanceof FollowerRole current ? current : becomeFollower();
     undecidedVote = null;
+    state.minElectionTerm = 0;
     follower.recordContact(source);
     if (message instanceof Append append) {
       follower.handleAppend(source, append);

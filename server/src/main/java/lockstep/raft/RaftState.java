@@ -14,6 +14,9 @@ final class RaftState {
   final RaftHost host;
   final RaftTimeouts timeouts;
 
+  /** See {@link RaftReplica#setMinElectionTerm}. */
+  long minElectionTerm;
+
   private final List<HeldMessage> heldMessages = new ArrayList<>();
   private long term;
   private long votedFor;

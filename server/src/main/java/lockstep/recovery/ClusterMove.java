@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.replica.WalReplay;
 import lockstep.storage.DirectoryAdoption;
 import lockstep.storage.FileDisk;
+import lockstep.storage.InactiveStorage;
 import lockstep.transport.Address;
 
 /** Prepares the copied data directories of a stopped cluster for their servers. */
@@ -30,6 +32,12 @@ public final class ClusterMove {
       DirectoryAdoption adoption = DirectoryAdoption.prepare(disk);
       ClusterDescriptor descriptor =
           changeAddresses(ClusterDescriptor.CODEC.decode(adoption.getDescriptor()), addresses);
+      try (InactiveStorage storage = adoption.openStorage()) {
+        // Throws if a shard's log does not fit its snapshot.
+        WalReplay replay = new WalReplay();
+        storage.replayRecords(replay);
+        replay.finish(descriptor, storage.getSnapshots());
+      }
       adoption.commit(ClusterDescriptor.CODEC.encode(descriptor));
       return new Adopted(adoption.getNodeId(), descriptor.clusterId(), adoption.isQuarantined());
     } catch (IOException failure) {

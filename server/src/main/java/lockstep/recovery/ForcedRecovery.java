@@ -129,8 +129,9 @@ public final class ForcedRecovery implements Closeable {
                 BY_RECENCY.thenComparingInt(
                     copy -> Math.floorMod(copy.nodeId() + shard.id(), connections.size())))
             .orElse(null);
-    if (canElectLeader(copies)) {
-      if (!status.findAwaitedNodeIds(shard).isEmpty()) {
+    boolean isOutdated = status.isOutdated(shard);
+    if (canElectLeader(copies) && !(isOutdated && best != null && best.isQuarantined())) {
+      if (isOutdated || !status.findAwaitedNodeIds(shard).isEmpty()) {
         waitingShards.add(shard);
       }
       return;

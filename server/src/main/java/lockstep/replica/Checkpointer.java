@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftReplica;
 import lockstep.replica.ReplicaMessage.SnapshotChunk;
+import lockstep.replica.SnapshotFormat.Header;
 import lockstep.shard.StateMachine;
 import lockstep.storage.SnapshotStore;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ final class Checkpointer {
   private final int shard;
   private final RaftReplica raft;
   private final ReplicaContext context;
-  private final Consumer<LogPrefix> onPublished;
+  private final Consumer<Header> onPublished;
 
   private long snapshotIndex;
   private @Nullable Capture capture;
@@ -27,7 +28,7 @@ final class Checkpointer {
       RaftReplica raft,
       long snapshotIndex,
       ReplicaContext context,
-      Consumer<LogPrefix> onPublished) {
+      Consumer<Header> onPublished) {
     this.shard = shard;
     this.raft = raft;
     this.snapshotIndex = snapshotIndex;
@@ -88,21 +89,23 @@ final class Checkpointer {
     }
     capture = null;
     isWriting = true;
+    Header header =
+        new Header(committed.prefix(), raft.getLog().listTermStarts(committed.prefix().index()));
     context.runInBackground(
         () -> {
           SnapshotStore.Writer writer = context.getServices().snapshots().create(shard);
-          SnapshotFormat.writePrefix(writer.getOutput(), committed.prefix());
+          SnapshotFormat.writeHeader(writer.getOutput(), header);
           committed.snapshot().writeTo(writer.getOutput());
           writer.publish();
         },
-        () -> finish(committed.prefix()));
+        () -> finish(header));
   }
 
-  private void finish(@Nullable LogPrefix published) {
+  private void finish(@Nullable Header published) {
     isWriting = false;
     fetch = null;
     if (published != null) {
-      snapshotIndex = published.index();
+      snapshotIndex = published.prefix().index();
       onPublished.accept(published);
     }
   }

@@ -12,15 +12,19 @@ import lockstep.cluster.Shortage;
 import lockstep.gateway.ClientScheduler;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.QueueLimits;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.ShardMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
+import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftReplica;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.ReceiptStatus;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.StateMachine;
 import lockstep.shard.inspection.ShardQuery;
@@ -48,12 +52,18 @@ public final class Leadership implements LeaderContext {
   private final ArrayDeque<Runnable> waitingInputs = new ArrayDeque<>();
 
   private final long term;
+  private final ReceiptIssuer receipts;
   private @Nullable BackupPause backupPause;
 
   private @Nullable Route route;
   private boolean isFlushScheduled;
   private boolean isStopped;
   private long lastInputNanos;
+
+  /** A committed entry that the log lacks, and the round that confirms this leader since. */
+  private @Nullable EntryId missingEntry;
+
+  private long missingEntryRound;
 
   Leadership(
       int shard, RaftReplica raft, LeaderRole leader, ReplicaState state, ReplicaContext context) {
@@ -63,6 +73,9 @@ public final class Leadership implements LeaderContext {
     this.state = state;
     this.context = context;
     term = raft.getTerm();
+    receipts =
+        new ReceiptIssuer(
+            shard, raft.getLog(), term, context.getServices().directory().getDescriptor());
     outputs = new LeaderOutputs(shard, context);
     context.getActivity().countTerm();
     state.applyThrough(getLastIndex(), Long.MAX_VALUE);
@@ -74,7 +87,27 @@ public final class Leadership implements LeaderContext {
     return leader;
   }
 
+  /** Returns a committed entry that the whole shard is known to lack, or null. */
+  @Nullable EntryId findLostEntry() {
+    return missingEntry != null && leader.getConfirmedReadRound() >= missingEntryRound
+        ? missingEntry
+        : null;
+  }
+
+  /** A missing entry ends the term: either a later leader committed it, or the shard lost it. */
+  private void detectMissingEntry(CommitReceipt receipt) {
+    if (missingEntry == null && checkReceipt(receipt) == ReceiptStatus.MISSING) {
+      missingEntry = new EntryId(receipt.term(), receipt.index());
+      missingEntryRound = leader.startReadRound();
+    }
+  }
+
   void handleClientMessage(ClientEndpoint client, ShardMessage message) {
+    if (message instanceof ClientMessage.Query query) {
+      detectMissingEntry(query.receipt());
+    } else if (message instanceof ClientMessage.Attach attach) {
+      detectMissingEntry(attach.receipt());
+    }
     if (mustWait()) {
       waitingInputs.add(() -> shardLeader.handleClientMessage(client, message));
     } else {
@@ -258,6 +291,16 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public CommitReceipt createReceipt(long index) {
+    return receipts.createReceipt(index);
+  }
+
+  @Override
+  public ReceiptStatus checkReceipt(CommitReceipt receipt) {
+    return receipts.checkReceipt(receipt);
+  }
+
+  @Override
   public long getLastIndex() {
     return raft.getLog().getLastIndex();
   }
@@ -356,6 +399,7 @@ public final class Leadership implements LeaderContext {
 
   private boolean isBlocked() {
     return leader.isTransferring()
+        || missingEntry != null
         || backupPause != null
         || outputs.getHeldBytes() > QueueLimits.MAX_HELD_BYTES
         || context.isGrowthPaused()

@@ -1,8 +1,10 @@
 package lockstep.replica;
 
+import java.util.Map;
 import lockstep.cluster.RoutingTable;
 import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
+import lockstep.raft.EntryId;
 import lockstep.raft.RaftTimeouts;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.SnapshotStore;
@@ -12,6 +14,8 @@ import lockstep.storage.WriteAheadLog;
  * The thread-safe parts of a node that its replicas use.
  *
  * @param logCacheBytes memory per replica for committed entries that a follower still needs
+ * @param quarantinedCommits by shard, the last committed entry in the quarantine that the node
+ *     started with
  */
 public record NodeServices(
     PeerDirectory directory,
@@ -21,4 +25,5 @@ public record NodeServices(
     StateMachineFactory stateMachineFactory,
     RaftTimeouts timeouts,
     int logCacheBytes,
-    MemoryBudget memory) {}
+    MemoryBudget memory,
+    Map<Integer, EntryId> quarantinedCommits) {}

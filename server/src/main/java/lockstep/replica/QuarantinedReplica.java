@@ -5,14 +5,19 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
+import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
 import lockstep.shard.StateMachine;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.DamagedStorageException;
+import lockstep.storage.Disk;
 import lockstep.storage.InactiveStorage;
 import org.slf4j.LoggerFactory;
 
@@ -53,12 +58,29 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
     return replicas;
   }
 
+  /** Returns, by shard, the last entry that a quarantine on {@code disk} records as committed. */
+  public static Map<Integer, EntryId> readLastCommits(Disk disk) throws IOException {
+    Map<Integer, EntryId> commits = new TreeMap<>();
+    for (InactiveStorage storage : InactiveStorage.openQuarantines(disk)) {
+      try (storage) {
+        WalReplay replay = new WalReplay();
+        storage.replayIntactRecords(replay);
+        replay
+            .findLastCommits()
+            .forEach(
+                (shard, commit) ->
+                    commits.merge(shard, commit, BinaryOperator.maxBy(EntryId::compareTo)));
+      }
+    }
+    return Map.copyOf(commits);
+  }
+
   /** Returns the state after the last entry, committed or not. */
   public StateMachine loadState(StateMachineFactory factory, int shardCount) throws IOException {
     StateMachine machine = factory.createEmpty(shard, shardCount);
     if (base.index() > 0) {
       try (InputStream input = storage.getSnapshots().open(shard)) {
-        SnapshotFormat.readPrefix(input);
+        SnapshotFormat.readHeader(input);
         machine = factory.restore(shard, shardCount, input);
       }
     }

@@ -35,9 +35,14 @@ final class RecoveryGate {
   /** Terms that an absent voter may have used. Reusing one would hide a conflict with its log. */
   static final long SKIPPED_TERM_COUNT = 1 << 16;
 
-  /** Raft's order of logs (Raft paper, section 5.4.1). */
+  /**
+   * The first election after a restart skips a random number of terms below this. If all disks were
+   * rolled back, it then rarely repeats a lost term, whose receipts would fit the new log.
+   */
+  private static final long RANDOM_TERM_BOUND = 1 << 10;
+
   private static final Comparator<LogPrefix> BY_RECENCY =
-      Comparator.comparingLong(LogPrefix::term).thenComparingLong(LogPrefix::index);
+      Comparator.comparing(LogPrefix::getLastEntryId);
 
   private final int shard;
   private final RaftReplica raft;
@@ -50,6 +55,7 @@ final class RecoveryGate {
   private @Nullable LogPrefix requiredLog;
 
   private List<Integer> awaitedNodeIds = List.of();
+  private boolean isBehindQuarantine;
   private boolean isVerified;
   private long nextQueryNanos;
 
@@ -60,6 +66,18 @@ final class RecoveryGate {
     directory = context.getServices().directory();
     startNanos = context.nanoTime();
     nextQueryNanos = startNanos;
+  }
+
+  /** Returns whether an operator has accepted a loss of data between the two terms. */
+  static boolean hasSkippedTerms(long earlierTerm, long laterTerm) {
+    return laterTerm - earlierTerm > SKIPPED_TERM_COUNT / 2;
+  }
+
+  /**
+   * Returns whether the gate stays closed because only quarantined files have a committed entry.
+   */
+  boolean isBehindQuarantine() {
+    return isBehindQuarantine;
   }
 
   boolean isOpen() {
@@ -132,7 +150,7 @@ final class RecoveryGate {
 
   /** Stops waiting for absent voters if a majority has reported, at an operator's risk. */
   void skipAbsentVoters() {
-    if (!awaitedNodeIds.isEmpty()) {
+    if (!awaitedNodeIds.isEmpty() || isBehindQuarantine) {
       evaluateReports(true);
     }
   }
@@ -153,19 +171,24 @@ final class RecoveryGate {
       return;
     }
     Membership membership = latestLog.membership();
+    // A learner may have been promoted since, and have formed a majority with rolled-back voters.
     List<Integer> absentNodeIds =
-        membership.getVoters().stream()
-            .filter(voter -> !hasReported(voter))
+        membership.members().stream()
+            .filter(member -> !hasReported(member))
             .map(Member::nodeId)
             .sorted()
             .toList();
     boolean hasMajority =
-        membership.getVoters().size() - absentNodeIds.size() >= membership.getQuorumSize();
-    boolean isComplete = absentNodeIds.isEmpty() || hasVerifiedMajority(membership, highestTerm);
-    boolean isVouchedFor = hasMajority && hasWitness(absentNodeIds);
+        membership.getVoters().stream().filter(this::hasReported).count()
+            >= membership.getQuorumSize();
     boolean hasTimeoutPassed =
         context.nanoTime() - startNanos > context.getServices().timeouts().getElectionNanos();
-    if (isComplete || (isVouchedFor && hasTimeoutPassed)) {
+    boolean isComplete =
+        absentNodeIds.isEmpty() && (hasTimeoutPassed || !mayHaveGrownUnseen(membership));
+    boolean isVouchedFor = hasMajority && hasWitness(absentNodeIds);
+    boolean hasEnoughReports = isComplete || (isVouchedFor && hasTimeoutPassed);
+    isBehindQuarantine = hasEnoughReports && !isOpen() && hasQuarantinedCommitAfter(latestLog);
+    if ((hasEnoughReports && !isBehindQuarantine) || hasVerifiedMajority(membership, highestTerm)) {
       open(latestLog, highestTerm);
     } else if (isRiskAccepted && hasMajority) {
       raft.abstainThrough(highestTerm + SKIPPED_TERM_COUNT);
@@ -178,6 +201,19 @@ final class RecoveryGate {
       awaitedNodeIds = List.of();
       reportsByNode.clear();
     }
+  }
+
+  /** A sole voter adds members alone, so any node that has not reported may be one. */
+  private boolean mayHaveGrownUnseen(Membership membership) {
+    return membership.getVoters().size() == 1
+        && directory.getDescriptor().replicaCount() > 1
+        && reportsByNode.size() < directory.getPeers().size();
+  }
+
+  private boolean hasQuarantinedCommitAfter(LogPrefix latestLog) {
+    return reportsByNode.values().stream()
+        .map(LogReport::quarantinedCommit)
+        .anyMatch(commit -> commit != null && commit.compareTo(latestLog.getLastEntryId()) > 0);
   }
 
   private boolean hasReported(Member voter) {
@@ -225,12 +261,14 @@ final class RecoveryGate {
   }
 
   private void open(LogPrefix latestLog, long highestTerm) {
+    isBehindQuarantine = false;
     awaitedNodeIds = List.of();
     if (requiredLog == null) {
       if (directory.isFirstBoot()) {
         isVerified = true;
       } else {
         raft.abstainThrough(highestTerm);
+        raft.setMinElectionTerm(raft.getTerm() + 1 + context.nextRandom(RANDOM_TERM_BOUND));
       }
       raft.start();
     }

@@ -1,11 +1,12 @@
 package lockstep.replica;
 
-import lockstep.cluster.Route;
-import lockstep.raft.RaftLog;
+import lockstep.raft.EntryId;
+import lockstep.raft.LeaderRole;
 import lockstep.raft.RaftReplica;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a replica that its shard has removed may be deleted. If the shard continued
+ * Decides whether a replica may be deleted, or replaced by a snapshot. If the shard continued
  * without it at an operator's risk, it may hold the only copy of committed entries. It is then kept
  * until the leader confirms the last of them.
  */
@@ -13,7 +14,7 @@ final class RemovalCheck {
   private final int shard;
   private final RaftReplica raft;
   private final ReplicaContext context;
-  private boolean isConfirmed;
+  private long confirmedIndex;
   private long nextQueryNanos;
 
   RemovalCheck(int shard, RaftReplica raft, ReplicaContext context) {
@@ -23,37 +24,37 @@ final class RemovalCheck {
     nextQueryNanos = context.nanoTime();
   }
 
-  /** Returns whether {@code route} shows terms that were skipped after this replica's log ends. */
-  boolean hasMissedSkippedTerms(Route route) {
-    return raft.getCommitIndex() > 0
-        && raft.getMembership().isVoter(raft.getReplicaId())
-        && route.term() - raft.getLog().getLastTerm() > RecoveryGate.SKIPPED_TERM_COUNT / 2;
+  /** Returns whether terms were skipped between this replica's last commit and {@code term}. */
+  boolean hasMissedSkippedTerms(long term) {
+    return raft.getCommitIndex() > 0 && RecoveryGate.hasSkippedTerms(getLastCommit().term(), term);
   }
 
   boolean isConfirmed() {
-    return isConfirmed;
+    return confirmedIndex == raft.getCommitIndex();
   }
 
-  void queryLeaderIfDue(Route route) {
-    Integer leader = route.leader();
+  void queryLeaderIfDue(@Nullable Integer leader) {
     if (leader != null && context.nanoTime() - nextQueryNanos >= 0) {
       nextQueryNanos = context.nanoTime() + context.getServices().timeouts().failureNanos();
-      long index = raft.getCommitIndex();
-      context.sendToNode(
-          leader, new ReplicaMessage.EntryQuery(shard, index, raft.getLog().getTerm(index)));
+      context.sendToNode(leader, new ReplicaMessage.EntryQuery(shard, getLastCommit()));
     }
   }
 
   void handleQuery(int sourceNodeId, ReplicaMessage.EntryQuery query) {
-    RaftLog log = raft.getLog();
-    if (raft.getLeader() != null
-        && query.index() <= raft.getCommitIndex()
-        && log.contains(query.index(), query.term())) {
-      context.sendToNode(sourceNodeId, new ReplicaMessage.EntryConfirmed(shard, query.index()));
+    LeaderRole leader = raft.getLeader();
+    if (leader != null && leader.hasCommittedEntry() && query.entry().term() < raft.getTerm()) {
+      context.sendToNode(
+          sourceNodeId,
+          new ReplicaMessage.EntryReport(
+              shard, query.entry(), raft.getLog().hasEntry(query.entry())));
     }
   }
 
-  void handleConfirmation(ReplicaMessage.EntryConfirmed confirmation) {
-    isConfirmed |= confirmation.index() == raft.getCommitIndex();
+  void handleConfirmation(EntryId entry) {
+    confirmedIndex = entry.index();
+  }
+
+  private EntryId getLastCommit() {
+    return raft.getLog().getEntryId(raft.getCommitIndex());
   }
 }

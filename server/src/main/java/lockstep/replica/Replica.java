@@ -8,6 +8,7 @@ import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
 import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
+import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
@@ -51,6 +52,8 @@ final class Replica {
   private final TransferPlanner transferPlanner;
   private final RecoveryGate gate;
   private final RemovalCheck removalCheck;
+  private final LostCommitGuard lostCommitGuard;
+  private final CommitRecorder commitRecorder;
 
   private @Nullable Leadership leadership;
   private @Nullable GroupMaintenance maintenance;
@@ -82,6 +85,8 @@ final class Replica {
             context.getServices().timeouts());
     gate = new RecoveryGate(shard, raft, context);
     removalCheck = new RemovalCheck(shard, raft, context);
+    lostCommitGuard = new LostCommitGuard(shard, raft, context);
+    commitRecorder = new CommitRecorder(host, raft, context);
     state = new ReplicaState(shard, log, context, this::applyCommittedEntries);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
     transferPlanner = new TransferPlanner(host, log, checkpointer::getSnapshotIndex, context);
@@ -112,9 +117,17 @@ final class Replica {
     return removalCheck;
   }
 
+  LostCommitGuard getLostCommitGuard() {
+    return lostCommitGuard;
+  }
+
+  void saveCommit() {
+    commitRecorder.saveCommit();
+  }
+
   /** Returns whether the shard, which has removed this replica, has all that it has committed. */
   boolean checkRemoval(Route route) {
-    if (!isDiverged && removalCheck.hasMissedSkippedTerms(route)) {
+    if (!isDiverged && removalCheck.hasMissedSkippedTerms(route.term())) {
       LOGGER.warn(
           "shard {}: this replica was replaced after `force`; it keeps its data unless the leader has index {}",
           shard,
@@ -122,13 +135,42 @@ final class Replica {
       markDiverged();
     }
     if (isDiverged) {
-      removalCheck.queryLeaderIfDue(route);
+      removalCheck.queryLeaderIfDue(route.leader());
     }
     return !isDiverged || removalCheck.isConfirmed();
   }
 
+  void handleEntryReport(int leaderNodeId, ReplicaMessage.EntryReport report) {
+    if (report.isCommitted()) {
+      removalCheck.handleConfirmation(report.entry());
+    } else if (!isDiverged) {
+      handleContradiction(leaderNodeId);
+    }
+  }
+
+  void handleLostCommit(EntryId entry) {
+    lostCommitGuard.handleLoss(entry);
+    if (lostCommitGuard.isBlocking()) {
+      stepDown();
+    }
+  }
+
+  private void handleContradiction(int leaderNodeId) {
+    LOGGER.error(
+        "shard {}: the leader on node {} lacks entries that this replica has committed, up to"
+            + " index {}; the replica keeps its data and takes no part. See `lockstep status`",
+        shard,
+        leaderNodeId,
+        raft.getCommitIndex());
+    markDiverged();
+  }
+
   private void markDiverged() {
     isDiverged = true;
+    stepDown();
+  }
+
+  private void stepDown() {
     closeEntry();
     raft.stepDown();
     stopLeadership();
@@ -153,6 +195,7 @@ final class Replica {
   boolean isReadyToLead() {
     return !isStopped
         && !isDiverged
+        && !lostCommitGuard.isBlocking()
         && gate.allowsLeadership()
         && !context.getServices().directory().isStopping()
         && state.isLoaded()
@@ -184,17 +227,12 @@ final class Replica {
   }
 
   void handleRaftMessage(ReplicaAddress source, RaftMessage message) {
-    if (isDiverged || !gate.admitsMessage(message)) {
+    lostCommitGuard.handleTerm(message.term());
+    if (isDiverged || lostCommitGuard.isBlocking() || !gate.admitsMessage(message)) {
       return;
     }
     if (raft.contradictsCommittedLog(message)) {
-      LOGGER.error(
-          "shard {}: the leader on node {} lacks entries that this replica has committed, up to"
-              + " index {}; the replica keeps its data and takes no part. See `lockstep status`",
-          shard,
-          source.nodeId(),
-          raft.getCommitIndex());
-      markDiverged();
+      handleContradiction(source.nodeId());
       return;
     }
     if (message.term() > raft.getTerm()) {
@@ -229,6 +267,8 @@ final class Replica {
   void handleTick() {
     checkpointer.handleTick();
     gate.handleTick();
+    lostCommitGuard.handleTick();
+    commitRecorder.handleTick();
     if (!gate.isOpen()) {
       return;
     }
@@ -266,7 +306,11 @@ final class Replica {
   }
 
   void fetchSnapshot(int sourceNodeId) {
-    checkpointer.startFetching(sourceNodeId);
+    if (removalCheck.hasMissedSkippedTerms(raft.getTerm()) && !removalCheck.isConfirmed()) {
+      removalCheck.queryLeaderIfDue(sourceNodeId);
+    } else {
+      checkpointer.startFetching(sourceNodeId);
+    }
   }
 
   void handleTruncation(long firstRemovedIndex) {
@@ -280,9 +324,7 @@ final class Replica {
 
   /** Ends this replica, which has been removed from its group. */
   void stop() {
-    closeEntry();
-    raft.stepDown();
-    stopLeadership();
+    stepDown();
     state.discard();
     isStopped = true;
   }
@@ -334,6 +376,8 @@ final class Replica {
   private ReplicaRole getRole() {
     if (isDiverged) {
       return ReplicaRole.DIVERGED;
+    } else if (lostCommitGuard.isBlocking() || gate.isBehindQuarantine()) {
+      return ReplicaRole.OUTDATED;
     } else if (!gate.isOpen()) {
       return ReplicaRole.RECOVERING;
     } else if (raft.getLeader() != null) {
@@ -360,6 +404,10 @@ final class Replica {
     }
     Leadership current = leadership != null ? leadership : startLeadership(leader);
     current.advance();
+    EntryId lostEntry = current.findLostEntry();
+    if (lostEntry != null) {
+      handleLostCommit(lostEntry);
+    }
   }
 
   private Leadership startLeadership(LeaderRole leader) {
@@ -406,9 +454,13 @@ final class Replica {
     }
   }
 
-  private void handlePublished(LogPrefix prefix) {
+  private void handlePublished(SnapshotFormat.Header header) {
+    LogPrefix prefix = header.prefix();
     closeEntry();
     boolean wasLogDiscarded = raft.installSnapshot(prefix);
+    if (wasLogDiscarded) {
+      log.restoreEarlierTerms(header.termStarts());
+    }
     if (raft.getLeader() == null) {
       stopLeadership();
     }

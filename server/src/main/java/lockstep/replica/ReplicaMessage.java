@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftMessage;
 import lockstep.shard.LinkMessage;
@@ -40,18 +41,28 @@ public sealed interface ReplicaMessage {
    *
    * @param minReplicaId the id of its replica, or else the lowest id that it has not deleted
    * @param summary null if it has no replica
+   * @param quarantinedCommit the last committed entry in its quarantined files, if any
    */
   @Tag(21)
-  record LogReport(int shard, long incarnation, long minReplicaId, @Nullable ReplicaSummary summary)
+  record LogReport(
+      int shard,
+      long incarnation,
+      long minReplicaId,
+      @Nullable ReplicaSummary summary,
+      @Nullable EntryId quarantinedCommit)
       implements ReplicaMessage {}
 
-  /** Asks the leader whether it has committed an entry. Only a confirmation is sent. */
+  /** Asks the leader whether it has committed {@code entry}. */
   @Tag(22)
-  record EntryQuery(int shard, long index, long term) implements ReplicaMessage {}
+  record EntryQuery(int shard, EntryId entry) implements ReplicaMessage {}
 
   /** Answers an {@link EntryQuery}. */
   @Tag(23)
-  record EntryConfirmed(int shard, long index) implements ReplicaMessage {}
+  record EntryReport(int shard, EntryId entry, boolean isCommitted) implements ReplicaMessage {}
+
+  /** A client has proved that the shard committed {@code entry}, which its leader lacked. */
+  @Tag(150)
+  record CommitLost(int shard, EntryId entry) implements ReplicaMessage {}
 
   /** A replica's term and the end of its log. {@code isVerified}: it has forgotten nothing. */
   record ReplicaSummary(long term, LogPrefix log, boolean isVerified, boolean isLeader) {}

@@ -118,7 +118,7 @@ final class ReplicaState {
         loaded = services.stateMachineFactory().createEmpty(shard, shardCount);
       } else {
         try (InputStream input = services.snapshots().open(shard)) {
-          long foundIndex = SnapshotFormat.readPrefix(input).index();
+          long foundIndex = SnapshotFormat.readHeader(input).prefix().index();
           if (foundIndex != snapshotIndex) {
             return Optional.empty();
           }

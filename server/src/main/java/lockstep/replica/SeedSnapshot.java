@@ -1,6 +1,7 @@
 package lockstep.replica;
 
 import java.io.IOException;
+import java.util.List;
 import lockstep.cluster.Route;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.Membership;
@@ -19,7 +20,8 @@ public final class SeedSnapshot {
   public static SnapshotStore.Writer createWriter(
       SnapshotStore snapshots, int shard, int epoch, Membership membership) throws IOException {
     SnapshotStore.Writer writer = snapshots.create(shard);
-    SnapshotFormat.writePrefix(writer.getOutput(), createPrefix(epoch, membership));
+    SnapshotFormat.writeHeader(
+        writer.getOutput(), new SnapshotFormat.Header(createPrefix(epoch, membership), List.of()));
     return writer;
   }
 

@@ -11,6 +11,7 @@ import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
 import lockstep.protocol.ClientMessage.ShardMessage;
 import lockstep.protocol.ServerMessage;
+import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
@@ -82,6 +83,7 @@ public final class ShardHost {
   public void skipAbsentVoters() {
     if (replica != null) {
       replica.getGate().skipAbsentVoters();
+      replica.getLostCommitGuard().acceptLoss();
     }
   }
 
@@ -142,8 +144,10 @@ public final class ShardHost {
       replica.getGate().handleReport(sourceNodeId, report);
     } else if (message instanceof ReplicaMessage.EntryQuery query) {
       replica.getRemovalCheck().handleQuery(sourceNodeId, query);
-    } else if (message instanceof ReplicaMessage.EntryConfirmed confirmation) {
-      replica.getRemovalCheck().handleConfirmation(confirmation);
+    } else if (message instanceof ReplicaMessage.EntryReport report) {
+      replica.handleEntryReport(sourceNodeId, report);
+    } else if (message instanceof ReplicaMessage.CommitLost lost) {
+      replica.handleLostCommit(lost.entry());
     }
   }
 
@@ -292,6 +296,9 @@ public final class ShardHost {
   long saveIdentity(Identity record) {
     identity = record;
     identityPosition = context.save(this, record);
+    if (replica != null && record instanceof Vote) {
+      replica.saveCommit();
+    }
     return identityPosition;
   }
 
@@ -317,11 +324,20 @@ public final class ShardHost {
 
   private ReplicaMessage.LogReport createLogReport() {
     long incarnation = directory.getOwnIncarnation();
+    EntryId quarantinedCommit = context.getServices().quarantinedCommits().get(shard);
     return replica == null
         ? new ReplicaMessage.LogReport(
-            shard, incarnation, identity == null ? 0 : identity.replicaId() + 1, null)
+            shard,
+            incarnation,
+            identity == null ? 0 : identity.replicaId() + 1,
+            null,
+            quarantinedCommit)
         : new ReplicaMessage.LogReport(
-            shard, incarnation, replica.getReplicaId(), replica.getGate().createSummary());
+            shard,
+            incarnation,
+            replica.getReplicaId(),
+            replica.getGate().createSummary(),
+            quarantinedCommit);
   }
 
   private Route getRoute() {

@@ -6,9 +6,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import lockstep.raft.LogPrefix;
 import lockstep.replica.ReplicaMessage.SnapshotChunk;
 import lockstep.replica.ReplicaMessage.SnapshotRequest;
+import lockstep.replica.SnapshotFormat.Header;
 import lockstep.storage.SnapshotStore;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +22,11 @@ final class SnapshotFetch {
   private final int sourceNodeId;
   private final long commitIndex;
   private final ReplicaContext context;
-  private final Consumer<@Nullable LogPrefix> onFinished;
+  private final Consumer<@Nullable Header> onFinished;
   private final long transferId;
 
   private SnapshotStore.@Nullable Writer writer;
-  private @Nullable LogPrefix prefix;
+  private @Nullable Header header;
   private List<byte[]> unwrittenChunks = new ArrayList<>();
   private long offset;
   private long lastProgressNanos;
@@ -38,14 +38,14 @@ final class SnapshotFetch {
    * Starts the copy.
    *
    * @param commitIndex a snapshot at or below this index is of no use, and ends the copy
-   * @param onFinished gets the prefix of the published snapshot, or null if the copy failed
+   * @param onFinished gets the header of the published snapshot, or null if the copy failed
    */
   SnapshotFetch(
       int shard,
       int sourceNodeId,
       long commitIndex,
       ReplicaContext context,
-      Consumer<@Nullable LogPrefix> onFinished) {
+      Consumer<@Nullable Header> onFinished) {
     this.shard = shard;
     this.sourceNodeId = sourceNodeId;
     this.commitIndex = commitIndex;
@@ -59,10 +59,10 @@ final class SnapshotFetch {
     if (isFinishing || chunk.transferId() != transferId || chunk.offset() != offset) {
       return;
     }
-    if (prefix == null) {
-      prefix = parsePrefix(chunk.data());
+    if (header == null) {
+      header = parseHeader(chunk.data());
     }
-    if (prefix.index() <= commitIndex) {
+    if (header.prefix().index() <= commitIndex) {
       abort();
       return;
     }
@@ -97,7 +97,7 @@ final class SnapshotFetch {
         () -> {
           isWriting = false;
           if (isFinishing) {
-            context.runInBackground(() -> getWriter().publish(), () -> onFinished.accept(prefix));
+            context.runInBackground(() -> getWriter().publish(), () -> onFinished.accept(header));
           } else {
             requestChunks(endOffset);
             writeChunks();
@@ -128,9 +128,9 @@ final class SnapshotFetch {
         () -> onFinished.accept(null));
   }
 
-  private static LogPrefix parsePrefix(byte[] firstChunk) {
+  private static Header parseHeader(byte[] firstChunk) {
     try {
-      return SnapshotFormat.readPrefix(new ByteArrayInputStream(firstChunk));
+      return SnapshotFormat.readHeader(new ByteArrayInputStream(firstChunk));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

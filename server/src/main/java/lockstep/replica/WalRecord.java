@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.raft.EntryId;
 import lockstep.raft.LogEntry;
 import lockstep.raft.LogPrefix;
 import lockstep.wire.Codec;
@@ -35,4 +36,11 @@ public sealed interface WalRecord {
   /** The node deleted replica {@code replicaId}, and never creates one with this or a lower id. */
   @Tag(3)
   record Tombstone(int shard, long replicaId) implements Identity {}
+
+  /**
+   * The replica has committed {@code entry}. It follows every {@link Vote}, so one is always
+   * retained, and shows that the snapshot is missing if the log does not reach {@code entry}.
+   */
+  @Tag(150)
+  record Commit(int shard, EntryId entry) implements WalRecord {}
 }

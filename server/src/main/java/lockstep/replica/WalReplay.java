@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
+import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftLog;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class WalReplay implements NodeStorage.ReplayVisitor {
   private static final int EVICTION_INTERVAL_ENTRIES = 64;
   private static final int EVICTION_THRESHOLD_BYTES = 256 << 10;
+  private static final EntryId NO_ENTRY = new EntryId(0, 0);
   private static final Membership UNKNOWN_MEMBERSHIP = new Membership(List.of(), 0);
 
   private final Map<Integer, ShardReplay> shards = new HashMap<>();
@@ -38,6 +40,13 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
 
   public boolean isEmpty() {
     return shards.isEmpty();
+  }
+
+  /** Returns, by shard, the last entry that the visited records show to be committed. */
+  Map<Integer, EntryId> findLastCommits() {
+    Map<Integer, EntryId> commits = new HashMap<>();
+    shards.forEach((shard, replay) -> commits.put(shard, replay.findLastCommit()));
+    return commits;
   }
 
   /** Joins each shard's log to its snapshot. Returns one element per shard of the cluster. */
@@ -63,20 +72,21 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
   RecoveredShard finishShard(
       ClusterDescriptor descriptor, @Nullable SnapshotStore snapshots, int shard)
       throws IOException {
-    LogPrefix snapshot = null;
+    SnapshotFormat.Header header = null;
     if (snapshots != null) {
       try (InputStream input = snapshots.open(shard)) {
-        snapshot = SnapshotFormat.readPrefix(input);
+        header = SnapshotFormat.readHeader(input);
       }
     }
     LogPrefix origin = new LogPrefix(0, 0, Placement.getInitialMembership(descriptor, shard));
-    return shards.getOrDefault(shard, new ShardReplay()).finish(shard, origin, snapshot);
+    return shards.getOrDefault(shard, new ShardReplay()).finish(shard, origin, header);
   }
 
   private static final class ShardReplay {
     private WalRecord.@Nullable Identity identity;
     private long identityPosition;
     private long commitIndex;
+    private EntryId recordedCommit = NO_ENTRY;
     private @Nullable RaftLog log;
 
     void apply(WalRecord record, long position) {
@@ -84,12 +94,16 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
         appendEntry(entry, position);
       } else if (record instanceof WalRecord.Reset reset) {
         log = new RaftLog(reset.prefix());
+      } else if (record instanceof WalRecord.Commit commit) {
+        recordedCommit = commit.entry();
+        commitIndex = Math.max(commitIndex, recordedCommit.index());
       } else if (record instanceof WalRecord.Identity latest) {
         identity = latest;
         identityPosition = position;
         if (latest instanceof WalRecord.Tombstone) {
           log = null;
           commitIndex = 0;
+          recordedCommit = NO_ENTRY;
         }
       }
     }
@@ -111,8 +125,15 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
       }
     }
 
-    RecoveredShard finish(int shard, LogPrefix origin, @Nullable LogPrefix snapshot)
+    EntryId findLastCommit() {
+      return log != null && commitIndex > log.getBaseIndex() && commitIndex <= log.getLastIndex()
+          ? log.getEntryId(commitIndex)
+          : recordedCommit;
+    }
+
+    RecoveredShard finish(int shard, LogPrefix origin, SnapshotFormat.@Nullable Header header)
         throws DamagedStorageException {
+      LogPrefix snapshot = header == null ? null : header.prefix();
 
       LogPrefix base = snapshot != null ? snapshot : origin;
       if (log != null && log.getBaseIndex() > base.index()) {
@@ -120,11 +141,22 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
             "shard %d has a snapshot at index %d, but its log starts after index %d"
                 .formatted(shard, base.index(), log.getBaseIndex()));
       }
-      if (log == null
-          || (log.getBaseIndex() < base.index() && !log.contains(base.index(), base.term()))) {
+      if (log != null
+          && log.getBaseIndex() < base.index()
+          && !log.contains(base.index(), base.term())) {
+        log = null;
+      }
+      long lastIndex = log == null ? base.index() : log.getLastIndex();
+      if (recordedCommit.index() > lastIndex) {
+        throw new DamagedStorageException(
+            "the snapshot of shard %d is missing or old: index %d was committed, but the files end at index %d"
+                .formatted(shard, recordedCommit.index(), lastIndex));
+      }
+      if (log == null) {
         return new RecoveredShard(identity, identityPosition, base.index(), null, snapshot);
       }
       log.rebase(base);
+      log.restoreEarlierTerms(header == null ? List.of() : header.termStarts());
       log.markSynced(Long.MAX_VALUE);
       return new RecoveredShard(
           identity, identityPosition, Math.max(commitIndex, base.index()), log, snapshot);

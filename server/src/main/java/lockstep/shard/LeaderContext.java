@@ -3,6 +3,7 @@ package lockstep.shard;
 import java.util.Map;
 import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 
 /**
@@ -27,6 +28,11 @@ public interface LeaderContext {
 
   /** Returns the index of the last entry that is known to have committed. */
   long getCommitIndex();
+
+  /** Returns the receipt for the entry at {@code index}, which may be the open one. */
+  CommitReceipt createReceipt(long index);
+
+  ReceiptStatus checkReceipt(CommitReceipt receipt);
 
   /** Returns how long a commit typically takes, for hints only. */
   long getCommitLatencyNanos();

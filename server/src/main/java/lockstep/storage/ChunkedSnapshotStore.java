@@ -6,7 +6,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -20,6 +23,9 @@ final class ChunkedSnapshotStore implements SnapshotStore {
 
   /** Keeps a name bound to one file while that is opened and its identity is checked. */
   private final Object nameLock = new Object();
+
+  /** The shards whose snapshot was opened or published, and not deleted. Guarded by nameLock. */
+  private final Set<Integer> existingShards = new HashSet<>();
 
   ChunkedSnapshotStore(Disk disk, FileNames names) {
     this.disk = disk;
@@ -41,7 +47,7 @@ final class ChunkedSnapshotStore implements SnapshotStore {
   public InputStream open(int shard) throws IOException {
     String name = prefix + shard;
     synchronized (nameLock) {
-      InputStream input = new ChunkInputStream(disk.openFile(name), name);
+      InputStream input = new ChunkInputStream(openFile(shard), name);
       try {
         DataInputStream header = new DataInputStream(input);
         DiskFormat.requireSupportedVersion(name, header.readInt());
@@ -61,11 +67,24 @@ final class ChunkedSnapshotStore implements SnapshotStore {
     }
   }
 
+  private Disk.File openFile(int shard) throws IOException {
+    try {
+      Disk.File file = disk.openFile(prefix + shard);
+      existingShards.add(shard);
+      return file;
+    } catch (NoSuchFileException missing) {
+      throw existingShards.contains(shard)
+          ? new DamagedStorageException(prefix + shard + " is missing")
+          : missing;
+    }
+  }
+
   @Override
   public Writer create(int shard) throws IOException {
     String name = prefix + shard;
     String temporaryName = name + "-" + writerCount.incrementAndGet() + FileNames.TEMPORARY_SUFFIX;
-    SnapshotWriter writer = new SnapshotWriter(name, temporaryName, disk.createFile(temporaryName));
+    SnapshotWriter writer =
+        new SnapshotWriter(shard, temporaryName, disk.createFile(temporaryName));
     DataOutputStream header = new DataOutputStream(writer.getOutput());
     header.writeInt(DiskFormat.VERSION);
     header.writeUTF(name);
@@ -76,6 +95,7 @@ final class ChunkedSnapshotStore implements SnapshotStore {
   @Override
   public void delete(int shard) throws IOException {
     synchronized (nameLock) {
+      existingShards.remove(shard);
       if (disk.listFiles().contains(prefix + shard)) {
         disk.deleteFile(prefix + shard);
       }
@@ -84,14 +104,14 @@ final class ChunkedSnapshotStore implements SnapshotStore {
   }
 
   private final class SnapshotWriter implements Writer {
-    private final String name;
+    private final int shard;
     private final String temporaryName;
     private final Disk.File file;
     private final ChunkOutputStream output;
     private boolean isFinished;
 
-    SnapshotWriter(String name, String temporaryName, Disk.File file) {
-      this.name = name;
+    SnapshotWriter(int shard, String temporaryName, Disk.File file) {
+      this.shard = shard;
       this.temporaryName = temporaryName;
       this.file = file;
       output = new ChunkOutputStream(file);
@@ -110,7 +130,8 @@ final class ChunkedSnapshotStore implements SnapshotStore {
       output.finish();
       file.close();
       synchronized (nameLock) {
-        disk.renameFile(temporaryName, name);
+        disk.renameFile(temporaryName, prefix + shard);
+        existingShards.add(shard);
       }
       isFinished = true;
       disk.syncDirectory();

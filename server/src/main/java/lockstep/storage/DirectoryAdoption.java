@@ -74,6 +74,11 @@ public final class DirectoryAdoption {
     return descriptor.clone();
   }
 
+  /** Opens the selected incarnation for reading. */
+  public InactiveStorage openStorage() {
+    return new InactiveStorage(disk, metadata);
+  }
+
   /** Returns whether {@link #commit} takes the files out of a quarantine. */
   public boolean isQuarantined() {
     return isQuarantined;

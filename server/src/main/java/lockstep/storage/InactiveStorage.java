@@ -67,7 +67,7 @@ public final class InactiveStorage implements Closeable {
   }
 
   /** Visits the WAL's records, and throws at the first damage. */
-  void replayRecords(NodeStorage.ReplayVisitor visitor) throws IOException {
+  public void replayRecords(NodeStorage.ReplayVisitor visitor) throws IOException {
     segments.load();
     new WalRecovery(disk, metadata, segments, visitor).scanLog();
   }

@@ -11,11 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 has writes that node 2 missed and that a rollback takes from node 1. It starts last. */
 @Timeout(180)
@@ -62,16 +64,32 @@ class RolledBackDiskTest {
     }
   }
 
-  private void rollBackWrites(TestCluster cluster) throws IOException {
-    try (SampleClient client = new SampleClient(cluster)) {
-      client.call("create-counters!", 3);
-    }
-    cluster.kill(1);
+  /** Returns the files of node 1, and keeps their inodes. */
+  private Map<Path, byte[]> captureFiles(TestCluster cluster) throws IOException {
     Map<Path, byte[]> contents = new HashMap<>();
     for (Path file : listFiles(cluster.getDataDirectory(1))) {
       Files.createLink(linkDirectory.resolve(file.getFileName()), file);
       contents.put(file, Files.readAllBytes(file));
     }
+    return contents;
+  }
+
+  private void restoreFiles(TestCluster cluster, Map<Path, byte[]> contents) throws IOException {
+    for (Path file : listFiles(cluster.getDataDirectory(1))) {
+      Files.delete(file);
+    }
+    for (Map.Entry<Path, byte[]> entry : contents.entrySet()) {
+      Files.createLink(entry.getKey(), linkDirectory.resolve(entry.getKey().getFileName()));
+      Files.write(entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void rollBackWrites(TestCluster cluster) throws IOException {
+    try (SampleClient client = new SampleClient(cluster)) {
+      client.call("create-counters!", 3);
+    }
+    cluster.kill(1);
+    Map<Path, byte[]> contents = captureFiles(cluster);
     cluster.restart(1);
     cluster.awaitHealthy();
     cluster.kill(2);
@@ -82,13 +100,7 @@ class RolledBackDiskTest {
     }
     cluster.kill(0);
     cluster.kill(1);
-    for (Path file : listFiles(cluster.getDataDirectory(1))) {
-      Files.delete(file);
-    }
-    for (Map.Entry<Path, byte[]> entry : contents.entrySet()) {
-      Files.createLink(entry.getKey(), linkDirectory.resolve(entry.getKey().getFileName()));
-      Files.write(entry.getKey(), entry.getValue());
-    }
+    restoreFiles(cluster, contents);
     cluster.restart(1);
     cluster.restart(2);
     awaitStatusText(cluster, "1 shards wait for nodes [0]");
@@ -128,6 +140,79 @@ class RolledBackDiskTest {
       cluster.restart(2);
       cluster.awaitHealthy();
       assertThat(readCounters(cluster)).isEqualTo(List.of((long) WRITE_COUNT));
+    }
+  }
+
+  @Test
+  void forceContinuesFromAQuarantineThatHasTheOnlyCopy() throws IOException {
+    try (TestCluster cluster = startCluster()) {
+      rollBackWrites(cluster);
+      Directories.replaceByCopy(cluster.getDataDirectory(0));
+      cluster.restart(0);
+      awaitStatusText(cluster, "Shards [0] have stopped, because their replicas lack");
+
+      forceLeader(cluster);
+      cluster.awaitHealthy();
+      assertThat(readCounters(cluster)).isEqualTo(List.of((long) WRITE_COUNT));
+    }
+  }
+
+  /** Stops all servers after one write, and rolls node 1 back to when it was the only member. */
+  private void rollBackToForce(TestCluster cluster) throws IOException {
+    try (SampleClient client = new SampleClient(cluster)) {
+      client.call("create-counters!", 3);
+    }
+    cluster.awaitHealthy();
+    cluster.kill(0);
+    cluster.kill(2);
+    awaitStatusText(cluster, "no majority");
+    forceLeader(cluster);
+    cluster.kill(1);
+    Map<Path, byte[]> contents = captureFiles(cluster);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.restart(nodeId);
+    }
+    cluster.awaitHealthy();
+    try (SampleClient client = new SampleClient(cluster)) {
+      client.call("increment-counters!");
+    }
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.kill(nodeId);
+    }
+    restoreFiles(cluster, contents);
+  }
+
+  @Test
+  void formerSoleVoterFindsItsLaterPeers() throws IOException {
+    try (TestCluster cluster = startCluster()) {
+      rollBackToForce(cluster);
+      for (int nodeId : List.of(0, 2, 1)) {
+        cluster.restart(nodeId);
+      }
+      cluster.awaitHealthy();
+      assertThat(readCounters(cluster)).isEqualTo(List.of(1L));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a server that is rolled back to just after `force`, and starts alone, serves that state",
+      withExceptions = AssertionError.class)
+  void formerSoleVoterDoesNotLeadAlone() throws IOException {
+    try (TestCluster cluster = startCluster()) {
+      rollBackToForce(cluster);
+      cluster.restart(1);
+      ClusterStatus status =
+          cluster
+              .getAdmin()
+              .awaitStatus(
+                  "a leader or a wait",
+                  Duration.ofSeconds(60),
+                  current ->
+                      current.hasAllLeaders()
+                          || !current.findAwaitedNodeIds(current.shards().get(0)).isEmpty());
+      assertThat(status.hasAllLeaders()).isFalse();
     }
   }
 }

@@ -3,6 +3,7 @@ package lockstep.metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
@@ -14,7 +15,7 @@ class ActivityTest {
     ActivityCounters activity = new ActivityCounters();
     for (Result result :
         List.of(new Result.Done(), new Result.Failed(FailureKind.LIMIT_EXCEEDED, "too large"))) {
-      activity.countOutput(new ServerMessage.Reply(0, 1, 1, 1, result));
+      activity.countOutput(new ServerMessage.Reply(0, 1, 1, CommitReceipt.NONE, result));
     }
 
     ActivityCounters.Totals totals = ActivityCounters.Totals.ZERO.add(activity.getTotals());

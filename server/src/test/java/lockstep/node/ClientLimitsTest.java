@@ -18,6 +18,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.Attach;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ClientMessage.WatchPosition;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -48,7 +49,8 @@ class ClientLimitsTest {
   }
 
   private static Attach createAttach(long attachId, long nonce, long sessionId) {
-    return new Attach(0, attachId, new SessionNonce(1, nonce), sessionId, 0, 0, List.of());
+    return new Attach(
+        0, attachId, new SessionNonce(1, nonce), sessionId, CommitReceipt.NONE, 0, List.of());
   }
 
   @Test
@@ -98,7 +100,8 @@ class ClientLimitsTest {
       for (WatchPosition position : positions) {
         client.<String>atom(position.name().toString()).update(value -> "x".repeat(4_000_000));
       }
-      watcher.send(List.of(new Attach(0, 2, new SessionNonce(1, 1), 0, 0, 0, positions)));
+      watcher.send(
+          List.of(new Attach(0, 2, new SessionNonce(1, 1), 0, CommitReceipt.NONE, 0, positions)));
       assertThat(watcher.receive()).isInstanceOf(ServerMessage.Attached.class);
       List<ObjectName> names = new ArrayList<>();
       while (names.size() < atomCount) {
@@ -121,7 +124,8 @@ class ClientLimitsTest {
       ObjectName name = ObjectName.of("large");
       // Decoded, the requests alone would take more than the server's heap.
       List<ClientMessage> reads =
-          Collections.nCopies(1_000_000, new ClientMessage.Read(name.getShard(2), 1, 0, name));
+          Collections.nCopies(
+              1_000_000, new ClientMessage.Read(name.getShard(2), 1, CommitReceipt.NONE, name));
       flooder.sendRepeatedly(reads, 5);
       // A refusal shows that the flood has reached the server's limit before the others are served.
       flooder.getConnection().setReadingPaused(false);
@@ -252,7 +256,7 @@ class ClientLimitsTest {
               createAttach(2, 2, sessionId),
               request,
               new ClientMessage.CloseSession(0),
-              new ClientMessage.Read(0, 1, 0, ObjectName.of("a"))));
+              new ClientMessage.Read(0, 1, CommitReceipt.NONE, ObjectName.of("a"))));
       assertThat(other.receive()).isEqualTo(new ServerMessage.SessionExpired(0, sessionId));
       assertThat(other.receive()).isInstanceOf(ServerMessage.ReadReply.class);
 

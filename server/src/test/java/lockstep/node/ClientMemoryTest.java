@@ -17,6 +17,7 @@ import lockstep.handle.AtomHandle;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.Attach;
 import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -69,7 +70,7 @@ class ClientMemoryTest {
   private ProtocolClient openSession() throws InterruptedException {
     ProtocolClient connection = connect();
     SessionNonce nonce = new SessionNonce(1, connections.size());
-    connection.send(List.of(new Attach(0, 1, nonce, 0, 0, 0, List.of())));
+    connection.send(List.of(new Attach(0, 1, nonce, 0, CommitReceipt.NONE, 0, List.of())));
     assertThat(connection.receive()).isInstanceOf(ServerMessage.Attached.class);
     return connection;
   }
@@ -81,8 +82,16 @@ class ClientMemoryTest {
     ProtocolClient sender = connect();
     sender.send(
         List.of(
-            new ClientMessage.Read(0, 1, 1_000_000, ObjectName.of("counter")),
-            new Attach(0, 1, new SessionNonce(1, 1), 0, Long.MAX_VALUE, 0, List.of())));
+            new ClientMessage.Read(
+                0, 1, new CommitReceipt(1, 1_000_000, 7), ObjectName.of("counter")),
+            new Attach(
+                0,
+                1,
+                new SessionNonce(1, 1),
+                0,
+                new CommitReceipt(1, Long.MAX_VALUE, 7),
+                0,
+                List.of())));
     assertThat(((ServerMessage.ReadRefused) sender.receive()).reason()).contains("index 1000000");
     assertThat(sender.receive()).isInstanceOf(ServerMessage.AttachRefused.class);
     assertThat(counter.update(value -> value + 1)).isEqualTo(1);
@@ -114,7 +123,8 @@ class ClientMemoryTest {
       reader.awaitHandshake();
       reader.getConnection().setReadingPaused(true);
       for (int readId = 0; readId < 8; readId++) {
-        reader.send(List.of(new ClientMessage.Read(0, readId, 0, document.getName())));
+        reader.send(
+            List.of(new ClientMessage.Read(0, readId, CommitReceipt.NONE, document.getName())));
       }
     }
     for (int count = 0; count < 20; count++) {

@@ -23,6 +23,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ClientMessage.WatchPosition;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
@@ -151,7 +152,13 @@ class ArbitraryMessagesTest {
               generateList(() -> new WatchPosition(choose(names), generateNumber()));
           client.sendMessage(
               new ClientMessage.Attach(
-                  shard, client.takeAttachId(), client.nonce, 0, 0, generateNumber(), positions));
+                  shard,
+                  client.takeAttachId(),
+                  client.nonce,
+                  0,
+                  CommitReceipt.NONE,
+                  generateNumber(),
+                  positions));
           client.sendMessage(new ClientMessage.ConfirmEvents(shard, positions));
         }
         case 8 -> client.read(choose(names));

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
@@ -50,7 +51,8 @@ class ScanTest {
 
   private void requestPage(ScanCursor cursor) {
     client.messages.clear();
-    client.sendMessage(new ClientMessage.Scan(SHARD, 1, 0, 0, 0, false, PREFIX, cursor, true));
+    client.sendMessage(
+        new ClientMessage.Scan(SHARD, 1, CommitReceipt.NONE, 0, 0, false, PREFIX, cursor, true));
     fixture.settle();
   }
 

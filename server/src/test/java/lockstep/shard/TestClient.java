@@ -14,6 +14,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ClientMessage.WatchPosition;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
@@ -140,7 +141,13 @@ final class TestClient {
     isDetached = false;
     sendMessage(
         new ClientMessage.Attach(
-            shard, takeAttachId(), nonce, sessionId, 0, lastDeliveryNumber, listWatchPositions()));
+            shard,
+            takeAttachId(),
+            nonce,
+            sessionId,
+            CommitReceipt.NONE,
+            lastDeliveryNumber,
+            listWatchPositions()));
   }
 
   void confirmEvents() {
@@ -233,7 +240,13 @@ final class TestClient {
   long read(ObjectName name) {
     sendMessage(
         new ClientMessage.Read(
-            shard, ++lastReadId, 0, getSentMillis(), timeoutMillis, failsFast, name));
+            shard,
+            ++lastReadId,
+            CommitReceipt.NONE,
+            getSentMillis(),
+            timeoutMillis,
+            failsFast,
+            name));
     return lastReadId;
   }
 
@@ -287,7 +300,7 @@ final class TestClient {
   }
 
   private void handleReply(ServerMessage.Reply reply) {
-    assertThat(reply.index()).isLessThanOrEqualTo(fixture.shards.get(shard).lastIndex);
+    assertThat(reply.receipt().index()).isLessThanOrEqualTo(fixture.shards.get(shard).lastIndex);
     Result previous = results.put(reply.sequence(), reply.result());
     if (previous != null) {
       Codec<Result> codec = Codec.of(Result.class);

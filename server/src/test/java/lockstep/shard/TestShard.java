@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.Epochs;
 
@@ -158,6 +159,16 @@ final class TestShard implements LeaderContext {
   @Override
   public long getCommitIndex() {
     return lastIndex;
+  }
+
+  @Override
+  public CommitReceipt createReceipt(long index) {
+    return new CommitReceipt(getTerm(), index, 0);
+  }
+
+  @Override
+  public ReceiptStatus checkReceipt(CommitReceipt receipt) {
+    return receipt.index() <= lastIndex ? ReceiptStatus.PRESENT : ReceiptStatus.FORGED;
   }
 
   @Override

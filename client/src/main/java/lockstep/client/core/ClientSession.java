@@ -86,6 +86,10 @@ final class ClientSession {
     return id != 0 || state != State.DETACHED || window.hasUnsent();
   }
 
+  boolean isReattaching() {
+    return id != 0 && state != State.ATTACHED;
+  }
+
   void submit(Request request) {
     if (isClosing && (isCloseSent || !isInUse())) {
       // Only follow-up requests of the client's own arrive now, and closing makes them redundant.
@@ -174,7 +178,7 @@ final class ClientSession {
             ++attachId,
             nonce,
             id,
-            shard.getHighestIndex(),
+            shard.getAttachReceipt(),
             takers.getLastDeliveryNumber(),
             watches.listPositions()));
   }

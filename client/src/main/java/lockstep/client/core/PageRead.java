@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 
 /** The read of one page of a scan. */
@@ -20,11 +21,11 @@ final class PageRead extends Query {
   }
 
   @Override
-  ClientMessage.Query createMessage(int shard, long readId, long highestIndex, long now) {
+  ClientMessage.Query createMessage(int shard, long readId, CommitReceipt receipt, long now) {
     return new ClientMessage.Scan(
         shard,
         readId,
-        highestIndex,
+        receipt,
         computeSentMillis(now),
         computeRemainingMillis(now),
         failsFast,

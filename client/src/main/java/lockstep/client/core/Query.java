@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 
 /** A read or a page of a scan. It changes nothing, so it is sent again to each new leader. */
@@ -18,7 +19,8 @@ abstract class Query extends ClientCommand {
 
   abstract ShardClient selectShard(Router router);
 
-  abstract ClientMessage.Query createMessage(int shard, long readId, long highestIndex, long now);
+  abstract ClientMessage.Query createMessage(
+      int shard, long readId, CommitReceipt receipt, long now);
 
   /** Completes this query with {@code reply}, which answers {@link #createMessage}. */
   abstract void complete(ServerMessage reply);

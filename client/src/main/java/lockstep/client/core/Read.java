@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 
@@ -21,10 +22,10 @@ final class Read extends Query {
   }
 
   @Override
-  ClientMessage.Query createMessage(int shard, long readId, long highestIndex, long now) {
+  ClientMessage.Query createMessage(int shard, long readId, CommitReceipt receipt, long now) {
     long sentMillis = computeSentMillis(now);
     return new ClientMessage.Read(
-        shard, readId, highestIndex, sentMillis, computeRemainingMillis(now), failsFast, name);
+        shard, readId, receipt, sentMillis, computeRemainingMillis(now), failsFast, name);
   }
 
   @Override

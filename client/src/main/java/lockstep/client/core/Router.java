@@ -99,13 +99,13 @@ final class Router implements ConnectionPool.Listener {
   public void handleMessage(ServerConnection source, ServerMessage message) {
     if (message instanceof ServerMessage.Reply reply) {
       ShardClient shard = getCheckedShard(reply.shard());
-      shard.recordIndex(reply.index());
+      shard.recordReceipt(reply.receipt());
       shard.handleSessionMessage(source, reply);
     } else if (message instanceof ServerMessage.ReadReply reply) {
-      getCheckedShard(reply.shard()).completeRead(reply.readId(), reply.index(), reply);
+      getCheckedShard(reply.shard()).completeRead(reply.readId(), reply.receipt(), reply);
       progressListener.run();
     } else if (message instanceof ServerMessage.ScanReply reply) {
-      getCheckedShard(reply.shard()).completeRead(reply.readId(), reply.index(), reply);
+      getCheckedShard(reply.shard()).completeRead(reply.readId(), reply.receipt(), reply);
       progressListener.run();
     } else if (message instanceof ServerMessage.ReadRefused refusal) {
       getCheckedShard(refusal.shard())

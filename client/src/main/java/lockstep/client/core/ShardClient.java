@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardRoute;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,11 @@ final class ShardClient {
   /** Why the leader refused the last attach, until it accepts one. */
   private @Nullable String attachRefusal;
 
-  private long highestIndex;
+  private CommitReceipt latestReceipt = CommitReceipt.NONE;
+
+  /** Stays unchanged while the session reattaches, so that a read cannot hide its rollback. */
+  private CommitReceipt attachReceipt = CommitReceipt.NONE;
+
   private long nextReadId = 1;
 
   /** Whether a message was refused, so that only a new route or the retry ends the wait. */
@@ -85,8 +90,8 @@ final class ShardClient {
     return session;
   }
 
-  long getHighestIndex() {
-    return highestIndex;
+  CommitReceipt getAttachReceipt() {
+    return attachReceipt;
   }
 
   boolean isConnected() {
@@ -304,8 +309,13 @@ final class ShardClient {
     }
   }
 
-  void recordIndex(long committedIndex) {
-    highestIndex = Math.max(highestIndex, committedIndex);
+  void recordReceipt(CommitReceipt receipt) {
+    if (receipt.isLaterThan(latestReceipt)) {
+      latestReceipt = receipt;
+    }
+    if (session == null || !session.isReattaching()) {
+      attachReceipt = latestReceipt;
+    }
   }
 
   void submitRead(Query read) {
@@ -327,11 +337,11 @@ final class ShardClient {
   }
 
   private void sendRead(long readId, Query read) {
-    send(read.createMessage(index, readId, highestIndex, commands.scheduler.getTime()));
+    send(read.createMessage(index, readId, latestReceipt, commands.scheduler.getTime()));
   }
 
-  void completeRead(long readId, long committedIndex, ServerMessage reply) {
-    recordIndex(committedIndex);
+  void completeRead(long readId, CommitReceipt receipt, ServerMessage reply) {
+    recordReceipt(receipt);
     Query read = unansweredReads.remove(readId);
     if (read != null) {
       resetRetryDelay();

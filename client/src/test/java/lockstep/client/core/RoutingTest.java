@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -65,7 +66,8 @@ class RoutingTest {
     follower.announceLeadership(2);
     assertThat(follower.drain()).isEqualTo(read);
     follower.send(
-        new ServerMessage.ReadReply(0, 1, 9, null), new ServerMessage.ReadReply(0, 1, 9, null));
+        new ServerMessage.ReadReply(0, 1, CommitReceipt.NONE, null),
+        new ServerMessage.ReadReply(0, 1, CommitReceipt.NONE, null));
     assertThat(handler.events).containsExactly("absent");
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.NodeAddress;
 import lockstep.protocol.Operation;
@@ -173,7 +174,9 @@ final class ScriptedCluster implements EventLoop, Network {
     }
 
     void reply(long sequence, Result result) {
-      send(new ServerMessage.Reply(0, SESSION_ID, sequence, 100 + sequence, result));
+      send(
+          new ServerMessage.Reply(
+              0, SESSION_ID, sequence, new CommitReceipt(1, 100 + sequence, 0), result));
     }
 
     void announceLeadership(long term) {

@@ -73,7 +73,7 @@ class SessionTest {
     ClientMessage.Attach attach = follower.acceptAttach();
 
     assertThat(attach.sessionId()).isEqualTo(SESSION_ID);
-    assertThat(attach.highestIndex()).isEqualTo(102);
+    assertThat(attach.receipt().index()).isEqualTo(102);
     assertThat(follower.drain())
         .containsExactly(
             createRelease(2, 3),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -111,7 +112,8 @@ class WatchSubscriptionsTest {
     startWatch();
     leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
     assertThat(leader.acceptAttach(SESSION_ID + 1, 1).watches()).isEmpty();
-    leader.send(new ServerMessage.Reply(0, SESSION_ID + 1, 1, 1, createWatching(9)));
+    leader.send(
+        new ServerMessage.Reply(0, SESSION_ID + 1, 1, CommitReceipt.NONE, createWatching(9)));
     assertThat(handler.events).containsExactly("start 1", "1 to 9");
   }
 

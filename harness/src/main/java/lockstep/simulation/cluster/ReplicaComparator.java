@@ -37,6 +37,10 @@ final class ReplicaComparator {
     return entries;
   }
 
+  void forgetCommittedLogs() {
+    committedLogHashes.clear();
+  }
+
   /** Reports that the committed entries up to {@code index} have the hash {@code logHash}. */
   void checkCommittedLog(int shard, long index, long logHash, String source) {
     Report first =

@@ -189,6 +189,11 @@ public final class SimulatedCluster {
         reply -> {});
   }
 
+  /** Allows the shards to commit other entries than they have so far, after a loss of data. */
+  public void forgetCommittedLogs() {
+    comparator.forgetCommittedLogs();
+  }
+
   /** Makes the running servers stop waiting for absent voters, as {@code force} does. */
   public void skipAbsentVoters() {
     AdminRequest request =

@@ -3,10 +3,12 @@ package lockstep.simulation.cluster;
 import java.util.Map;
 import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.ReceiptStatus;
 import lockstep.simulation.environment.Scheduler;
 
 /** Traces the outputs of a leader when it computes them, which is before they are released. */
@@ -30,6 +32,16 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   @Override
   public long getCommitIndex() {
     return delegate.getCommitIndex();
+  }
+
+  @Override
+  public CommitReceipt createReceipt(long index) {
+    return delegate.createReceipt(index);
+  }
+
+  @Override
+  public ReceiptStatus checkReceipt(CommitReceipt receipt) {
+    return delegate.checkReceipt(receipt);
   }
 
   @Override

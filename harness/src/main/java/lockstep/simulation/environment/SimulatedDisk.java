@@ -166,6 +166,12 @@ public final class SimulatedDisk {
     durableFiles.putAll(files);
   }
 
+  /** Deletes the files whose names start with {@code prefix}; returns whether there were any. */
+  public boolean deleteFiles(String prefix) {
+    durableFiles.keySet().removeIf(name -> name.startsWith(prefix));
+    return files.keySet().removeIf(name -> name.startsWith(prefix));
+  }
+
   public void erase() {
     files.clear();
     durableFiles.clear();

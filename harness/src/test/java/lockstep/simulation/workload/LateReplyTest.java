@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
@@ -74,7 +75,8 @@ class LateReplyTest {
             .toList();
     sockets.forEach(socket -> socket.setReadingPaused(true));
     client.sendFrame(
-        Codec.of(ClientMessage.class).encode(new ClientMessage.Read(0, 1, 0, ObjectName.of("a"))));
+        Codec.of(ClientMessage.class)
+            .encode(new ClientMessage.Read(0, 1, CommitReceipt.NONE, ObjectName.of("a"))));
     nodes.scheduler.runFor(20 * MILLISECOND);
     if (isLeaderReplaced) {
       leader.startOutage(/* isPowerLoss= */ false);

@@ -4,7 +4,6 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -177,7 +176,7 @@ class NodeRecoveryTest {
   }
 
   @Test
-  void clientThatHasSeenAnIndexBeyondTheLogIsRefused() {
+  void leaderStopsWhenAClientHasSeenAnIndexBeyondItsLog() {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
     List<SimulatedServer> servers = nodes.cluster.getServers();
     nodes.scheduler.runFor(SECOND);
@@ -194,13 +193,9 @@ class NodeRecoveryTest {
     }
     servers.forEach(SimulatedServer::endOutage);
 
-    CompletableFuture<Long> read = client.readCount(0);
-    nodes.scheduler.runFor(10 * SECOND);
-    assertThat(read)
-        .failsWithin(Duration.ZERO)
-        .withThrowableThat()
-        .withMessageContaining("may have been rolled back");
-    assertThat(servers).anyMatch(server -> server.isLeading(0));
+    nodes.assertUnanswered(client.readCount(0));
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+    assertThat(servers).noneMatch(server -> server.isLeading(0));
   }
 
   @Test

@@ -164,6 +164,17 @@ final class ScriptedNodes {
     return result.join();
   }
 
+  /** Commits {@code count} increments. Each takes a WAL page of 4 KiB, and at least 10 ms. */
+  void writeIncrements(int shard, int count) {
+    Client writer = connectClient();
+    for (int index = 0; index < count; index++) {
+      awaitResult(writer.increment(shard));
+      scheduler.runFor(10 * MILLISECOND);
+    }
+    // A connected client could prove to the shard that these writes are lost.
+    separate(writer.host, cluster.getServers());
+  }
+
   /** Runs for much longer than any timeout of elections and recovery. */
   void assertUnanswered(CompletableFuture<Long> result) {
     scheduler.runFor(10 * SECOND);

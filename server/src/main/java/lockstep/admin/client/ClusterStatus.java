@@ -178,6 +178,15 @@ public record ClusterStatus(
         .toList();
   }
 
+  /** Returns whether {@code shard} has stopped because its replicas lack committed entries. */
+  public boolean isOutdated(Shard shard) {
+    return shard.leader() == null
+        && nodeStatuses.values().stream()
+            .flatMap(status -> status.replicas().stream())
+            .anyMatch(
+                replica -> replica.shard() == shard.id() && replica.role() == ReplicaRole.OUTDATED);
+  }
+
   /** Returns the shards of which {@code nodeId} has committed entries that their leaders lack. */
   public List<Integer> findDivergedShards(int nodeId) {
     NodeStatus answer = nodeStatuses.get(nodeId);

@@ -33,6 +33,7 @@ final class ProblemFinder {
   private void checkLeaders() {
     List<List<Integer>> missingVoters = new ArrayList<>();
     List<List<Integer>> awaitedNodes = new ArrayList<>();
+    List<Integer> outdatedShards = new ArrayList<>();
     int electingCount = 0;
     for (Shard shard : status.shards()) {
       if (shard.leader() != null) {
@@ -45,13 +46,24 @@ final class ProblemFinder {
       List<Integer> missing =
           voters.stream().filter(nodeId -> findRole(nodeId, shard) == null).toList();
       List<Integer> awaited = status.findAwaitedNodeIds(shard);
-      if (!missing.isEmpty() && 2 * missing.size() >= voters.size()) {
+      if (status.isOutdated(shard)) {
+        outdatedShards.add(shard.id());
+      } else if (!missing.isEmpty() && 2 * missing.size() >= voters.size()) {
         missingVoters.add(missing);
       } else if (!awaited.isEmpty()) {
         awaitedNodes.add(awaited);
       } else {
         electingCount++;
       }
+    }
+    if (!outdatedShards.isEmpty()) {
+      problems.add(
+          new Problem(
+              true,
+              "Shards %s have stopped, because their replicas lack acknowledged writes."
+                  .formatted(outdatedShards),
+              "Disks were rolled back. If the current ones are lost, plan a recovery with:",
+              forceCommand + " --dry-run"));
     }
     if (!missingVoters.isEmpty()) {
       problems.add(

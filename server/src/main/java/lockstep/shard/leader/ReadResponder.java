@@ -43,7 +43,7 @@ public final class ReadResponder {
   }
 
   void handleRead(ClientEndpoint client, ClientMessage.Query read) {
-    String refusal = log.findStaleLogRefusal(read.highestIndex());
+    String refusal = log.findReceiptRefusal(read.receipt());
     if (refusal != null) {
       refuseRead(client, read, refusal);
       return;
@@ -118,7 +118,8 @@ public final class ReadResponder {
     ScanPage page = log.state.objects.readPage(scan, end);
     log.context.sendToClient(
         client,
-        new ServerMessage.ScanReply(log.state.shard, scan.readId(), log.getStateIndex(), page));
+        new ServerMessage.ScanReply(
+            log.state.shard, scan.readId(), log.context.createReceipt(log.getStateIndex()), page));
   }
 
   /** Runs {@code nextStep} when the current grants of {@code name} have ended. */
@@ -206,6 +207,10 @@ public final class ReadResponder {
     StoredObject object = log.state.objects.findObject(read.name());
     log.context.sendToClient(
         client,
-        new ServerMessage.ReadReply(log.state.shard, read.readId(), log.getStateIndex(), object));
+        new ServerMessage.ReadReply(
+            log.state.shard,
+            read.readId(),
+            log.context.createReceipt(log.getStateIndex()),
+            object));
   }
 }

@@ -16,6 +16,7 @@ import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.ReceiptStatus;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;
@@ -102,10 +103,17 @@ final class SessionGateway {
   @Nullable LeaderSession attachSession(ClientEndpoint client, ClientMessage.Attach attach) {
     Session existing = log.state.sessions.findSession(attach.nonce());
     int shard = log.state.shard;
-    String staleLogRefusal = log.findStaleLogRefusal(attach.highestIndex());
-    if (staleLogRefusal != null) {
-      refuseAttach(client, new ServerMessage.AttachRefused(shard, staleLogRefusal));
+    String receiptRefusal = log.findReceiptRefusal(attach.receipt());
+    if (receiptRefusal != null) {
+      refuseAttach(client, new ServerMessage.AttachRefused(shard, receiptRefusal));
       return null;
+    }
+    if (existing != null
+        && existing.getId() == attach.sessionId()
+        && log.context.checkReceipt(attach.receipt()) == ReceiptStatus.DISCARDED) {
+      // The session has forgotten requests that its client will not send again.
+      closeSession(sessions.get(existing.getId()));
+      existing = null;
     }
     if (attach.sessionId() != 0 && (existing == null || existing.getId() != attach.sessionId())) {
       refuseAttach(client, new ServerMessage.SessionExpired(shard, attach.sessionId()));
@@ -242,7 +250,8 @@ final class SessionGateway {
             && transaction.request.equals(decidedRequest);
     long index = isDecided ? log.context.getCommitIndex() : log.getStateIndex();
     ServerMessage reply =
-        new ServerMessage.Reply(log.state.shard, session.getId(), sequence, index, result);
+        new ServerMessage.Reply(
+            log.state.shard, session.getId(), sequence, log.context.createReceipt(index), result);
     if (isDecided && target.isAttached) {
       log.context.sendToClientImmediately(requireNonNull(target.client), reply);
     } else {

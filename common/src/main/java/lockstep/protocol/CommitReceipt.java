@@ -1,0 +1,16 @@
+package lockstep.protocol;
+
+/**
+ * A leader's statement that its shard has committed the log entry at {@code index} in {@code term}.
+ * A client sends its latest one back, which exposes a shard that has lost the entry.
+ *
+ * @param signature computed with a key that only the servers have
+ */
+public record CommitReceipt(long term, long index, long signature) {
+  /** Stands for the start of every log. */
+  public static final CommitReceipt NONE = new CommitReceipt(0, 0, 0);
+
+  public boolean isLaterThan(CommitReceipt other) {
+    return term > other.term || (term == other.term && index > other.index);
+  }
+}

@@ -1,0 +1,227 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.environment.SimulatedDisk;
+import lockstep.simulation.workload.ScriptedNodes.Client;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Disks that lack acknowledged writes, and the evidence by which a shard notices that. */
+class LostWritesTest {
+  private static final int WRITE_COUNT = 20;
+
+  /** Enough writes for every server to delete the start of its WAL. */
+  private static final int COMPACTING_WRITE_COUNT = 400;
+
+  private final ScriptedNodes nodes = new ScriptedNodes(3, 2);
+  private final List<SimulatedServer> servers = nodes.cluster.getServers();
+
+  @Test
+  void rolledBackReplicaWaitsForALearnerThatWasPromotedSince() {
+    SimulatedServer leader = nodes.getLeader(0);
+    SimulatedServer learner = nodes.getPeers(leader).get(0);
+    SimulatedServer lagging = nodes.getPeers(leader).get(1);
+    learner.startOutage(false);
+    learner.recordDamage();
+    learner.getDisk().erase();
+    Runnable loadLearner = learner.holdBackgroundTasks();
+    learner.endOutage();
+    nodes.scheduler.runFor(2 * SECOND);
+    assertThat(nodes.getReplicaStatus(learner, 0).role()).isEqualTo(ReplicaRole.LEARNER);
+    SimulatedDisk.Image image = leader.getDisk().captureImage();
+    lagging.startOutage(true);
+    loadLearner.run();
+    nodes.writeIncrements(0, WRITE_COUNT);
+    learner.startOutage(true);
+    leader.startOutage(true);
+    leader.getDisk().restoreImage(image, /* isInPlace= */ true);
+    leader.endOutage();
+    lagging.endOutage();
+
+    CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+    nodes.assertUnanswered(read);
+    learner.endOutage();
+    assertThat(nodes.awaitResult(read)).isEqualTo(WRITE_COUNT);
+  }
+
+  @Test
+  void replicaWithoutItsSnapshotDoesNotVote() {
+    nodes.scheduler.runFor(SECOND);
+    servers.get(2).startOutage(false);
+    nodes.writeIncrements(0, WRITE_COUNT);
+    nodes.writeIncrements(1, COMPACTING_WRITE_COUNT);
+    servers.get(0).startOutage(false);
+    servers.get(1).startOutage(false);
+    long incarnation = deleteSnapshot(servers.get(1));
+    servers.forEach(SimulatedServer::endOutage);
+
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(WRITE_COUNT);
+    nodes.awaitHealthy();
+    assertThat(servers.get(1).getIncarnation()).isNotEqualTo(incarnation);
+  }
+
+  @Test
+  void leaderWhoseSnapshotVanishesIsRebuilt() {
+    SimulatedServer lagging = nodes.getPeers(nodes.getLeader(0)).get(0);
+    lagging.startOutage(false);
+    nodes.writeIncrements(0, WRITE_COUNT);
+    nodes.writeIncrements(1, COMPACTING_WRITE_COUNT);
+    deleteSnapshot(nodes.getLeader(0));
+    lagging.endOutage();
+
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(WRITE_COUNT);
+  }
+
+  /** Deletes the snapshot of shard 0, and returns the incarnation that had it. */
+  private static long deleteSnapshot(SimulatedServer server) {
+    server.recordDamage();
+    long incarnation = server.getIncarnation();
+    assertThat(server.getDisk().deleteFiles("snapshot-%016x-0".formatted(incarnation))).isTrue();
+    return incarnation;
+  }
+
+  /**
+   * Stops all servers. Only node 0 keeps the writes: node 1 is rolled back, and node 2 missed them.
+   */
+  private void rollBackWrites(int writeCount) {
+    Client writer = nodes.connectClient();
+    nodes.awaitResult(writer.increment(0));
+    nodes.scheduler.runFor(SECOND);
+    SimulatedDisk.Image image = servers.get(1).getDisk().captureImage();
+    servers.get(2).startOutage(false);
+    for (int count = 0; count < writeCount; count++) {
+      nodes.awaitResult(writer.increment(0));
+    }
+    nodes.separate(writer.host, servers);
+    nodes.scheduler.runFor(SECOND);
+    servers.get(0).startOutage(true);
+    servers.get(1).startOutage(true);
+    servers.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
+    nodes.cluster.forgetCommittedLogs();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, WRITE_COUNT})
+  void shardStopsIfOnlyAQuarantineHasItsWrites(int writeCount) {
+    rollBackWrites(writeCount);
+    SimulatedDisk disk = servers.get(0).getDisk();
+    servers.get(0).recordDamage();
+    disk.restoreImage(disk.captureImage(), /* isInPlace= */ false);
+    servers.forEach(SimulatedServer::endOutage);
+
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+    assertThat(disk.listFileNames()).anyMatch(name -> name.startsWith("quarantine-wal-"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a shard serves an earlier state if one disk is rolled back and another is emptied in one outage",
+      withExceptions = AssertionError.class)
+  void shardStopsIfNoDiskHasATraceOfItsWrites() {
+    rollBackWrites(WRITE_COUNT);
+    servers.get(0).recordDamage();
+    servers.get(0).getDisk().erase();
+    servers.forEach(SimulatedServer::endOutage);
+
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 400, FOLLOWER", "1, 0, DIVERGED", "20, 400, DIVERGED"})
+  void replicaThatReturnsAfterForceIsKeptIfItHasLostWrites(
+      int lostWriteCount, int laterWriteCount, ReplicaRole expectedRole) {
+    rollBackWrites(lostWriteCount);
+    nodes.getPeers(servers.get(0)).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.writeIncrements(0, 1 + laterWriteCount);
+    // The leader must also know the terms before its snapshot after a restart.
+    for (SimulatedServer server : nodes.getPeers(servers.get(0))) {
+      nodes.scheduler.runFor(5 * SECOND);
+      server.startOutage(false);
+      server.endOutage();
+    }
+    nodes.cluster.forgetCommittedLogs();
+    servers.get(0).endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+
+    ReplicaStatus returned = nodes.getReplicaStatus(servers.get(0), 0);
+    assertThat(returned.role()).isEqualTo(expectedRole);
+    assertThat(returned.commitIndex() > COMPACTING_WRITE_COUNT).isEqualTo(lostWriteCount == 0);
+  }
+
+  /** Restores a cold snapshot on all servers. Returns a client that has seen the lost writes. */
+  private Client rollBackAllDisks(Consumer<Client> beforeRestart) {
+    Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0));
+    servers.forEach(server -> server.startOutage(false));
+    List<SimulatedDisk.Image> images =
+        servers.stream().map(server -> server.getDisk().captureImage()).toList();
+    servers.forEach(SimulatedServer::endOutage);
+    for (int count = 0; count < WRITE_COUNT; count++) {
+      nodes.awaitResult(client.increment(0));
+    }
+    servers.forEach(server -> server.startOutage(false));
+    for (int index = 0; index < servers.size(); index++) {
+      servers.get(index).getDisk().restoreImage(images.get(index), /* isInPlace= */ true);
+    }
+    nodes.cluster.forgetCommittedLogs();
+    beforeRestart.accept(client);
+    servers.forEach(SimulatedServer::endOutage);
+    return client;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2 * WRITE_COUNT, COMPACTING_WRITE_COUNT})
+  void clientExposesARollbackAfterTheLogHasRegrown(int laterWriteCount) {
+    List<Runnable> reconnections = new ArrayList<>();
+    Client client =
+        rollBackAllDisks(first -> reconnections.add(nodes.separate(first.host, servers)));
+    nodes.writeIncrements(0, laterWriteCount);
+    reconnections.forEach(Runnable::run);
+
+    CompletableFuture<Long> read = client.readCount(0);
+    nodes.assertUnanswered(read);
+    assertThat(servers).noneMatch(server -> server.isLeading(0));
+    assertThat(nodes.awaitResult(client.increment(1))).isEqualTo(1);
+  }
+
+  @Test
+  void shardStaysStoppedWithoutTheClientAndThroughARollingRestart() {
+    Client client = rollBackAllDisks(first -> {});
+    nodes.assertUnanswered(client.readCount(0));
+    nodes.separate(client.host, servers);
+    CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+    for (SimulatedServer server : servers) {
+      server.startOutage(false);
+      server.endOutage();
+      nodes.assertUnanswered(read);
+    }
+  }
+
+  @Test
+  void clientGetsANewSessionOnceForceHasAcceptedTheLossOfItsWrites() {
+    Client client = rollBackAllDisks(first -> {});
+    nodes.scheduler.runFor(10 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.writeIncrements(0, 5 * WRITE_COUNT);
+    nodes.scheduler.runFor(SECOND);
+
+    assertThat(nodes.awaitResult(client.readCount(0))).isEqualTo(1 + 5 * WRITE_COUNT);
+    assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(2 + 5 * WRITE_COUNT);
+  }
+}

@@ -1,0 +1,73 @@
+package lockstep.replica;
+
+import lockstep.raft.EntryId;
+import lockstep.raft.Member;
+import lockstep.raft.RaftReplica;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica out of its group while the shard is known to have lost a committed entry, and
+ * tells the other members. That lasts until an operator accepts the loss.
+ */
+final class LostCommitGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LostCommitGuard.class);
+
+  private final int shard;
+  private final RaftReplica raft;
+  private final ReplicaContext context;
+  private @Nullable EntryId lostEntry;
+  private long nextNoticeNanos;
+
+  LostCommitGuard(int shard, RaftReplica raft, ReplicaContext context) {
+    this.shard = shard;
+    this.raft = raft;
+    this.context = context;
+  }
+
+  boolean isBlocking() {
+    return lostEntry != null;
+  }
+
+  /** Starts blocking, unless the log has {@code entry} or its loss was accepted. */
+  void handleLoss(EntryId entry) {
+    if (lostEntry == null
+        && !raft.getLog().hasEntry(entry)
+        && !RecoveryGate.hasSkippedTerms(entry.term(), raft.getTerm())) {
+      LOGGER.error(
+          "shard {}: a client was confirmed index {} of term {}, which the replicas no longer have;"
+              + " the shard stops. See `lockstep status`",
+          shard,
+          entry.index(),
+          entry.term());
+      lostEntry = entry;
+      nextNoticeNanos = context.nanoTime();
+    }
+  }
+
+  /** Stops blocking if {@code term} shows that the loss was accepted on another replica. */
+  void handleTerm(long term) {
+    if (lostEntry != null && RecoveryGate.hasSkippedTerms(lostEntry.term(), term)) {
+      lostEntry = null;
+    }
+  }
+
+  void handleTick() {
+    if (lostEntry == null || context.nanoTime() - nextNoticeNanos < 0) {
+      return;
+    }
+    nextNoticeNanos = context.nanoTime() + context.getServices().timeouts().failureNanos();
+    for (Member member : raft.getMembership().members()) {
+      context.sendToNode(member.nodeId(), new ReplicaMessage.CommitLost(shard, lostEntry));
+    }
+  }
+
+  void acceptLoss() {
+    if (lostEntry != null) {
+      raft.abstainThrough(
+          Math.max(raft.getTerm(), lostEntry.term()) + RecoveryGate.SKIPPED_TERM_COUNT);
+      lostEntry = null;
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package lockstep.replica;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.protocol.CommitReceipt;
+import lockstep.raft.EntryId;
+import lockstep.raft.RaftLog;
+import lockstep.shard.ReceiptStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Signs and checks the {@link CommitReceipt}s of one term of leadership. */
+final class ReceiptIssuer {
+  private final int shard;
+  private final RaftLog log;
+  private final long term;
+
+  /** Random, the same on all servers for the life of the cluster, and never sent to a client. */
+  private final long key;
+
+  private final MessageDigest digest;
+  private final ByteBuffer signedBytes = ByteBuffer.allocate(4 * Long.BYTES);
+
+  /** By the low bits of the index. Replies name the commit index, the last or the open entry. */
+  private final @Nullable CommitReceipt[] recentReceipts = new CommitReceipt[8];
+
+  ReceiptIssuer(int shard, RaftLog log, long term, ClusterDescriptor descriptor) {
+    this.shard = shard;
+    this.log = log;
+    this.term = term;
+    key = descriptor.founders().stream().mapToLong(ClusterDescriptor.Founder::incarnation).sum();
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JVM has SHA-256", e);
+    }
+  }
+
+  /** {@code index} may be that of the next entry. */
+  CommitReceipt createReceipt(long index) {
+    int slot = (int) (index % recentReceipts.length);
+    CommitReceipt receipt = recentReceipts[slot];
+    if (receipt == null || receipt.index() != index) {
+      long entryTerm = index > log.getLastIndex() ? term : log.getTerm(index);
+      receipt = new CommitReceipt(entryTerm, index, computeSignature(entryTerm, index));
+      recentReceipts[slot] = receipt;
+    }
+    return receipt;
+  }
+
+  ReceiptStatus checkReceipt(CommitReceipt receipt) {
+    if (receipt.index() <= 0 || log.contains(receipt.index(), receipt.term())) {
+      return ReceiptStatus.PRESENT;
+    }
+    EntryId entry = new EntryId(receipt.term(), receipt.index());
+    if (!log.hasEntry(entry) && RecoveryGate.hasSkippedTerms(receipt.term(), term)) {
+      return ReceiptStatus.DISCARDED;
+    } else if (!log.lacksEntry(entry)) {
+      return ReceiptStatus.PRESENT;
+    }
+    return receipt.signature() == computeSignature(receipt.term(), receipt.index())
+        ? ReceiptStatus.MISSING
+        : ReceiptStatus.FORGED;
+  }
+
+  /** The input has a fixed length, so a hash that starts with the key is a sound MAC. */
+  private long computeSignature(long entryTerm, long index) {
+    signedBytes.clear().putLong(key).putLong(shard).putLong(entryTerm).putLong(index);
+    return ByteBuffer.wrap(digest.digest(signedBytes.array())).getLong();
+  }
+}
