@@ -132,8 +132,8 @@ public final class SnapshotReplayChecker {
     }
 
     @Override
-    public void onDrained(long sessionId, ObjectName channel) {
-      drainNotices.add(sessionId + " " + channel);
+    public void onDrained(long sessionId, ObjectName channel, long nextSequence) {
+      drainNotices.add(sessionId + " " + channel + " " + nextSequence);
     }
 
     @Override

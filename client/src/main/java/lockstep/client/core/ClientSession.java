@@ -77,6 +77,10 @@ final class ClientSession {
     return id;
   }
 
+  long getNextSequence() {
+    return window.getNextSequence();
+  }
+
   String describeTimeout(ClientCommand command) {
     return shard.describeTimeout(command);
   }
@@ -203,7 +207,7 @@ final class ClientSession {
       }
     } else if (message instanceof ServerMessage.ChannelDrained drained) {
       if (isAttachedAs(drained.sessionId())) {
-        takers.handleDrained(drained.channel());
+        takers.handleDrained(drained);
       }
     } else if (message instanceof ServerMessage.TakerExpired expired) {
       if (isAttachedAs(expired.sessionId())) {

@@ -40,6 +40,10 @@ final class RequestWindow {
   private int retainedCount;
   private long retainedBytes;
 
+  long getNextSequence() {
+    return nextSequence;
+  }
+
   void add(Request request) {
     request.submissionNumber = submissionCount++;
     waiting.add(request);

@@ -13,6 +13,9 @@ final class Take extends ClientCommand implements Cancellable {
   final ObjectName channel;
   private @Nullable Takers takers;
 
+  /** The session's requests from this sequence number on were sent after the take started. */
+  long firstSequence;
+
   Take(CommandQueue commands, ObjectName channel, TakeHandler handler) {
     super(ClientScheduler.NEVER);
     this.commands = commands;

@@ -63,6 +63,7 @@ final class Takers {
 
   void add(Take take) {
     Taker taker = takers.computeIfAbsent(take.channel, Taker::new);
+    take.firstSequence = session.getNextSequence();
     taker.takes.add(take);
     markChanged(taker);
   }
@@ -177,11 +178,12 @@ final class Takers {
     }
   }
 
-  void handleDrained(ObjectName channel) {
-    Taker taker = takers.get(channel);
+  void handleDrained(ServerMessage.ChannelDrained notice) {
+    // Also without takes, since the shard remembers a deletion until the demand is cancelled.
+    Taker taker = takers.computeIfAbsent(notice.channel(), Taker::new);
     // While demand is being cancelled the notice is for earlier takes; new demand gets its own.
-    if (taker != null && !taker.isCancelling) {
-      taker.endRequestedTakes(TakeHandler::handleDrained);
+    if (!taker.isCancelling) {
+      taker.endRequestedTakes(notice.nextSequence() - 1, TakeHandler::handleDrained);
     }
   }
 
@@ -219,6 +221,7 @@ final class Takers {
 
   void handleSessionEnded() {
     lastDeliveryNumber = 0;
+    takers.values().forEach(taker -> taker.takes.forEach(take -> take.firstSequence = 0));
     replaceEpoch(UNKNOWN_EPOCH);
   }
 
@@ -335,9 +338,12 @@ final class Takers {
       }
     }
 
-    /** Ends the takes that the shard has been told of. Later takes are asked for again. */
-    void endRequestedTakes(Consumer<TakeHandler> handlerCall) {
-      for (int count = Math.min(demand, takes.size()); count > 0; count--) {
+    /**
+     * Ends the takes that have demand and started before request {@code lastSequence} was sent. The
+     * channel may have been created again before the others started, so they are asked for again.
+     */
+    void endRequestedTakes(long lastSequence, Consumer<TakeHandler> handlerCall) {
+      for (int count = Math.min(demand, takes.size()); count > 0 && takes.element().firstSequence <= lastSequence; count--) {
         takes.remove().complete(handlerCall);
       }
       hasStaleDemand = true;
@@ -348,6 +354,7 @@ final class Takers {
       demand += count;
       budgetDeadline = ClientScheduler.NEVER;
       long initialReattachCount = reattachCount;
+      long earliestSequence = session.getNextSequence();
       session.submitInternal(
           new Operation.AddDemand(channel, epoch.number, count),
           ClientScheduler.NEVER,
@@ -356,7 +363,7 @@ final class Takers {
             public void handleResult(Result result) {
               isPromise = result instanceof Result.ChannelOpened;
               if (result instanceof Result.Failed failed && !isCancelling) {
-                endRequestedTakes(handler -> Take.reportFailed(handler, failed));
+                endRequestedTakes(earliestSequence, handler -> Take.reportFailed(handler, failed));
               } else if (reattachCount != initialReattachCount) {
                 renewPromiseDemand();
               }

@@ -1,5 +1,8 @@
 package lockstep.client.core;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import lockstep.protocol.FailureKind;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
@@ -250,7 +253,7 @@ class TakersTest {
 
   @Test
   void doesNotApplyAnOldDrainedNoticeToALaterTake() {
-    ServerMessage drained = new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL);
+    ServerMessage drained = new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL, 2);
     client.take(CHANNEL, handler);
     leader.acceptAttach();
     leader.send(drained);
@@ -339,5 +342,31 @@ class TakersTest {
     assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
     leader.reply(4, DONE);
     assertThat(leader.drainOperations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateNewsOfADeletionEndsNoTakeThatStartedAfterIt(boolean isFailedDemand) {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    client.take(CHANNEL, handler);
+    assertThat(leader.drainOperations()).hasSize(2);
+    if (isFailedDemand) {
+      leader.reply(1, new Result.Failed(FailureKind.NOT_FOUND, "absent"));
+    } else {
+      leader.send(new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL, 2));
+    }
+    leader.send(createDelivered(1));
+    assertThat(handler.events).containsExactly("drained", "value 1");
+  }
+
+  @Test
+  void confirmsADeletionThatFindsNoTake() {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.send(createDelivered(1));
+    leader.drain();
+    leader.send(new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL, 2));
+    assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
   }
 }

@@ -9,7 +9,7 @@ public interface ChannelListener {
 
   default void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {}
 
-  default void onDrained(long sessionId, ObjectName channel) {}
+  default void onDrained(long sessionId, ObjectName channel, long nextSequence) {}
 
   default void onTakerExpired(long sessionId, long takerEpoch) {}
 

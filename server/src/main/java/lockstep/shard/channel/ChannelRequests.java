@@ -190,10 +190,12 @@ public final class ChannelRequests {
         || demand.count() > Limits.MAX_HELD_DELIVERIES - taker.outstandingCount) {
       return createHeldLimitFailure(channel);
     }
+    if (table.getLogFormatVersion() < 3) {
     taker.deletedChannels.remove(channel.name);
+}
     taker.subscribe(channel).addDemand(demand.count());
     if (channel.wasDrained) {
-      table.listener.onDrained(session.getId(), channel.name);
+      table.reportDrained(session.getId(), channel);
     }
     return channel.isPromise() && table.getLogFormatVersion() > 1
         ? new Result.ChannelOpened(channel.buffer)
@@ -290,9 +292,11 @@ public final class ChannelRequests {
       Taker taker = subscription.taker;
       taker.subscriptions.remove(channel.name);
       taker.outstandingCount -= subscription.getDemand() + subscription.deliveries.size();
-      if (subscription.getDemand() > 0) {
-        taker.deletedChannels.add(channel.name);
-        table.listener.onDrained(taker.sessionId, channel.name);
+      if (subscription.getDemand() > 0
+          || (table.getLogFormatVersion() > 2
+              && subscription.deliveries.stream().anyMatch(held -> held.number > 0))) {
+        taker.deletedChannels.put(channel.name, table.getNextSequence(taker.sessionId));
+        table.reportDrained(taker.sessionId, channel);
       }
     }
     table.delays.removeChannel(channel);

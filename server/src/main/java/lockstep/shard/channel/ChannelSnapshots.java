@@ -87,6 +87,9 @@ public final class ChannelSnapshots {
         table.channels.values().stream().map(ChannelSnapshots::createImage).toList());
     snapshot.addAll(
         TAKER_CODEC, table.takers.values().stream().map(ChannelSnapshots::createImage).toList());
+    for (Taker taker : table.takers.values()) {
+      taker.deletedChannels.values().forEach(sequence -> snapshot.add(ID_CODEC, sequence));
+    }
     for (Channel channel : table.channels.values()) {
       captureContent(channel, snapshot);
     }
@@ -118,7 +121,7 @@ public final class ChannelSnapshots {
         taker.epoch,
         taker.lastDeliveryNumber,
         subscriptions,
-        List.copyOf(taker.deletedChannels));
+        List.copyOf(taker.deletedChannels.keySet()));
   }
 
   private static void captureContent(Channel channel, SnapshotWriter snapshot) {
@@ -188,7 +191,11 @@ public final class ChannelSnapshots {
       Taker taker = table.getTaker(image.sessionId());
       taker.epoch = image.epoch();
       taker.lastDeliveryNumber = image.lastDeliveryNumber();
-      taker.deletedChannels.addAll(image.deletedChannels());
+      for (ObjectName name : image.deletedChannels()) {
+        taker.deletedChannels.put(
+            name,
+            snapshot.getFormatVersion() > 2 ? snapshot.read(ID_CODEC) : table.getNextSequence(taker.sessionId));
+      }
       for (SubscriptionImage subscription : image.subscriptions()) {
         Channel channel = requireNonNull(table.channels.get(subscription.channel()));
         subscription.reservations().forEach(taker.subscribe(channel)::addReservation);

@@ -11,8 +11,11 @@ public final class Taker {
   final long sessionId;
   final Map<ObjectName, Subscription> subscriptions = new LinkedHashMap<>();
 
-  /** The channels that were deleted while the session had demand, until it cancels that. */
-  final Set<ObjectName> deletedChannels = new LinkedHashSet<>();
+  /**
+   * The channels that were deleted with demand or numbered deliveries of the session, until it
+   * cancels its demand. Each maps to the session's next sequence number at the deletion.
+   */
+  final Map<ObjectName, Long> deletedChannels = new LinkedHashMap<>();
 
   long epoch = ChannelTable.FIRST_TAKER_EPOCH;
   long lastDeliveryNumber;

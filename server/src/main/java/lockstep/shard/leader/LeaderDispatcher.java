@@ -170,8 +170,8 @@ public final class LeaderDispatcher implements ShardLeader {
     }
 
     @Override
-    public void onDrained(long sessionId, ObjectName channel) {
-      gateway.sendMessage(sessionId, new ServerMessage.ChannelDrained(shard, sessionId, channel));
+    public void onDrained(long sessionId, ObjectName channel, long nextSequence) {
+      gateway.sendMessage(sessionId, new ServerMessage.ChannelDrained(shard, sessionId, channel, nextSequence));
     }
 
     @Override

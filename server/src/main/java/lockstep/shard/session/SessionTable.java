@@ -60,6 +60,10 @@ public final class SessionTable {
     return sessionsByNonce.get(nonce);
   }
 
+  public @Nullable Session findSession(long id) {
+    return sessions.get(id);
+  }
+
   public Session getSession(long id) {
     Session session = sessions.get(id);
     if (session == null) {
