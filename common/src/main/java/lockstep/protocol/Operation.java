@@ -146,7 +146,10 @@ public sealed interface Operation {
     }
   }
 
-  /** A {@link Put} that ends in {@link Result.WouldBlock} instead of parking. */
+  /**
+   * A {@link Put} that ends in {@link Result.WouldBlock} instead of waiting for room. If only an
+   * {@link AwaitNotice} waits on an unbuffered channel, it lasts until that notice has ended.
+   */
   @Tag(14)
   record Offer(ObjectName channel, byte[] value) implements ChannelOperation {}
 

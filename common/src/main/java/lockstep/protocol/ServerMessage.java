@@ -122,12 +122,14 @@ public sealed interface ServerMessage {
    * The session has demand on a channel that was deleted, or that is closed and empty while no
    * other session holds a value without itself waiting on a take. The demand stays until cancelled;
    * on a deleted channel it is never served. A deletion is also reported if it removed a {@link
-   * Delivered} value, whose event may have been lost. The client answers with {@link Operation.CancelDemand}.
+   * Delivered} value, whose event may have been lost. The client answers with {@link
+   * Operation.CancelDemand}.
    *
    * @param nextSequence the session's first request that the shard had not admitted when this held
    */
   @Tag(10)
-  record ChannelDrained(int shard, long sessionId, ObjectName channel, long nextSequence) implements ServerMessage {}
+  record ChannelDrained(int shard, long sessionId, ObjectName channel, long nextSequence)
+      implements ServerMessage {}
 
   /** The session's deliveries, demand and reservations from before {@code takerEpoch} are void. */
   @Tag(11)

@@ -2,13 +2,11 @@ package lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ChannelBuffer.Kind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage.ChannelDrained;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +58,8 @@ class ChannelDeletionNoticeTest {
     producer.call(new Operation.DeleteChannel(channel));
     createChannel();
     worker.call(new Operation.AddDemand(channel, worker.takerEpoch, 1));
-    assertThat(collectNoticesAfterFailover()).extracting(ChannelDrained::nextSequence).containsExactly(worker.lastSequence);
+    assertThat(collectNoticesAfterFailover())
+        .extracting(ChannelDrained::nextSequence)
+        .containsExactly(worker.lastSequence);
   }
 }

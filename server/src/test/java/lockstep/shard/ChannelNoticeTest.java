@@ -3,6 +3,7 @@ package lockstep.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -109,8 +110,10 @@ class ChannelNoticeTest {
     first.call(new Operation.AwaitNotice(channel, 1));
     second.call(new Operation.AwaitNotice(channel, 1));
     Operation offer = new Operation.Offer(channel, new byte[1]);
-    assertThat(producer.call(offer)).isEqualTo(new Result.Done());
-    assertThat(producer.call(offer)).isEqualTo(new Result.Done());
+    List<Long> offers = List.of(producer.send(offer), producer.send(offer));
     assertThat(producer.call(offer)).isEqualTo(new Result.WouldBlock());
+    assertThat(first.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
+    assertThat(second.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
+    assertThat(offers).map(producer.results::get).containsOnly(new Result.Done());
   }
 }

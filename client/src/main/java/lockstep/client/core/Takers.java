@@ -343,7 +343,9 @@ final class Takers {
      * channel may have been created again before the others started, so they are asked for again.
      */
     void endRequestedTakes(long lastSequence, Consumer<TakeHandler> handlerCall) {
-      for (int count = Math.min(demand, takes.size()); count > 0 && takes.element().firstSequence <= lastSequence; count--) {
+      for (int count = Math.min(demand, takes.size());
+          count > 0 && takes.element().firstSequence <= lastSequence;
+          count--) {
         takes.remove().complete(handlerCall);
       }
       hasStaleDemand = true;

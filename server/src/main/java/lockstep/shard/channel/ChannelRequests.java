@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChannelRequests {
   private static final Result DONE = ChannelMatcher.DONE;
   private static final Result CLOSED = ChannelMatcher.CLOSED;
-  private static final Result WOULD_BLOCK = new Result.WouldBlock();
+  private static final Result WOULD_BLOCK = ChannelMatcher.WOULD_BLOCK;
 
   private final ChannelTable table;
 
@@ -80,7 +80,7 @@ public final class ChannelRequests {
         || operation instanceof Operation.AwaitValue) {
       return parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.Offer offer) {
-      return offerValue(channel, offer.value(), true);
+      return applyOffer(channel, session, sequence, offer);
     } else if (operation instanceof Operation.Reserve reserve) {
       return reserveRoom(channel, session, sequence, reserve);
     } else if (operation instanceof Operation.PutReserved put) {
@@ -125,7 +125,7 @@ public final class ChannelRequests {
           put.isContinuation()
               ? channel.parkedWrites.stream()
                   .anyMatch(parked -> parked.session.equals(session) && parked.operation.isPut())
-              : !channel.parkedWrites.isEmpty() || !channel.hasRoom(false);
+              : !canAdmitWrite(channel, false);
       if (channel.isClosed) {
         return CLOSED;
       } else if (mustWait && put.isPut()) {
@@ -136,10 +136,30 @@ public final class ChannelRequests {
     return DONE;
   }
 
+  private boolean canAdmitWrite(Channel channel, boolean countsAwaits) {
+    return channel.parkedWrites.isEmpty()
+        && channel.hasRoom(countsAwaits, table.getLogFormatVersion());
+  }
+
+  /**
+   * A take of {@code alts!} can still lose, so an offer that only it could receive awaits its poll.
+   */
+  private @Nullable Result applyOffer(
+      Channel channel, Session session, long sequence, Operation.Offer offer) {
+    boolean canPark = table.getLogFormatVersion() > 2;
+    Result result = offerValue(channel, offer.value(), /* countsAwaits= */ !canPark);
+    return canPark
+            && result instanceof Result.WouldBlock
+            && channel.isUnbuffered()
+            && channel.countFreeAwaits() > 0
+        ? parkRequest(channel, session, sequence, offer)
+        : result;
+  }
+
   private Result offerValue(Channel channel, byte[] value, boolean countsAwaits) {
     if (channel.isClosed) {
       return CLOSED;
-    } else if (!channel.parkedWrites.isEmpty() || !channel.hasRoom(countsAwaits)) {
+    } else if (!canAdmitWrite(channel, countsAwaits)) {
       return WOULD_BLOCK;
     }
     table.appendValue(channel, value);
@@ -150,7 +170,7 @@ public final class ChannelRequests {
       Channel channel, Session session, long sequence, Operation.Reserve reserve) {
     if (channel.isClosed) {
       return CLOSED;
-    } else if (!channel.parkedWrites.isEmpty() || !channel.hasRoom(true)) {
+    } else if (!canAdmitWrite(channel, true)) {
       return reserve.canPark() ? parkRequest(channel, session, sequence, reserve) : WOULD_BLOCK;
     }
     table.getTaker(session.getId()).subscribe(channel).addReservation(sequence);
@@ -191,8 +211,8 @@ public final class ChannelRequests {
       return createHeldLimitFailure(channel);
     }
     if (table.getLogFormatVersion() < 3) {
-    taker.deletedChannels.remove(channel.name);
-}
+      taker.deletedChannels.remove(channel.name);
+    }
     taker.subscribe(channel).addDemand(demand.count());
     if (channel.wasDrained) {
       table.reportDrained(session.getId(), channel);
@@ -245,7 +265,8 @@ public final class ChannelRequests {
     return describeEmptyChannel(channel, session);
   }
 
-  private static Result describeEmptyChannel(Channel channel, Session session) {
+  private Result describeEmptyChannel(Channel channel, Session session) {
+    table.listener.onEmptyPoll(channel);
     Subscription subscription = channel.subscriptions.get(session.getId());
     int ownIdleCount = subscription != null && subscription.isIdleHolder() ? 1 : 0;
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;

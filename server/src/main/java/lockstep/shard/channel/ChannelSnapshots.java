@@ -194,7 +194,9 @@ public final class ChannelSnapshots {
       for (ObjectName name : image.deletedChannels()) {
         taker.deletedChannels.put(
             name,
-            snapshot.getFormatVersion() > 2 ? snapshot.read(ID_CODEC) : table.getNextSequence(taker.sessionId));
+            snapshot.getFormatVersion() > 2
+                ? snapshot.read(ID_CODEC)
+                : table.getNextSequence(taker.sessionId));
       }
       for (SubscriptionImage subscription : image.subscriptions()) {
         Channel channel = requireNonNull(table.channels.get(subscription.channel()));

@@ -7,9 +7,12 @@ import lockstep.protocol.Result;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 
-/** A put, a reservation, a wait for a value or a close that waits in a channel. */
+/** A put, an offer, a reservation, a wait for a value or a close that waits in a channel. */
 final class ParkedRequest implements PendingRequest {
   private static final int OVERHEAD_BYTES = 16;
+
+  /** Increases with each request that parks in the channel. */
+  final long number;
 
   final Session session;
   final long sequence;
@@ -28,6 +31,7 @@ final class ParkedRequest implements PendingRequest {
     this.session = session;
     this.sequence = sequence;
     this.operation = operation;
+    number = ++channel.lastParkedNumber;
   }
 
   static void parkRequest(
@@ -80,7 +84,7 @@ final class ParkedRequest implements PendingRequest {
 
   @Override
   public int getParkedBytes() {
-    if (operation.isPut()) {
+    if (hasValue()) {
       return OVERHEAD_BYTES + operation.getPayloadBytes();
     }
     return operation.canPark() ? OVERHEAD_BYTES : 0;
@@ -92,12 +96,21 @@ final class ParkedRequest implements PendingRequest {
   }
 
   private void updateCounts(int delta) {
-    if (operation.isPut()) {
+    if (hasValue()) {
+      channel.parkedOfferCount += isOffer() ? delta : 0;
       channel.parkedPutCount += delta;
       channel.parkedContinuationCount += isContinuation() ? delta : 0;
     } else if (isAwait()) {
       table.getTaker(session.getId()).subscribe(channel).addAwaitCount(delta);
     }
+  }
+
+  boolean isOffer() {
+    return operation instanceof Operation.Offer;
+  }
+
+  boolean hasValue() {
+    return operation.isPut() || isOffer();
   }
 
   private boolean isAwait() {

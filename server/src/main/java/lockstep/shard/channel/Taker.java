@@ -1,9 +1,7 @@
 package lockstep.shard.channel;
 
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import lockstep.protocol.ObjectName;
 
 /** The channel state of one session. */

@@ -171,7 +171,8 @@ public final class LeaderDispatcher implements ShardLeader {
 
     @Override
     public void onDrained(long sessionId, ObjectName channel, long nextSequence) {
-      gateway.sendMessage(sessionId, new ServerMessage.ChannelDrained(shard, sessionId, channel, nextSequence));
+      gateway.sendMessage(
+          sessionId, new ServerMessage.ChannelDrained(shard, sessionId, channel, nextSequence));
     }
 
     @Override
@@ -182,6 +183,11 @@ public final class LeaderDispatcher implements ShardLeader {
     @Override
     public void onClockNeeded() {
       delayTimer.scheduleReading();
+    }
+
+    @Override
+    public void onEmptyPoll(Channel channel) {
+      probeResponder.answerOldestProbe(channel);
     }
 
     @Override

@@ -20,9 +20,14 @@ final class ProbeResponder {
 
   private record Prober(int shard, long transactionId) {}
 
+  /**
+   * A prober has waited as long as a put would once its channel has {@code matchCount}, and no
+   * write up to {@code lastParkedNumber}.
+   */
+  private record Turn(long matchCount, long lastParkedNumber) {}
+
   private static final class ProbeQueue {
-    /** The match count of the channel at which each prober has waited as long as a put would. */
-    final Map<Prober, Long> turns = new LinkedHashMap<>();
+    final Map<Prober, Turn> turns = new LinkedHashMap<>();
 
     long lastRoom;
   }
@@ -45,15 +50,37 @@ final class ProbeResponder {
     }
     Channel channel =
         probe.fullChannel() == null ? null : log.state.channels.findChannel(probe.fullChannel());
-    if (channel == null || channel.countTransactionRoom(false) > 0) {
+    if (channel == null || countRoom(channel) > 0) {
       sender.sendReply(source, new LinkMessage.ProbeReply(probe.transactionId(), false));
     } else if (waitingCount < MAX_WAITING_PROBES) {
       ProbeQueue queue = queues.computeIfAbsent(channel.getName(), unused -> new ProbeQueue());
-      long turn = channel.getMatchCount() + channel.getParkedWriteCount() + queue.turns.size() + 1;
+      long matchCount =
+          channel.getMatchCount() + channel.getParkedWriteCount() + queue.turns.size() + 1;
+      Turn turn = new Turn(matchCount, channel.getLastParkedNumber());
       if (queue.turns.putIfAbsent(new Prober(source, probe.transactionId()), turn) == null) {
         waitingCount++;
       }
     }
+  }
+
+  private long countRoom(Channel channel) {
+    return channel.countTransactionRoom(false, log.state.channels.getLogFormatVersion());
+  }
+
+  /** Lets one transaction put for a taker that only polls, and so never makes room. */
+  void answerOldestProbe(Channel channel) {
+    ProbeQueue queue = queues.isEmpty() ? null : queues.get(channel.getName());
+    if (queue != null && !queue.turns.isEmpty() && channel.isUnbuffered()) {
+      Prober prober = queue.turns.keySet().iterator().next();
+      queue.turns.remove(prober);
+      answerProber(prober, /* canOverflow= */ true);
+    }
+  }
+
+  private void answerProber(Prober prober, boolean canOverflow) {
+    waitingCount--;
+    sender.sendReply(
+        prober.shard(), new LinkMessage.ProbeReply(prober.transactionId(), canOverflow));
   }
 
   /** Answers one waiting probe per unit of new room, and those whose turn has come. */
@@ -62,23 +89,23 @@ final class ProbeResponder {
     if (queue == null) {
       return;
     }
-    long room = Math.max(channel.countTransactionRoom(false), 0);
+    long room = Math.max(countRoom(channel), 0);
     long newRoom = room - queue.lastRoom;
     queue.lastRoom = room;
-    for (Iterator<Map.Entry<Prober, Long>> iterator = queue.turns.entrySet().iterator();
+    for (Iterator<Map.Entry<Prober, Turn>> iterator = queue.turns.entrySet().iterator();
         iterator.hasNext();
         newRoom--) {
-      Map.Entry<Prober, Long> turn = iterator.next();
+      Map.Entry<Prober, Turn> turn = iterator.next();
       boolean canOverflow =
-          channel.getParkedWriteCount() > 0 && channel.getMatchCount() >= turn.getValue();
+          channel.getParkedWriteCount() > 0
+              && channel.getMatchCount() >= turn.getValue().matchCount()
+              && !channel.hasParkedWriteUpTo(turn.getValue().lastParkedNumber());
       if (newRoom <= 0 && !canOverflow) {
         return;
       }
       Prober prober = turn.getKey();
       iterator.remove();
-      waitingCount--;
-      sender.sendReply(
-          prober.shard(), new LinkMessage.ProbeReply(prober.transactionId(), canOverflow));
+      answerProber(prober, canOverflow);
     }
     queues.remove(channel.getName());
   }

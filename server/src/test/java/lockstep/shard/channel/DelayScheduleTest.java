@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 
 class DelayScheduleTest {
@@ -18,9 +19,9 @@ class DelayScheduleTest {
     for (int id = 0; id < Channel.MAX_UNCOUNTED_DELAYED_VALUES; id++) {
       schedule.addValue(channel, new DelayedValue(random.nextLong(2, 30_000), id, 1, 1, value));
     }
-    assertThat(channel.hasRoom(false)).isTrue();
+    assertThat(channel.hasRoom(false, FormatVersion.CURRENT)).isTrue();
     schedule.addValue(channel, new DelayedValue(1, -1, 1, 1, value));
-    assertThat(channel.hasRoom(false)).isFalse();
+    assertThat(channel.hasRoom(false, FormatVersion.CURRENT)).isFalse();
     assertThat(schedule.pollDueChannel()).isNull();
 
     schedule.clockMillis = 30_000;
@@ -28,6 +29,6 @@ class DelayScheduleTest {
     assertThat(schedule.pollDueChannel()).isNull();
     assertThat(schedule.hasRunningDelay()).isFalse();
     assertThat(schedule.removeDueValue(channel).id()).isEqualTo(-1);
-    assertThat(channel.hasRoom(false)).isTrue();
+    assertThat(channel.hasRoom(false, FormatVersion.CURRENT)).isTrue();
   }
 }
