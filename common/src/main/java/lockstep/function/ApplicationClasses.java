@@ -5,9 +5,11 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.Namespace;
 import clojure.lang.RT;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +45,8 @@ final class ApplicationClasses {
   /** Sees the latest definition of each class that the Clojure compiler generated. */
   private static final ClassLoader LOADER = new DynamicClassLoader(RT.baseLoader());
 
+  private static volatile List<WeakReference<ClassLoader>> callerLoaders = List.of();
+
   private static final Map<?, ?> NAMESPACES =
       (Map<?, ?>)
           Reflection.getRequiredValue(Reflection.getField(Namespace.class, "namespaces"), null);
@@ -54,10 +58,36 @@ final class ApplicationClasses {
 
   private ApplicationClasses() {}
 
+  /**
+   * Makes {@link #findClass} also search the loaders of the code on this thread's stack. That of a
+   * program which runs from its source file, or of a plugin, is not the context class loader.
+   */
+  static synchronized void addCallerLoaders() {
+    Set<ClassLoader> loaders = new LinkedHashSet<>();
+    StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .forEach(frame -> loaders.add(frame.getDeclaringClass().getClassLoader()));
+    loaders.add(Thread.currentThread().getContextClassLoader());
+    callerLoaders.forEach(reference -> loaders.add(reference.get()));
+    for (ClassLoader searched = LOADER; searched != null; searched = searched.getParent()) {
+      loaders.remove(searched);
+    }
+    loaders.removeIf(loader -> loader == null || loader instanceof DynamicClassLoader);
+    callerLoaders = loaders.stream().map(WeakReference::new).toList();
+  }
+
   /** Returns the latest application class {@code name} without initializing it, or null. */
   static @Nullable Class<?> findClass(String name) {
+    Class<?> type = findClass(name, LOADER);
+    for (WeakReference<ClassLoader> reference : callerLoaders) {
+      ClassLoader loader = reference.get();
+      type = type == null && loader != null ? findClass(name, loader) : type;
+    }
+    return type;
+  }
+
+  private static @Nullable Class<?> findClass(String name, ClassLoader loader) {
     try {
-      Class<?> type = LOADER.loadClass(name);
+      Class<?> type = loader.loadClass(name);
       return BuiltIns.isBuiltInClass(type) && !Throwable.class.isAssignableFrom(type) ? null : type;
     } catch (ClassNotFoundException | LinkageError | SecurityException e) {
       return null;

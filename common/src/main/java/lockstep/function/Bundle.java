@@ -58,6 +58,13 @@ public record Bundle(
   @Tag(4)
   public record RequestedClassDefinition(String name) implements Definition {}
 
+  /** The versions of the record classes that the client has loaded. */
+  @Tag(5)
+  public record RecordLayoutsDefinition(List<EncodedLayout> layouts) implements Definition {}
+
+  /** The {@link lockstep.value.RecordLayout} of one class. */
+  public record EncodedLayout(String className, byte[] layout) {}
+
   /** Returns the size of the {@link CollectionDefinition}s. */
   int countCollectionBytes() {
     return definitions.stream()
@@ -65,12 +72,20 @@ public record Bundle(
         .sum();
   }
 
-  /** Returns what a stored comparator embeds: this bundle with sentinels for its collections. */
+  /**
+   * Returns what a stored comparator embeds: this bundle with sentinels for its collections and
+   * record layouts.
+   */
   Bundle removeCollections() {
     Definition sentinel = new ObjectDefinition(new byte[] {CodeTags.SENTINEL});
     List<Definition> kept =
         definitions.stream()
-            .map(entry -> entry instanceof CollectionDefinition ? sentinel : entry)
+            .map(
+                entry ->
+                    entry instanceof CollectionDefinition
+                            || entry instanceof RecordLayoutsDefinition
+                        ? sentinel
+                        : entry)
             .toList();
     return new Bundle(classes, kept, constants, builtInVars);
   }

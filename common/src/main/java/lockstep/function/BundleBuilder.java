@@ -190,6 +190,8 @@ final class BundleBuilder implements Reachability.Listener {
         addDefinition(type);
       }
       return new Bundle.RequestedClassDefinition(requested.name());
+    } else if (definition instanceof RecordLayouts layouts) {
+      return layouts.definition;
     } else if (definition instanceof CapturedCollection captured) {
       return new Bundle.CollectionDefinition(
           encodeData(writer -> writer.writeValue(captured.collection())));

@@ -68,6 +68,7 @@ public final class CallEncoder {
   private final ClassRequests classRequests = new ClassRequests();
   private long cachedBundleBytes;
   private volatile @Nullable ExtensionTables extensionTables;
+  private volatile @Nullable RecordLayouts recordLayouts;
 
   public CallEncoder(CodeVerifier verifier, ComparatorFactory comparatorFactory) {
     this.verifier = verifier;
@@ -100,6 +101,7 @@ public final class CallEncoder {
 
   private void warmUp() {
     try {
+      ClassPathFiles.recordFileKeys();
       Object closure = BuiltIns.getCoreVar("fnil").invoke(BuiltIns.getCoreVar("inc").deref(), 0L);
       encode(closure, BuiltIns.getCoreVar("spread"));
       if (isClojureApiLoadedFromSource()) {
@@ -119,8 +121,12 @@ public final class CallEncoder {
         && connect.getRawRoot().getClass().getClassLoader() instanceof DynamicClassLoader;
   }
 
-  /** Returns a codec for state that uses this process's record classes and ships comparators. */
+  /**
+   * Returns a codec for state that uses the record classes that the calling code sees, and ships
+   * comparators.
+   */
   public ValueCodec createValueCodec(HandleResolver handleResolver) {
+    ApplicationClasses.addCallerLoaders();
     return new ValueCodec(handleResolver, codeResolver);
   }
 
@@ -207,6 +213,15 @@ public final class CallEncoder {
     }
   }
 
+  private RecordLayouts getRecordLayouts() {
+    RecordLayouts layouts = recordLayouts;
+    if (layouts == null || !layouts.isCurrent()) {
+      layouts = new RecordLayouts(codeResolver);
+      recordLayouts = layouts;
+    }
+    return layouts;
+  }
+
   private ExtensionTables getExtensionTables() {
     ExtensionTables tables = extensionTables;
     if (tables == null || !tables.isCurrent()) {
@@ -264,6 +279,12 @@ public final class CallEncoder {
       ClassRequests.Inclusion inclusion = classRequests.getInclusion(roots);
       if (includesExtensions && !inclusion.classes.isEmpty()) {
         inclusion.classes.forEach(this::getDefinitionIndex);
+      }
+      if (includesExtensions && (hasBuiltInFunction || hasClojureRecord || !roots.isEmpty())) {
+        RecordLayouts layouts = getRecordLayouts();
+        if (!layouts.definition.layouts().isEmpty()) {
+          getDefinitionIndex(layouts);
+        }
       }
       CapturedBundle bundle = writeBindings(includesExtensions);
       if (bundle != null) {

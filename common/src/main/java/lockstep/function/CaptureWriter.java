@@ -1,6 +1,7 @@
 package lockstep.function;
 
 import clojure.lang.AFunction;
+import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.MultiFn;
 import clojure.lang.Var;
@@ -36,6 +37,7 @@ abstract class CaptureWriter extends FunctionWriter {
   final List<Handle> handles = new ArrayList<>();
   final List<Handle> unlistedHandles = new ArrayList<>();
   @Nullable StoreMarker store;
+  boolean hasClojureRecord;
 
   CaptureWriter(ValueOutput output, CodeResolver codeResolver) {
     super(output, codeResolver);
@@ -147,6 +149,7 @@ abstract class CaptureWriter extends FunctionWriter {
 
   @Override
   protected final void onNamedType(Class<?> type) {
+    hasClojureRecord |= IRecord.class.isAssignableFrom(type);
     Class<?> shippedType = ApplicationClasses.findClassWithBehavior(type);
     if (shippedType != null) {
       getDefinitionIndex(shippedType);

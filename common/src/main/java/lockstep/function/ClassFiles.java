@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
+import java.net.URL;
 import java.security.ProtectionDomain;
 import lockstep.value.UnencodableValueException;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,16 @@ final class ClassFiles {
     }
   }
 
+  /** Returns null if there is no class file, or if it may not be the one that the JVM loaded. */
   private static byte @Nullable [] readResource(Class<?> type) throws IOException {
-    try (InputStream input = type.getResourceAsStream("/" + getResourceName(type))) {
-      return input == null ? null : input.readAllBytes();
+    String name = "/" + getResourceName(type);
+    URL resource = type.getResource(name);
+    if (resource != null && ClassPathFiles.mayBeReplaced(resource)) {
+      return null;
+    }
+    try (InputStream input = type.getResourceAsStream(name)) {
+      byte[] bytes = input == null ? null : input.readAllBytes();
+      return resource != null && ClassPathFiles.mayBeReplaced(resource) ? null : bytes;
     }
   }
 
@@ -93,11 +101,11 @@ final class ClassFiles {
         instrumentation = found;
       } catch (IOException e) {
         throw new UnencodableValueException(
-            "cannot read the code of a function that was compiled in this process, because the JVM"
+            "cannot read the code of a function that was compiled in this process or whose file has changed since the process started, because the JVM"
                 + " refused to load an agent ("
                 + e.getMessage()
                 + "); start the JVM with -javaagent:PATH/lockstep-common.jar, or compile ahead of"
-                + " time",
+                + " time and restart",
             e);
       }
     }

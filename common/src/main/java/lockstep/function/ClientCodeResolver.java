@@ -3,6 +3,7 @@ package lockstep.function;
 import java.util.Comparator;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
+import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves code on a client: its own classes, and stored comparators. */
@@ -34,6 +35,6 @@ final class ClientCodeResolver implements CodeResolver {
     return builtIn != null
         ? builtIn
         : comparatorFactory.createComparator(
-            encoded, encoder, encoder.createValueCodec(handleResolver));
+            encoded, encoder, new ValueCodec(handleResolver, this));
   }
 }

@@ -17,7 +17,10 @@ import clojure.lang.Symbol;
 import clojure.lang.Var;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import lockstep.value.RecordLayout;
 import lockstep.value.ValueReader;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +54,7 @@ final class FunctionReader extends ValueReader {
       }
     }
     requireEnd();
-    return new DecodedCall(values, bindings, settableVars, capturedData);
+    return new DecodedCall(values, bindings, settableVars, capturedData, collectGenericLayouts());
   }
 
   /** Returns whether what was read has no state of its own, so that many runs can share it. */
@@ -121,6 +124,20 @@ final class FunctionReader extends ValueReader {
       }
       default -> super.readExtension(tag);
     };
+  }
+
+  private Map<String, RecordLayout> collectGenericLayouts() {
+    if (getGenericLayouts().isEmpty()) {
+      return code.genericLayouts;
+    }
+    Map<String, RecordLayout> layouts = new HashMap<>(code.genericLayouts);
+    layouts.putAll(getGenericLayouts());
+    return layouts;
+  }
+
+  @Override
+  protected boolean holdsCode() {
+    return true;
   }
 
   /** A call or a bundle already has the classes that its client could ship with its values. */

@@ -67,20 +67,15 @@ public final class LinkedBundle {
   }
 
   /**
-   * Returns whether {@link #getValueCodec} can decode a value to an instance of a shipped class.
-   */
-  boolean hasRecordClasses() {
-    return hasRecordClasses;
-  }
-
-  /**
-   * Returns {@code value}, which has the classes of {@code source}, as this bundle's code must see
-   * it. Each bundle has its own copy of a record or enum class.
+   * Returns {@code value}, which has the classes of {@code source}, as the code of {@code call}
+   * must see it. Each bundle has its own copy of a record or enum class, or generic records
+   * instead.
    */
   @SuppressWarnings("ReferenceEquality")
-  public @Nullable Object convertValue(@Nullable Object value, ValueCodec source) {
-    return hasRecordClasses && source != valueCodec
-        ? valueCodec.convertValue(value, source)
+  public @Nullable Object convertValue(
+      @Nullable Object value, ValueCodec source, DecodedCall call) {
+    return (hasRecordClasses || !call.genericLayouts().isEmpty()) && source != valueCodec
+        ? valueCodec.convertValue(value, source, call.genericLayouts())
         : value;
   }
 
@@ -141,7 +136,9 @@ public final class LinkedBundle {
     }
     try {
       Throwable copy =
-          (Throwable) Objects.requireNonNull(valueCodec.convertValue(exception, source.valueCodec));
+          (Throwable)
+              Objects.requireNonNull(
+                  valueCodec.convertValue(exception, source.valueCodec, code.genericLayouts));
       copy.setStackTrace(exception.getStackTrace());
       return copy;
     } catch (UnencodableValueException | ValueLimitException e) {

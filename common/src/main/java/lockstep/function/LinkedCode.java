@@ -4,6 +4,7 @@ import clojure.lang.Associative;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
+import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
 import java.lang.reflect.Constructor;
@@ -24,6 +25,7 @@ import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
 import lockstep.value.MissingClassError;
+import lockstep.value.RecordLayout;
 import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueOutput;
@@ -45,6 +47,9 @@ final class LinkedCode implements CodeResolver {
   final int collectionBytes;
   MutableData mutableData = MutableData.NONE;
 
+  /** The layouts of the generic records in this bundle's data, by class name. */
+  final Map<String, RecordLayout> genericLayouts = new HashMap<>();
+
   private final byte @Nullable [] encodedBundle;
   private final List<Bundle.Definition> definitions;
   private final @Nullable Object[] objects;
@@ -54,6 +59,9 @@ final class LinkedCode implements CodeResolver {
   private final Map<FieldName, byte[]> pendingConstants = new LinkedHashMap<>();
   private final Map<Keyword, Var> builtInVars = new ConcurrentHashMap<>();
   private final Set<String> requestedClassNames = new HashSet<>();
+  private final Map<String, byte[]> encodedLayouts = new HashMap<>();
+  private final Map<String, RecordLayout> recordLayouts = new ConcurrentHashMap<>();
+  private volatile byte @Nullable [] embeddedBundle;
   private int linkDepth;
 
   LinkedCode(
@@ -63,8 +71,7 @@ final class LinkedCode implements CodeResolver {
       LinkPolicy policy,
       HandleResolver handleResolver) {
     collectionBytes = bundle.countCollectionBytes();
-    this.encodedBundle =
-        collectionBytes == 0 ? encodedBundle : Bundle.CODEC.encode(bundle.removeCollections());
+    this.encodedBundle = encodedBundle;
     this.policy = policy;
     this.handleResolver = handleResolver;
     definitions = bundle.definitions();
@@ -74,6 +81,8 @@ final class LinkedCode implements CodeResolver {
     for (Bundle.Definition definition : definitions) {
       if (definition instanceof Bundle.RequestedClassDefinition requested) {
         requestedClassNames.add(requested.name());
+      } else if (definition instanceof Bundle.RecordLayoutsDefinition table) {
+        table.layouts().forEach(entry -> encodedLayouts.put(entry.className(), entry.layout()));
       }
     }
     for (Bundle.Constant constant : bundle.constants()) {
@@ -137,7 +146,9 @@ final class LinkedCode implements CodeResolver {
       throw new MalformedDataException(
           "a multimethod or protocol method captures itself; refer to it through its Var");
     }
-    Object value = new FunctionReader(bytes, this, true).readLastValue();
+    FunctionReader reader = new FunctionReader(bytes, this, true);
+    Object value = reader.readLastValue();
+    genericLayouts.putAll(reader.getGenericLayouts());
     linkDepth--;
     return value;
   }
@@ -164,7 +175,8 @@ final class LinkedCode implements CodeResolver {
       return createVar(var.name()).setDynamic(var.isDynamic());
     } else if (definition instanceof Bundle.CollectionDefinition collection) {
       return decodeData(collection.value());
-    } else if (definition instanceof Bundle.RequestedClassDefinition) {
+    } else if (definition instanceof Bundle.RequestedClassDefinition
+        || definition instanceof Bundle.RecordLayoutsDefinition) {
       return definition;
     }
     return decodeData(((Bundle.ObjectDefinition) definition).value());
@@ -218,8 +230,20 @@ final class LinkedCode implements CodeResolver {
   }
 
   @Override
+  public @Nullable RecordLayout findRecordLayout(String name) {
+    byte[] encoded = encodedLayouts.get(name);
+    return encoded == null
+        ? null
+        : recordLayouts.computeIfAbsent(
+            name, unused -> RecordLayout.readLayout(new FunctionReader(encoded, this, false)));
+  }
+
+  @Override
   public void requestClass(String name) {
-    if (!requestedClassNames.contains(name) && !classes.containsKey(name)) {
+    // A record, an enum or an exception that is shipped only for its static members extends Object.
+    Class<?> type = classes.get(name);
+    if (!requestedClassNames.contains(name)
+        && (type == null || type.getSuperclass() == Object.class)) {
       throw new MissingClassError(name, "decoding a stored value");
     }
   }
@@ -238,10 +262,21 @@ final class LinkedCode implements CodeResolver {
   public byte[] encodeComparator(Comparator<?> comparator) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
       LinkedWriter writer = new LinkedWriter(output);
-      writer.writeCall(new Object[] {comparator}, null);
+      writer.writeCallValues(new Object[] {comparator});
+      Object bindings = writer.usesBundle ? new StoredBindings(this).captureBindings() : null;
+      StoredBindings.writeBindings(
+          writer, (Associative) RT.dissoc(bindings, BuiltIns.EXTENSION_TABLE));
       return StoredComparator.CODEC.encode(
-          new StoredComparator(writer.usesBundle ? encodedBundle : null, output.toByteArray()));
+          new StoredComparator(
+              writer.usesBundle ? getEmbeddedBundle() : null, output.toByteArray()));
     }
+  }
+
+  private byte @Nullable [] getEmbeddedBundle() {
+    if (embeddedBundle == null && encodedBundle != null) {
+      embeddedBundle = Bundle.CODEC.encode(Bundle.CODEC.decode(encodedBundle).removeCollections());
+    }
+    return embeddedBundle;
   }
 
   @Override

@@ -1,6 +1,8 @@
 package lockstep.function;
 
+import clojure.lang.Associative;
 import clojure.lang.Keyword;
+import clojure.lang.Var;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -46,16 +48,38 @@ record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
         bundle == null
             ? LinkedBundle.createEmpty(policy, handleResolver)
             : policy.loadBundle(bundle);
-    Object[] values = linked.decodeCall(payload).values();
+    DecodedCall call = linked.decodeCall(payload);
+    Object[] values = call.values();
     if (values.length != 1 || !(values[0] instanceof Comparator<?>)) {
       throw new MalformedDataException("a stored comparator does not implement Comparator");
     }
     Comparator<Object> comparator = (Comparator<Object>) values[0];
-    if (!linked.hasRecordClasses()) {
+    if (bundle == null && call.genericLayouts().isEmpty()) {
       return comparator;
     }
     ValueCodec source = new ValueCodec(handleResolver, elementResolver);
+    StoredBindings bindings = linked.getStoredBindings();
     return (first, second) ->
-        comparator.compare(linked.convertValue(first, source), linked.convertValue(second, source));
+        compareWithBindings(
+            comparator,
+            bindings.findOverrides(call.bindings()),
+            linked.convertValue(first, source, call),
+            linked.convertValue(second, source, call));
+  }
+
+  private static int compareWithBindings(
+      Comparator<Object> comparator,
+      @Nullable Associative bindings,
+      @Nullable Object first,
+      @Nullable Object second) {
+    if (bindings == null) {
+      return comparator.compare(first, second);
+    }
+    Var.pushThreadBindings(bindings);
+    try {
+      return comparator.compare(first, second);
+    } finally {
+      Var.popThreadBindings();
+    }
   }
 }

@@ -18,6 +18,11 @@ public interface CodeResolver {
    */
   default void requestClass(String name) {}
 
+  /** Returns the version of the absent record class {@code name} that the code expects, or null. */
+  default @Nullable RecordLayout findRecordLayout(String name) {
+    return null;
+  }
+
   /** Returns a constant of the application enum {@code typeName}, or null if it is absent. */
   default @Nullable Object findEnumConstant(String typeName, String name) {
     return JavaValues.findEnum(findClass(typeName), name);

@@ -74,6 +74,10 @@ public abstract class GenericRecord
     return descriptor;
   }
 
+  final boolean isJavaRecord() {
+    return descriptor.hasFlag(RecordDescriptor.JAVA_RECORD);
+  }
+
   /** The generated methods call this too. */
   protected final Error createMissingClassError(String operation) {
     return new MissingClassError(descriptor.name(), operation);
@@ -104,8 +108,7 @@ public abstract class GenericRecord
 
   @Override
   public IPersistentMap assoc(Object key, Object value) {
-    boolean isTyped =
-        descriptor.typedKeys().contains(key) || descriptor.hasFlag(RecordDescriptor.JAVA_RECORD);
+    boolean isTyped = (key != null && descriptor.typedKeys().contains(key)) || isJavaRecord();
     if (isTyped && !isSameClass(fields.valAt(key), value)) {
       throw createMissingClassError("converting a value to the type of the field " + key);
     }
@@ -256,6 +259,9 @@ public abstract class GenericRecord
 
   @Override
   public boolean equiv(Object other) {
+    if (isJavaRecord()) {
+      return equals(other);
+    }
     return other instanceof GenericRecord record
         && descriptor.name().equals(record.descriptor.name())
         && fields.equiv(record.fields)
@@ -269,12 +275,18 @@ public abstract class GenericRecord
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return APersistentMap.mapEquals(this, other);
+    // Only a Clojure record equals a map of another class.
+    boolean isComparable =
+        other instanceof GenericRecord record
+            ? !(isJavaRecord() || record.isJavaRecord())
+                || descriptor.name().equals(record.descriptor.name())
+            : !isJavaRecord();
+    return isComparable && APersistentMap.mapEquals(this, other);
   }
 
   @Override
   public int hashCode() {
-    return APersistentMap.mapHash(this);
+    return APersistentMap.mapHash(this) ^ (isJavaRecord() ? descriptor.name().hashCode() : 0);
   }
 
   @Override

@@ -64,6 +64,9 @@ final class JavaCollections {
   private JavaCollections() {}
 
   static boolean isSupported(Class<?> type) {
+    if (GenericEnumCollection.class.isAssignableFrom(type)) {
+      return true;
+    }
     return type.getPackageName().equals("java.util")
         && type != IdentityHashMap.class
         && type != WeakHashMap.class
@@ -75,7 +78,8 @@ final class JavaCollections {
 
   /** Returns false for a view or an unmodifiable collection, which decodes as a mutable copy. */
   static boolean isMutable(Object collection) {
-    return collection.getClass().getName().indexOf('$') < 0;
+    return collection instanceof GenericEnumCollection
+        || collection.getClass().getName().indexOf('$') < 0;
   }
 
   static void writeCollection(ValueWriter writer, Object collection) {
@@ -105,7 +109,9 @@ final class JavaCollections {
   }
 
   private static Kind getKind(Object collection) {
-    if (collection instanceof SortedMap) {
+    if (collection instanceof GenericEnumCollection generic && generic.hasOnlyConstants()) {
+      return collection instanceof Map ? Kind.ENUM_MAP : Kind.ENUM_SET;
+    } else if (collection instanceof SortedMap) {
       return Kind.SORTED_MAP;
     } else if (collection instanceof EnumMap) {
       return Kind.ENUM_MAP;
@@ -131,7 +137,9 @@ final class JavaCollections {
   /** Returns the first constant of the enum of an {@link EnumSet} or an {@link EnumMap}. */
   private static @Nullable Object findEnumConstant(Object collection) {
     Object[] constants;
-    if (collection instanceof EnumSet<?> set) {
+    if (collection instanceof GenericEnumCollection generic) {
+      return generic.getFirstConstant();
+    } else if (collection instanceof EnumSet<?> set) {
       EnumSet<?> empty = set.clone();
       empty.clear();
       constants = EnumSet.complementOf(empty).toArray();
@@ -157,12 +165,11 @@ final class JavaCollections {
       if (isSorted && (comparator != null || hasSubstitutes)) {
         return kind.isMap() ? buildTreeMap(comparator, values) : buildTreeSet(comparator, values);
       }
-      // An enum has no constants while the static fields of its bundle are being linked.
-      return constant instanceof Enum<?> member
-              && !hasSubstitutes
-              && member.getDeclaringClass().getEnumConstants() != null
-          ? createEnumCollection(kind, member.getDeclaringClass(), values)
-          : createCollection(kind, values);
+      if (kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
+        return createEnumCollection(reader, kind, constant, values);
+      }
+      return reader.requireAllKeys(
+          createCollection(kind, values), values.size() / (kind.isMap() ? 2 : 1));
     } catch (RuntimeException e) {
       throw new MalformedDataException("invalid element in a Java collection of kind " + kind, e);
     }
@@ -186,7 +193,21 @@ final class JavaCollections {
   }
 
   @SuppressWarnings({"unchecked", "rawtypes"})
-  private static Object createEnumCollection(Kind kind, Class type, List<Object> values) {
+  private static Object createEnumCollection(
+      ValueReader reader, Kind kind, @Nullable Object firstConstant, List<Object> values) {
+    Class type = firstConstant instanceof Enum<?> member ? member.getDeclaringClass() : null;
+    if (firstConstant instanceof JavaValues.UnresolvedEnum unresolved) {
+      type = reader.findClass(unresolved.typeName());
+    }
+    boolean hasAllKeys = true;
+    for (int index = 0; index < values.size(); index += kind.isMap() ? 2 : 1) {
+      hasAllKeys &= values.get(index) instanceof Enum<?> key && key.getDeclaringClass() == type;
+    }
+    if (type == null || !hasAllKeys || type.getEnumConstants() == null) {
+      return kind.isMap()
+          ? putEntries(new GenericEnumCollection.GenericMap(firstConstant), values)
+          : addElements(new GenericEnumCollection.GenericSet(firstConstant), values);
+    }
     return kind.isMap()
         ? putEntries(new EnumMap(type), values)
         : addElements(EnumSet.noneOf(type), values);

@@ -196,6 +196,14 @@ final class JavaValues {
     return constant != null ? constant : new UnresolvedEnum(typeName, name);
   }
 
+  /** Returns the name of the enum of {@code value}, or null if it is no enum constant. */
+  static @Nullable String findEnumTypeName(@Nullable Object value) {
+    if (value instanceof Enum<?> constant) {
+      return constant.getDeclaringClass().getName();
+    }
+    return value instanceof UnresolvedEnum unresolved ? unresolved.typeName() : null;
+  }
+
   /** Returns the constant {@code name} of {@code type}, or null if there is none. */
   static @Nullable Object findEnum(@Nullable Class<?> type, String name) {
     Object[] constants = type == null ? null : type.getEnumConstants();

@@ -12,7 +12,6 @@ import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Util;
 import java.io.Serializable;
-import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -31,9 +30,18 @@ import org.jspecify.annotations.Nullable;
  * other entries, so that it decodes with any version of its class, or with none.
  */
 final class RecordType {
-  /** A descriptor as one reader has resolved it. {@code type} is null if the class is absent. */
+  /**
+   * A descriptor as one reader has resolved it.
+   *
+   * @param type null if the class is absent
+   * @param layout the version to convert generic records to, or null to keep the stored one
+   * @param prototype a generic record of that version, or null if the class is present
+   */
   record ResolvedType(
-      RecordDescriptor descriptor, @Nullable RecordType type, @Nullable GenericRecord prototype) {}
+      RecordDescriptor descriptor,
+      @Nullable RecordType type,
+      @Nullable RecordLayout layout,
+      @Nullable GenericRecord prototype) {}
 
   private static final Set<Class<?>> STANDARD_INTERFACES =
       Set.of(
@@ -59,7 +67,7 @@ final class RecordType {
       };
 
   private final boolean isJavaRecord;
-  private final RecordDescriptor descriptor;
+  private final RecordLayout layout;
   private final Keyword[] keys;
   private final Constructor<?> constructor;
 
@@ -92,20 +100,22 @@ final class RecordType {
     }
     constructor.setAccessible(true);
     Field.setAccessible(fields, true);
-    descriptor = createDescriptor(type);
+    layout = RecordLayout.fromTypes(createDescriptor(type), keys, constructor.getParameterTypes());
+  }
+
+  static RecordLayout getLayout(Class<?> type) {
+    return TYPES.get(type).layout;
   }
 
   private RecordDescriptor createDescriptor(Class<?> type) throws NoSuchMethodException {
     int flags = isJavaRecord ? RecordDescriptor.JAVA_RECORD : 0;
     List<Keyword> typedKeys = new ArrayList<>();
-    if (!isJavaRecord) {
-      if (type.getMethod("toString").getDeclaringClass() != Object.class) {
-        flags |= RecordDescriptor.OVERRIDES_TO_STRING;
-      }
-      for (int index = 0; index < keys.length; index++) {
-        if (constructor.getParameterTypes()[index].isPrimitive()) {
-          typedKeys.add(keys[index]);
-        }
+    if (!isJavaRecord && type.getMethod("toString").getDeclaringClass() != Object.class) {
+      flags |= RecordDescriptor.OVERRIDES_TO_STRING;
+    }
+    for (int index = 0; index < keys.length; index++) {
+      if (constructor.getParameterTypes()[index].isPrimitive()) {
+        typedKeys.add(keys[index]);
       }
     }
     List<String> interfaceNames =
@@ -160,7 +170,7 @@ final class RecordType {
   }
 
   private void writeContent(ValueWriter writer, Object record) throws IllegalAccessException {
-    writeHeader(writer, descriptor);
+    writeHeader(writer, layout.descriptor);
     writer.output.writeVarLong(keys.length);
     for (int index = 0; index < keys.length; index++) {
       writer.writeEntry(
@@ -197,13 +207,20 @@ final class RecordType {
         && isRecord(type)
         && !Modifier.isAbstract(type.getModifiers())
         && !GenericRecord.class.isAssignableFrom(type)) {
-      return new ResolvedType(descriptor, TYPES.get(type), null);
-    } else if (descriptor.hasFlag(RecordDescriptor.JAVA_RECORD | RecordDescriptor.INCOMPLETE)) {
+      return new ResolvedType(descriptor, TYPES.get(type), null, null);
+    }
+    RecordLayout layout = reader.findRecordLayout(descriptor.name());
+    RecordDescriptor target = layout == null ? descriptor : layout.descriptor;
+    if (target.hasFlag(RecordDescriptor.JAVA_RECORD | RecordDescriptor.INCOMPLETE)) {
       // A generic record cannot tell at which operation it would differ from these.
       reader.requestClass(descriptor.name());
     }
+    // Equal descriptors become one object, which each record then compares quickly.
     return new ResolvedType(
-        descriptor, null, GenericRecordClasses.getPrototype(descriptor, reader));
+        target.equals(descriptor) ? target : descriptor,
+        null,
+        layout,
+        GenericRecordClasses.getPrototype(target, reader));
   }
 
   private static Object readContent(ValueReader reader, ResolvedType resolved) {
@@ -213,29 +230,52 @@ final class RecordType {
     }
     IPersistentMap extensions = reader.readOptional(IPersistentMap.class);
     RecordType type = resolved.type();
-    Object record = type == null ? null : type.createRecord(entries, extensions);
+    Object record =
+        type == null ? null : type.createRecord(resolved.descriptor(), entries, extensions);
     if (record != null) {
       return record;
     }
-    reader.substituteCount++;
+    GenericRecord generic = createGenericRecord(reader, resolved, entries, extensions);
+    reader.addGenericRecord(generic);
+    return generic;
+  }
+
+  private static GenericRecord createGenericRecord(
+      ValueReader reader,
+      ResolvedType resolved,
+      @Nullable Object[] entries,
+      @Nullable IPersistentMap extensions) {
+    RecordDescriptor stored = resolved.descriptor();
+    RecordLayout layout = resolved.layout();
     GenericRecord prototype = resolved.prototype();
-    if (prototype == null) {
-      prototype = GenericRecordClasses.getPrototype(resolved.descriptor(), reader);
+    if (prototype != null
+        && layout != null
+        && !(layout.descriptor.equals(stored) && layout.hasSameKeys(entries))) {
+      RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
+      IPersistentMap fields = layout.createFields(content.fieldValues());
+      if (fields != null) {
+        return prototype.createCopy(layout.descriptor, fields, content.extensions(), null);
+      }
+      prototype = null;
     }
-    return prototype.createCopy(
-        resolved.descriptor(), new PersistentArrayMap(entries), extensions, null);
+    if (prototype == null) {
+      prototype = GenericRecordClasses.getPrototype(stored, reader);
+    }
+    return prototype.createCopy(stored, new PersistentArrayMap(entries), extensions, null);
   }
 
   /** Returns null if this version of the class cannot hold the entries. */
   private @Nullable Object createRecord(
-      @Nullable Object[] entries, @Nullable IPersistentMap extensions) {
+      RecordDescriptor stored, @Nullable Object[] entries, @Nullable IPersistentMap extensions) {
     @Nullable Object[] arguments = new Object[constructor.getParameterCount()];
-    if (hasSameKeys(entries)) {
+    if (layout.hasSameKeys(entries)) {
       for (int index = 0; index < keys.length; index++) {
         arguments[index] = entries[2 * index + 1];
       }
     } else {
-      extensions = assignByKey(entries, extensions, arguments);
+      RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
+      System.arraycopy(content.fieldValues(), 0, arguments, 0, keys.length);
+      extensions = content.extensions();
     }
     if (!isJavaRecord) {
       arguments[keys.length + 1] = extensions;
@@ -255,29 +295,5 @@ final class RecordType {
     } catch (ReflectiveOperationException e) {
       throw Util.sneakyThrow(e);
     }
-  }
-
-  private boolean hasSameKeys(@Nullable Object[] entries) {
-    boolean isSame = entries.length == 2 * keys.length;
-    for (int index = 0; isSame && index < keys.length; index++) {
-      isSame = entries[2 * index] == keys[index];
-    }
-    return isSame;
-  }
-
-  /** Fills {@code arguments} from another version's entries, and returns the entries left over. */
-  private @Nullable IPersistentMap assignByKey(
-      @Nullable Object[] entries,
-      @Nullable IPersistentMap extensions,
-      @Nullable Object[] arguments) {
-    IPersistentMap remaining =
-        (IPersistentMap) new PersistentArrayMap(entries).cons(RT.seq(extensions));
-    Class<?>[] types = constructor.getParameterTypes();
-    for (int index = 0; index < keys.length; index++) {
-      Object defaultValue = Array.get(Array.newInstance(types[index], 1), 0);
-      arguments[index] = remaining.valAt(keys[index], defaultValue);
-      remaining = remaining.without(keys[index]);
-    }
-    return remaining.count() == 0 ? null : remaining;
   }
 }

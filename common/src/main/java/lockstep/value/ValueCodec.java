@@ -1,6 +1,7 @@
 package lockstep.value;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import lockstep.protocol.Limits;
 import lockstep.wire.MalformedDataException;
@@ -82,13 +83,30 @@ public final class ValueCodec {
   /**
    * Returns a copy of {@code value}, which has the classes of {@code source}, with this codec's
    * record and enum classes. A class that this codec lacks stays that of {@code source}.
+   *
+   * @param genericLayouts the records that become generic ones instead, by class name
    */
-  public @Nullable Object convertValue(@Nullable Object value, ValueCodec source) {
+  public @Nullable Object convertValue(
+      @Nullable Object value, ValueCodec source, Map<String, RecordLayout> genericLayouts) {
     return new ValueReader(source.encode(value), handleResolver, codeResolver) {
       @Override
       @Nullable Class<?> findApplicationClass(String name) {
         Class<?> type = super.findApplicationClass(name);
-        return type != null ? type : source.codeResolver.findClass(name);
+        // A class that is shipped only for its static members has no supertypes.
+        boolean isComplete =
+            type != null
+                && (type.getSuperclass() != Object.class || type.getInterfaces().length > 0);
+        Class<?> sourceType =
+            isComplete || genericLayouts.containsKey(name)
+                ? null
+                : source.codeResolver.findClass(name);
+        return sourceType != null ? sourceType : type;
+      }
+
+      @Override
+      @Nullable RecordLayout findRecordLayout(String name) {
+        RecordLayout layout = genericLayouts.get(name);
+        return layout != null ? layout : super.findRecordLayout(name);
       }
 
       @Override

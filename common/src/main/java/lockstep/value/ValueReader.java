@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import lockstep.protocol.ObjectKind;
@@ -50,6 +52,8 @@ public class ValueReader {
   /** How many records and enum constants were decoded without their class. */
   int substituteCount;
 
+  private Map<String, RecordLayout> genericLayouts = Map.of();
+  private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordType.ResolvedType> recordTypes;
   private @Nullable List<StackTraceElement> frames;
 
@@ -155,6 +159,45 @@ public class ValueReader {
       frames = new ArrayList<>();
     }
     return frames;
+  }
+
+  final void addGenericRecord(GenericRecord record) {
+    substituteCount++;
+    String name = record.getDescriptor().name();
+    if (record.isJavaRecord()) {
+      genericJavaRecordName = name;
+    }
+    if (holdsCode() && !genericLayouts.containsKey(name)) {
+      genericLayouts = genericLayouts.isEmpty() ? new HashMap<>() : genericLayouts;
+      genericLayouts.put(name, RecordLayout.fromRecord(record));
+    }
+  }
+
+  /** Returns whether the input is part of a call or a bundle, and not a stored value. */
+  protected boolean holdsCode() {
+    return false;
+  }
+
+  /**
+   * If {@link #holdsCode}, returns the layouts of the generic records read so far, by class name.
+   */
+  public final Map<String, RecordLayout> getGenericLayouts() {
+    return genericLayouts;
+  }
+
+  /**
+   * Returns {@code collection}, unless it has fewer than {@code storedCount} keys because only the
+   * {@code equals} of an absent class tells them apart.
+   */
+  final Object requireAllKeys(Object collection, int storedCount) {
+    if (genericJavaRecordName != null && RT.count(collection) < storedCount) {
+      throw new MissingClassError(genericJavaRecordName, "comparing the keys of a set or a map");
+    }
+    return collection;
+  }
+
+  @Nullable RecordLayout findRecordLayout(String name) {
+    return codeResolver.findRecordLayout(name);
   }
 
   @Nullable Class<?> findApplicationClass(String name) {
@@ -361,7 +404,7 @@ public class ValueReader {
   private Object readHashMap() {
     @Nullable Object[] entries = readValues(readCount(2));
     try {
-      return HashMapBuilder.buildMap(entries);
+      return requireAllKeys(HashMapBuilder.buildMap(entries), entries.length / 2);
     } catch (ArithmeticException | ClassCastException e) {
       throw new MalformedDataException("a map key cannot be hashed", e);
     }
@@ -370,7 +413,7 @@ public class ValueReader {
   private Object readHashSet() {
     @Nullable Object[] elements = readElements();
     try {
-      return HashMapBuilder.buildSet(elements);
+      return requireAllKeys(HashMapBuilder.buildSet(elements), elements.length);
     } catch (ArithmeticException | ClassCastException e) {
       throw new MalformedDataException("a set element cannot be hashed", e);
     }

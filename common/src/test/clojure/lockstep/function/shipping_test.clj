@@ -19,9 +19,15 @@
     (testing case-name
       (is (= (apply f state arguments) (apply run-shipped f state arguments))))))
 
-(deftest built-in-calls-need-no-bundle
-  (is (nil? (get-bundle-id inc)))
-  (is (nil? (get-bundle-id update :k + 1 (corpus/->Point 1 2) (sorted-set-by > 1)))))
+(defn- ships-only-record-layouts? [^CapturedCall call]
+  (let [^Bundle bundle (.decode Bundle/CODEC (.bundle call))]
+    (and (empty? (.classes bundle))
+         (= [lockstep.function.Bundle$RecordLayoutsDefinition] (map class (.definitions bundle))))))
+
+(deftest built-in-calls-ship-no-code
+  (is (nil? (get-bundle-id 1 {:k "text"})))
+  (is (ships-only-record-layouts? (encode-call inc)))
+  (is (= (get-bundle-id inc) (get-bundle-id update :k + 1 (corpus/->Point 1 2) (sorted-set-by > 1)))))
 
 (deftest allowed-core-functions-travel-by-name
   ;; The first four carry the hierarchy, and the last two are closures that comp created.
@@ -34,7 +40,7 @@
                 [var call])]
     (is (< 400 (count calls)))
     (doseq [[var ^CapturedCall call] calls]
-      (is (nil? (.bundle call)) var)
+      (is (ships-only-record-layouts? call) var)
       (is (= [var @var] (seq (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))))))))
 
 (deftest a-missing-to-string-is-an-error
@@ -144,7 +150,7 @@
   (let [call (encode-call (fn [limit] (fn [x] (< x limit))) pos?)
         linked (TestServer/linkCall call)
         [create-validator built-in] (.values (.decodeCall linked (.payload (.call call))))
-        payload (.encodeCall linked (object-array [(create-validator 5) built-in]))
+        payload (.encodeCall linked (object-array [(create-validator 5) built-in]) nil)
         [validator decoded-built-in] (.values (.decodeCall (TestServer/linkCall call) payload))]
     (is (= [true false] (map validator [4 5])))
     (is (identical? pos? decoded-built-in))))

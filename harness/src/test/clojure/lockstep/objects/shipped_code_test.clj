@@ -95,9 +95,11 @@
         (doseq [[protocol original] originals]
           (-reset-methods (alter-var-root protocol (constantly original))))))))
 
-(deftest a-call-of-built-ins-needs-no-bundle
-  (doseq [f [inc str]]
-    (is (nil? (.bundle (.encode (CallEncoder. (BundleVerifier.)) (object-array [f])))))))
+(deftest a-call-of-built-ins-ships-only-record-layouts
+  (doseq [f [inc str]
+          :let [call (.encode (CallEncoder. (BundleVerifier.) nil) (object-array [f]))
+                ^lockstep.function.Bundle bundle (.decode lockstep.function.Bundle/CODEC (.bundle call))]]
+    (is (= [lockstep.function.Bundle$RecordLayoutsDefinition] (map class (.definitions bundle))))))
 
 (deftest changes-to-captured-objects-are-refused
   (let [numbers (long-array [1 2])

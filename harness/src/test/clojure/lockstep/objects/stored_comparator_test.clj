@@ -1,10 +1,12 @@
 (ns lockstep.objects.stored-comparator-test
   "A stored comparator runs in the sandbox with its own bindings, also in a client that reads it."
-  (:require [clojure.test :refer [are deftest is use-fixtures]]
+  (:require [clojure.test :refer [are deftest is testing use-fixtures]]
             [lockstep.objects.fixture :as fixture :refer [catch-error-type catch-exception create-atom]])
   (:import (lockstep.objects SampleTypes$Priority)))
 
 (use-fixtures :once fixture/with-client)
+
+(def ^:dynamic *direction* 1)
 
 (defrecord Stop [minute]
   Comparable
@@ -49,3 +51,13 @@
   (is (contains? (read-set #(compare (:id %1) (:id %2)) {:id 1}) (->Probe 1)))
   (is (= {:element 2}
          (ex-data (catch-exception (conj (read-set (fn [a _] (throw (ex-info "" {:element a}))) 1) 2))))))
+
+(deftest a-stored-comparator-keeps-its-bindings
+  (let [compare-directed #(* *direction* (compare %1 %2))]
+    (doseq [numbers (binding [*direction* -1]
+                      [(create-atom (sorted-set-by compare-directed 1 3 5))
+                       (doto (create-atom [1 3 5]) (swap! #(into (sorted-set-by compare-directed) %)))])]
+      (binding [*direction* -1]
+        (is (= [5 4 3 1] (seq (swap! numbers conj 4)))))
+      (testing "so its order stays that of the stored elements"
+        (is (= [5 4 3 2 1] (seq (conj @numbers 2))))))))

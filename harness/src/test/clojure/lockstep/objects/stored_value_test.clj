@@ -69,6 +69,7 @@
     #(mapv (fn [type] (instance? type %)) [java.io.Serializable java.util.AbstractMap])
     (fn [^Map other] [(.keySet other) (.values other) (.entrySet other) (.containsValue other 1)])
     (fn [^Map other] (try (.clear other) (catch UnsupportedOperationException _ :immutable)))
+    #(assoc % nil 2)
     #(conj % [:a 1] {:b 2} nil (seq {:id 3}))))
 
 (deftest validators-see-the-behavior-of-records

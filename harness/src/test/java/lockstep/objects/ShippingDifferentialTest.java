@@ -10,4 +10,9 @@ class ShippingDifferentialTest {
   void storedComparators() {
     runNamespace("lockstep.objects.stored-comparator-test");
   }
+
+  @Test
+  void recordVersions() {
+    runNamespace("lockstep.objects.record-version-test");
+  }
 }

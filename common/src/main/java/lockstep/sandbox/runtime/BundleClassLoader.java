@@ -13,8 +13,11 @@ final class BundleClassLoader extends ClassLoader {
 
   private final Map<String, Bundle.ShippedClass> undefinedClasses = new HashMap<>();
 
+  private final ValueGuardInserter guardInserter;
+
   BundleClassLoader(Bundle bundle) {
     super(NAME, BundleClassLoader.class.getClassLoader());
+    guardInserter = new ValueGuardInserter(bundle);
     for (Bundle.ShippedClass shippedClass : bundle.classes()) {
       undefinedClasses.put(shippedClass.name(), shippedClass);
     }
@@ -41,7 +44,8 @@ final class BundleClassLoader extends ClassLoader {
     if (shippedClass == null) {
       return getParent().loadClass(name);
     }
-    byte[] classFile = Instrumenter.instrumentShippedClass(shippedClass.bytes());
+    byte[] classFile =
+        Instrumenter.instrumentShippedClass(guardInserter.insertGuards(shippedClass.bytes()));
     Class<?> defined = defineClass(name, classFile, 0, classFile.length);
     undefinedClasses.remove(name);
     return defined;

@@ -356,9 +356,10 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     @Override
-    public @Nullable Object convertValue(@Nullable Object value, Call validator) {
+    public @Nullable Object convertValue(
+        @Nullable Object value, Call validator, DecodedCall decoded) {
       LinkedBundle bundle = findBundle(validator.bundleId());
-      return bundle.convertValue(value, ownBundle.getValueCodec());
+      return bundle.convertValue(value, ownBundle.getValueCodec(), decoded);
     }
 
     @Override

@@ -47,7 +47,7 @@ public interface CallRuntime {
    * Returns {@code value} as the bundle of {@code validator} sees it. Each bundle has its own
    * record classes, so a value that may hold records is encoded, and decoded again by that bundle.
    */
-  @Nullable Object convertValue(@Nullable Object value, Call validator);
+  @Nullable Object convertValue(@Nullable Object value, Call validator, DecodedCall decoded);
 
   /** Returns how many keys the latest complete run of this code used, or 0. It is only a hint. */
   int getLatestKeyCount();

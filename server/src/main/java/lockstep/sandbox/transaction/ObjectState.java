@@ -42,6 +42,7 @@ final class ObjectState {
   private @Nullable Object value;
   private boolean isValueDecoded;
   private @Nullable Call encodedValidator;
+  private @Nullable DecodedCall decodedValidator;
   private @Nullable Object validator;
   private @Nullable Associative validatorBindings;
   private byte @Nullable [] encodedMetadata;
@@ -142,17 +143,17 @@ final class ObjectState {
     if (stored == null) {
       return invokeWithValidatorBindings(candidate);
     }
-    if (validator == null) {
+    if (decodedValidator == null) {
       try {
-        DecodedCall decoded = runtime.decodeCall(stored);
-        validator = decoded.values()[0];
-        validatorBindings = decoded.bindings();
+        decodedValidator = runtime.decodeCall(stored);
+        validator = decodedValidator.values()[0];
+        validatorBindings = decodedValidator.bindings();
       } catch (BundleNotLoadedException e) {
         workingSet.missingBundle = e.getId();
         throw e;
       }
     }
-    Object convertedCandidate = runtime.convertValue(candidate, stored);
+    Object convertedCandidate = runtime.convertValue(candidate, stored, decodedValidator);
     try {
       return invokeWithValidatorBindings(convertedCandidate);
     } catch (Throwable thrown) {

@@ -83,7 +83,11 @@ public final class TransactionRunner {
       values.add(runtime.decodeValue((byte[]) encodedValue));
     }
     return new DecodedCall(
-        values.toArray(), first.bindings(), first.settableVars(), first.capturedData());
+        values.toArray(),
+        first.bindings(),
+        first.settableVars(),
+        first.capturedData(),
+        first.genericLayouts());
   }
 
   private static Evaluation describeOutcome(

@@ -1,0 +1,136 @@
+package lockstep.value;
+
+import clojure.lang.IPersistentMap;
+import clojure.lang.Keyword;
+import clojure.lang.PersistentArrayMap;
+import clojure.lang.RT;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
+import java.util.Arrays;
+import lockstep.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of one version of a record class. It converts the entries that any other version has
+ * stored, in the same way with and without the class.
+ */
+public final class RecordLayout {
+  /** The values of the fields, in their order, and the other entries. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Content(@Nullable Object[] fieldValues, @Nullable IPersistentMap extensions) {}
+
+  final RecordDescriptor descriptor;
+  final Keyword[] keys;
+
+  /** The zero of each primitive field, and null for any other. */
+  private final @Nullable Object[] defaultValues;
+
+  private RecordLayout(
+      RecordDescriptor descriptor, Keyword[] keys, @Nullable Object[] defaultValues) {
+    this.descriptor = descriptor;
+    this.keys = keys;
+    this.defaultValues = defaultValues;
+  }
+
+  static RecordLayout fromTypes(RecordDescriptor descriptor, Keyword[] keys, Class<?>[] types) {
+    @Nullable Object[] defaultValues = new Object[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      defaultValues[index] = getDefaultValue(types[index]);
+    }
+    return new RecordLayout(descriptor, keys, defaultValues);
+  }
+
+  /** Returns the layout of the class that {@code record} stands for. */
+  static RecordLayout fromRecord(GenericRecord record) {
+    Keyword[] keys = (Keyword[]) RT.seqToTypedArray(Keyword.class, RT.keys(record.getFields()));
+    Class<?>[] types = new Class<?>[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      boolean isTyped = record.getDescriptor().typedKeys().contains(keys[index]);
+      types[index] = getUnboxedType(isTyped ? record.valAt(keys[index]) : null);
+    }
+    return fromTypes(record.getDescriptor(), keys, types);
+  }
+
+  private static @Nullable Object getDefaultValue(Class<?> type) {
+    return Array.get(Array.newInstance(type, 1), 0);
+  }
+
+  private static Class<?> getUnboxedType(@Nullable Object value) {
+    return value == null
+        ? Object.class
+        : MethodType.methodType(value.getClass()).unwrap().returnType();
+  }
+
+  /** Encodes the layout of the record class {@code type}. */
+  public static byte[] encodeLayout(Class<?> type, CodeResolver codeResolver) {
+    RecordLayout layout = RecordType.getLayout(type);
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      ValueWriter writer = new ValueWriter(output, codeResolver);
+      layout.descriptor.writeDescriptor(writer);
+      writer.writeList(Arrays.asList(layout.keys));
+      writer.writeElements(Arrays.asList(layout.defaultValues));
+      return output.toByteArray();
+    }
+  }
+
+  /** Reads the result of {@link #encodeLayout}. */
+  public static RecordLayout readLayout(ValueReader reader) {
+    RecordDescriptor descriptor = RecordDescriptor.readDescriptor(reader);
+    Keyword[] keys = reader.readList(Keyword.class).toArray(new Keyword[0]);
+    return new RecordLayout(descriptor, keys, reader.readValues(keys.length));
+  }
+
+  /**
+   * Returns whether {@code entries}, which alternates keys and values, has exactly these fields.
+   */
+  boolean hasSameKeys(@Nullable Object[] entries) {
+    boolean isSame = entries.length == 2 * keys.length;
+    for (int index = 0; isSame && index < keys.length; index++) {
+      isSame = entries[2 * index] == keys[index];
+    }
+    return isSame;
+  }
+
+  /**
+   * Distributes the fields and extensions of a record of the version {@code source}. A field that
+   * this version lacks is omitted if it has its default value, which that version restores.
+   */
+  Content assignByKey(
+      RecordDescriptor source, @Nullable Object[] entries, @Nullable IPersistentMap extensions) {
+    IPersistentMap remaining =
+        (IPersistentMap) new PersistentArrayMap(entries).cons(RT.seq(extensions));
+    @Nullable Object[] fieldValues = new Object[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      fieldValues[index] = remaining.valAt(keys[index], defaultValues[index]);
+      remaining = remaining.without(keys[index]);
+    }
+    for (int index = 0; index < entries.length && remaining.count() > 0; index += 2) {
+      Object value = entries[index + 1];
+      if (value == null
+          || (source.typedKeys().contains(entries[index])
+              && value.equals(getDefaultValue(getUnboxedType(value))))) {
+        remaining = remaining.without(entries[index]);
+      }
+    }
+    return new Content(fieldValues, remaining.count() == 0 ? null : remaining);
+  }
+
+  /**
+   * Returns the fields of a generic record, widened as a reflective constructor call does, or null
+   * if a primitive field cannot hold its value.
+   */
+  @Nullable IPersistentMap createFields(@Nullable Object[] fieldValues) {
+    @Nullable Object[] entries = new Object[2 * keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      Object slot = Array.newInstance(getUnboxedType(defaultValues[index]), 1);
+      try {
+        Array.set(slot, 0, fieldValues[index]);
+      } catch (IllegalArgumentException e) {
+        return null;
+      }
+      entries[2 * index] = keys[index];
+      entries[2 * index + 1] = Array.get(slot, 0);
+    }
+    return new PersistentArrayMap(entries);
+  }
+}

@@ -1,0 +1,71 @@
+(ns lockstep.objects.record-version-test
+  "A stored record is the same value on a server as in the caller, whichever version of its class wrote it."
+  (:require [clojure.test :refer [are deftest is testing use-fixtures]]
+            [lockstep.core :as ls]
+            [lockstep.objects.fixture :as fixture :refer [catch-exception create-atom]]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once fixture/with-client)
+
+(defn- define-parcel
+  "Defines another version of the record Parcel, and returns a function that creates one from a map."
+  [fields]
+  (binding [*ns* (the-ns 'lockstep.objects.record-version-test)]
+    (eval (list 'do (list 'defrecord 'Parcel fields) 'map->Parcel))))
+
+(deftest functions-see-the-version-of-their-caller
+  (doseq [[old-fields new-fields] '[[[id] [id weight]]
+                                    [[id weight] [id]]
+                                    [[id weight] [weight id]]
+                                    [[id] [^long id ^long weight]]]
+          f [#(mapv keys %)
+             #(mapv (fn [parcel] (get parcel :weight :absent)) %)
+             #(mapv (fn [parcel] (update parcel :id * 1.25)) %)
+             #(mapv (fn [parcel] (record? (dissoc parcel :weight))) %)
+             #(mapv hash %)]]
+    (let [parcels (create-atom [((define-parcel old-fields) {:id 10})])]
+      (define-parcel new-fields)
+      (is (= (f @parcels) (swap! parcels f)) (pr-str old-fields new-fields)))))
+
+(deftest stored-records-equal-those-of-another-version
+  (doseq [[old-fields new-fields] '[[[id] [id weight]] [[id weight] [id]]]]
+    (let [old-parcel ((define-parcel old-fields) {:id 1})
+          [single pending counts] (mapv create-atom [old-parcel #{old-parcel} {old-parcel 10}])
+          parcel ((define-parcel new-fields) {:id 1})]
+      (is (true? (ls/dosync (= parcel @single))))
+      (is (compare-and-set! single @single :replaced))
+      (is (= #{} (swap! pending disj parcel)))
+      (is (= [15] (vals (swap! counts update parcel (fnil + 0) 5)))))))
+
+(deftest an-older-version-keeps-the-fields-that-it-lacks
+  (let [entries [{:id 1 :weight 0 :note nil} {:id 2 :weight 5 :note 0}]
+        state (create-atom {:parcels (mapv (define-parcel '[id ^long weight note]) entries)})]
+    (define-parcel '[id])
+    (swap! state assoc :version 1)
+    (reset! state @state)
+    (is (= (mapv (define-parcel '[id ^long weight note]) entries) (:parcels @state)))))
+
+(defrecord Zone [id])
+
+(def embargoed-zones #{(->Zone "x")})
+(def zone-ranks {(->Zone "north") 1 (->Zone "south") 2 (->Zone "west") 3})
+
+(deftest validators-find-records-equal-to-their-own
+  (let [captured-zones #{(->Zone "x")}]
+    (are [validator] (let [zone (create-atom (->Zone "north") :validator validator)]
+                       (and (instance? IllegalStateException (catch-exception (swap! zone (fn [_] (->Zone "x")))))
+                            (= (->Zone "south") (swap! zone (fn [_] (->Zone "south"))))))
+      #(not (embargoed-zones %))
+      (complement captured-zones)))
+  (testing "after a deploy has added a field"
+    (let [forbidden ((define-parcel '[id]) {:id 1})
+          state (create-atom nil :validator #(not= forbidden %))
+          create-parcel (define-parcel '[id weight])]
+      (is (thrown? IllegalStateException (reset! state (create-parcel {:id 1}))))
+      (is (thrown? IllegalStateException (swap! state (fn [_] (create-parcel {:id 1}))))))))
+
+(deftest comparators-find-records-equal-to-their-own
+  (let [route (create-atom (sorted-set-by #(compare (zone-ranks %1) (zone-ranks %2)) (->Zone "north")))]
+    (is (= ["north" "west"] (map :id (swap! route #(conj % (->Zone "west"))))))
+    (is (= ["north" "south" "west"] (map :id (conj @route (->Zone "south")))))))
