@@ -75,7 +75,8 @@ final class ObjectCall implements ResultHandler {
   void send() {
     // Further handles in the call are more likely to be stored than used.
     Operation operation =
-        new Operation.Transact(captured.call(), List.of(target.getName()), List.of(), List.of());
+        new Operation.Transact(
+            captured.call(), List.of(target.getName()), List.of(), List.of(), sequence != null);
     runtime.submitInterruptibly(operation, captured.bundle(), pending, this);
   }
 

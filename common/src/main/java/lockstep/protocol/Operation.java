@@ -45,11 +45,24 @@ public sealed interface Operation {
    * @param keys the atoms and refs that the call is predicted to use; it may use others
    * @param deliveries the deliveries that the call may acknowledge; it can acknowledge no others
    * @param putChannels the channels that the call is predicted to put on; it may put on others
+   * @param isOrdered whether the call follows the session's earlier ordered calls on its one key
    */
   @Tag(0)
   record Transact(
-      Call call, List<ObjectName> keys, List<DeliveryId> deliveries, List<ObjectName> putChannels)
-      implements Operation {}
+      Call call,
+      List<ObjectName> keys,
+      List<DeliveryId> deliveries,
+      List<ObjectName> putChannels,
+      boolean isOrdered)
+      implements Operation {
+    public Transact(
+        Call call,
+        List<ObjectName> keys,
+        List<DeliveryId> deliveries,
+        List<ObjectName> putChannels) {
+      this(call, keys, deliveries, putChannels, false);
+    }
+  }
 
   /**
    * Subscribes the session to {@link ServerMessage.WatchEvent}s of an atom or a ref. Idempotent.

@@ -138,7 +138,6 @@ class ChannelTransactionTest {
     long sequence = putInTransaction("a");
     fixture.settle();
     assertThat(producer.call(new Operation.CloseChannel(channel))).isNull();
-    producer.abandon(producer.lastSequence);
     fixture.checkReplicas();
     fixture.releaseMessages();
     assertThat(producer.results.get(producer.lastSequence)).isEqualTo(DONE);

@@ -148,7 +148,11 @@ final class TransactionBuilder {
         new Call(bundle == null ? null : BundleId.compute(bundle), Program.CODEC.encode(program));
     Operation operation =
         new Operation.Transact(
-            call, List.copyOf(predictedKeys), deliveries, List.copyOf(predictedChannels));
+            call,
+            List.copyOf(predictedKeys),
+            deliveries,
+            List.copyOf(predictedChannels),
+            /* isOrdered= */ steps.size() == 1 && predictedKeys.size() == 1 && id % 3 == 0);
     scheduler.trace("client", context.clientId, "submits", program, operation);
     context.submitOperation(
         id,

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.FailureKind;
@@ -14,6 +15,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
 import lockstep.shard.ordering.BusyKeyTable;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.state.Command;
@@ -42,6 +44,9 @@ final class CoordinatorLeader {
   /** Takes what another origin would receive as a message. */
   private final Consumer<LinkMessage.Declined> localOrigin;
 
+  /** See {@link OriginLeader#hasPredecessor}. */
+  private final Predicate<RequestId> hasPredecessor;
+
   private final Consumer<Attempt> advancer = this::advanceAttempt;
 
   /** How many calls of each piece of code in a row were slow. */
@@ -54,7 +59,8 @@ final class CoordinatorLeader {
       KeyScheduler scheduler,
       Sequencer sequencer,
       CoordinatorSelector selector,
-      Consumer<LinkMessage.Declined> localOrigin) {
+      Consumer<LinkMessage.Declined> localOrigin,
+      Predicate<RequestId> hasPredecessor) {
     this.log = log;
     this.runner = runner;
     this.bundles = bundles;
@@ -62,6 +68,7 @@ final class CoordinatorLeader {
     this.sequencer = sequencer;
     this.selector = selector;
     this.localOrigin = localOrigin;
+    this.hasPredecessor = hasPredecessor;
     state = log.state;
   }
 
@@ -160,6 +167,9 @@ final class CoordinatorLeader {
         || attempt.isAwaitingBundle
         || !attempt.isGranted()
         || !scheduler.requestRun(attempt)) {
+      return;
+    } else if (attempt.parts.isEmpty() && hasPredecessor.test(attempt.job.request())) {
+      abortAttempt(attempt, null);
       return;
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
       abortAttempt(attempt, Outcomes.createReadLimitFailure());

@@ -49,7 +49,12 @@ public final class LeaderDispatcher implements ShardLeader {
     transactions = new TransactionLeader(log, gateway, bundles, evaluator);
     expiryTimer =
         new ExpiryTimer(
-            log, delayTimer, transactions.scheduler, transactions.clock, options.maxBatchSize());
+            log,
+            delayTimer,
+            transactions.scheduler,
+            transactions.channelChanges,
+            transactions.clock,
+            options.maxBatchSize());
     keySampler = new KeySampler(context::nanoTime);
     watches = new WatchStreams(log, gateway);
     reads = new ReadResponder(log, transactions.scheduler, transactions.releaseWaiters, watches);
@@ -59,6 +64,7 @@ public final class LeaderDispatcher implements ShardLeader {
             gateway,
             bundles,
             transactions.releaseWaiters,
+            transactions.channelChanges,
             watches,
             transactions.origin,
             delayTimer);

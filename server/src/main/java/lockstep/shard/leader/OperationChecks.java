@@ -74,6 +74,10 @@ final class OperationChecks {
       return new Result.Failed(
           FailureKind.FUNCTION_REJECTED,
           "the transaction lists a key, a delivery or a channel twice");
+    } else if (transact.isOrdered() && transact.keys().size() != 1) {
+      return new Result.Failed(
+          FailureKind.FUNCTION_REJECTED,
+          "an ordered call must list 1 key, not " + transact.keys().size());
     } else if (bundleId != null && bundleId.equals(session.oversizedBundle)) {
       return new Result.Failed(
           FailureKind.FUNCTION_REJECTED,

@@ -46,6 +46,7 @@ final class OriginLeader {
   private final CoordinatorSelector selector;
   private final CoordinatorLeader coordinator;
   private final ParkedTransactions parked;
+  private final OrderedCalls orderedCalls;
 
   /** The transactions whose coordinator is another shard. */
   private final IdTable<RunningTransaction> forwarded = new IdTable<>();
@@ -72,6 +73,7 @@ final class OriginLeader {
     state = log.state;
     window = new TransactionWindow(log.context.nanoTime());
     parked = new ParkedTransactions(log, probeResponder, coordinator::canBegin);
+    orderedCalls = new OrderedCalls(log, this::resumeCall);
   }
 
   /** Admits or resumes request {@code sequence}, whose bundle is installed. */
@@ -85,7 +87,11 @@ final class OriginLeader {
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
     Footprint predicted = runner.addPredictions(operation.call(), footprint);
     Footprint addition =
-        runner.tryRunLocally(session.getId(), sequence, operation.call(), predicted, timeoutMillis);
+        operation.isOrdered()
+                && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0))
+            ? Footprint.EMPTY
+            : runner.tryRunLocally(
+                session.getId(), sequence, operation.call(), predicted, timeoutMillis);
     if (addition != null) {
       if (sequence == session.session.getNextSequence()) {
         log.appendCommand(new Command.Defer(session.getId(), sequence));
@@ -110,8 +116,29 @@ final class OriginLeader {
             onStopped);
     transaction.attachCount = session.attachCount;
     session.addRunningRequest(sequence, transaction);
+    if (operation.isOrdered()) {
+      orderedCalls.addCall(transaction);
+    }
     window.recordStart();
     return transaction;
+  }
+
+  /** Returns whether {@code request}, of this shard, must not run before an earlier call ends. */
+  boolean hasPredecessor(RequestId request) {
+    RunningTransaction transaction = findTransaction(request);
+    return transaction != null && transaction.predecessor != null;
+  }
+
+  private void resumeCall(RunningTransaction transaction) {
+    installBundle(transaction);
+    dispatchTransaction(transaction);
+  }
+
+  private void installBundle(RunningTransaction transaction) {
+    if (transaction.bundle != null) {
+      bundles.installBundle(
+          requireNonNull(transaction.operation.call().bundleId()), transaction.bundle);
+    }
   }
 
   private void dispatchTransaction(RunningTransaction transaction) {
@@ -121,18 +148,24 @@ final class OriginLeader {
             ? transaction.footprint
             : runner.addPredictions(call, transaction.footprint);
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(state.shardCount);
-    if (selector.isAwaitingTable() && parts.size() > 1) {
+    if (transaction.predecessor != null && footprint.countNames() > 1) {
+      transaction.isSuspended = true;
+      return;
+    } else if (selector.isAwaitingTable() && parts.size() > 1) {
       undispatched.add(transaction);
       return;
     } else if (!coordinator.canBegin(parts)) {
       parkTransaction(transaction, null);
       return;
     }
-    if (transaction.forwardCount + transaction.parkCount > 0 && transaction.bundle != null) {
-      bundles.installBundle(requireNonNull(call.bundleId()), transaction.bundle);
+    if (transaction.forwardCount + transaction.parkCount > 0) {
+      installBundle(transaction);
     }
+    // An ordered call is not forwarded, so that its attempt cannot outlive this term.
     BusyKeyTable.Match match =
-        transaction.parkCount > MAX_PARKINGS_WITH_AFFINITY ? null : selector.findMatch(footprint);
+        transaction.operation.isOrdered() || transaction.parkCount > MAX_PARKINGS_WITH_AFFINITY
+            ? null
+            : selector.findMatch(footprint);
     transaction.coordinator = selector.selectCoordinator(footprint, match);
     LinkMessage.Forward job =
         new LinkMessage.Forward(
@@ -208,6 +241,9 @@ final class OriginLeader {
       return;
     } else if (cause.failure() != null) {
       rejectRequest(transaction.request, cause.failure());
+      return;
+    } else if (transaction.predecessor != null) {
+      transaction.isSuspended = true;
       return;
     }
     Footprint discovered = cause.discovered();
@@ -297,6 +333,9 @@ final class OriginLeader {
     window.recordEnd();
     clearCoordinator(transaction);
     parked.removeTransaction(transaction);
+    if (transaction.operation.isOrdered()) {
+      orderedCalls.removeCall(transaction);
+    }
     if (!undispatched.isEmpty()) {
       undispatched.remove(transaction);
     }

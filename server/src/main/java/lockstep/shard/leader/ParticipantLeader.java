@@ -60,6 +60,7 @@ final class ParticipantLeader {
   private final RankClock clock;
   private final CoordinatorSelector selector;
   private final OriginLeader origin;
+  private final ChannelChanges channelChanges;
   private final IdTable<RemoteAttempt> attempts = new IdTable<>();
 
   /** By coordinator, the keys of its next decision, if that cannot be applied. */
@@ -74,7 +75,8 @@ final class ParticipantLeader {
       KeyScheduler scheduler,
       RankClock clock,
       CoordinatorSelector selector,
-      OriginLeader origin) {
+      OriginLeader origin,
+      ChannelChanges channelChanges) {
     this.log = log;
     this.gateway = gateway;
     this.transport = transport;
@@ -82,6 +84,7 @@ final class ParticipantLeader {
     this.clock = clock;
     this.selector = selector;
     this.origin = origin;
+    this.channelChanges = channelChanges;
     state = log.state;
     lastCheckNanos = log.context.nanoTime();
   }
@@ -169,7 +172,9 @@ final class ParticipantLeader {
         || attempt.getRank() != attempt.proposal.rank()
         || !scheduler.canHold(attempt)) {
       return false;
-    } else if (!isRequestBound(attempt) || !log.context.isShardReachable(attempt.coordinator)) {
+    } else if (!isRequestBound(attempt)
+        || !log.context.isShardReachable(attempt.coordinator)
+        || channelChanges.hasConflict(attempt.proposal.footprint())) {
       refuseAttempt(attempt);
       return true;
     }
@@ -212,6 +217,7 @@ final class ParticipantLeader {
   private void removeAttempt(RemoteAttempt attempt) {
     scheduler.detachTicket(attempt);
     attempts.removeEntry(attempt.coordinator, attempt.getId());
+    channelChanges.resumeChanges();
     RequestId request = attempt.proposal.request();
     if (request != null) {
       origin.handleAttemptEnded(request, attempt.coordinator, attempt.getId(), attempt.isInherited);

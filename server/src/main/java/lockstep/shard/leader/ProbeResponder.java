@@ -34,18 +34,22 @@ final class ProbeResponder {
 
   private final LeaderLog log;
   private final KeyScheduler scheduler;
+  private final ChannelChanges channelChanges;
   private final ReplySender sender;
   private final Map<ObjectName, ProbeQueue> queues = new HashMap<>();
   private int waitingCount;
 
-  ProbeResponder(LeaderLog log, KeyScheduler scheduler, ReplySender sender) {
+  ProbeResponder(
+      LeaderLog log, KeyScheduler scheduler, ChannelChanges channelChanges, ReplySender sender) {
+    this.channelChanges = channelChanges;
     this.scheduler = scheduler;
     this.log = log;
     this.sender = sender;
   }
 
   void handleProbe(int source, LinkMessage.Probe probe) {
-    if (StuckKeys.hasStuckKey(log, scheduler, probe.footprint())) {
+    if (StuckKeys.hasStuckKey(log, scheduler, probe.footprint())
+        || channelChanges.hasConflict(probe.footprint())) {
       return;
     }
     Channel channel =

@@ -40,6 +40,7 @@ final class RequestAdmission {
   private final SessionGateway gateway;
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
+  private final ChannelChanges channelChanges;
   private final WatchStreams watches;
   private final OriginLeader origin;
   private final DelayTimer delayTimer;
@@ -49,6 +50,7 @@ final class RequestAdmission {
       SessionGateway gateway,
       BundleManager bundles,
       ReleaseWaiters releaseWaiters,
+      ChannelChanges channelChanges,
       WatchStreams watches,
       OriginLeader origin,
       DelayTimer delayTimer) {
@@ -56,6 +58,7 @@ final class RequestAdmission {
     this.gateway = gateway;
     this.bundles = bundles;
     this.releaseWaiters = releaseWaiters;
+    this.channelChanges = channelChanges;
     this.watches = watches;
     this.origin = origin;
     this.delayTimer = delayTimer;
@@ -394,6 +397,8 @@ final class RequestAdmission {
       LeaderSession session, long sequence, Operation operation, @Nullable Object releasedKey) {
     if (releasedKey != null) {
       deferOperation(session, sequence, operation, releasedKey);
+    } else if (channelChanges.canDefer(operation) && tryDeferWrite(session, sequence, operation)) {
+      return;
     } else if (operation instanceof Operation.ChannelOperation channelOperation) {
       if (operation instanceof Operation.DelayedNack || operation instanceof Operation.Postpone) {
         delayTimer.advanceClock();
@@ -415,9 +420,6 @@ final class RequestAdmission {
 
   private void deferOperation(
       LeaderSession session, long sequence, Operation operation, Object releasedKey) {
-    if (sequence == session.session.getNextSequence()) {
-      log.appendCommand(new Command.Defer(session.getId(), sequence));
-    }
     Runnable resume =
         () -> {
           session.stopRequest(sequence);
@@ -425,6 +427,29 @@ final class RequestAdmission {
           boolean isWatch = !(operation instanceof Operation.ChannelOperation);
           runOperation(session, sequence, operation, isWatch ? null : findReleasedKey(operation));
         };
-    session.addRunningRequest(sequence, releaseWaiters.addWaiter(releasedKey, resume));
+    deferRequest(session, sequence, releaseWaiters.addWaiter(releasedKey, resume));
+  }
+
+  private boolean tryDeferWrite(LeaderSession session, long sequence, Operation operation) {
+    RunningRequest waiter =
+        channelChanges.deferOperation(
+            session.getId(),
+            (Operation.ChannelOperation) operation,
+            () -> {
+              session.stopRequest(sequence);
+              runOperation(session, sequence, operation, null);
+            });
+    if (waiter != null) {
+      deferRequest(session, sequence, waiter);
+      session.countRunningRequest(sequence, waiter.getBytes(), 0, log.context.nanoTime());
+    }
+    return waiter != null;
+  }
+
+  private void deferRequest(LeaderSession session, long sequence, RunningRequest waiter) {
+    if (sequence == session.session.getNextSequence()) {
+      log.appendCommand(new Command.Defer(session.getId(), sequence));
+    }
+    session.addRunningRequest(sequence, waiter);
   }
 }

@@ -43,6 +43,14 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
   /** Whether the client gave up while another shard could decide the request. */
   boolean isAbandoned;
 
+  /** The neighbours of an ordered call in {@link OrderedCalls}. */
+  @Nullable RunningTransaction predecessor;
+
+  @Nullable RunningTransaction successor;
+
+  /** Whether the transaction has no coordinator because it waits for its predecessor. */
+  boolean isSuspended;
+
   int parkCount;
   boolean isRetry;
   boolean failsFast;

@@ -4,6 +4,7 @@ import java.util.List;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.link.RequestId;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
@@ -12,6 +13,7 @@ import lockstep.shard.state.ShardState;
 /** Connects the parts of a leader that handle transactions, and routes link messages to them. */
 final class TransactionLeader {
   final ReleaseWaiters releaseWaiters;
+  final ChannelChanges channelChanges;
   final ProbeResponder probeResponder;
   final OriginLeader origin;
   final KeyScheduler scheduler;
@@ -39,17 +41,26 @@ final class TransactionLeader {
     transport = new LinkTransport(log);
     remoteObjects = new RemoteObjects(state);
     releaseWaiters = new ReleaseWaiters(log, scheduler);
-    probeResponder = new ProbeResponder(log, scheduler, this::sendProbeReply);
+    channelChanges = new ChannelChanges(log);
+    probeResponder = new ProbeResponder(log, scheduler, channelChanges, this::sendProbeReply);
     withheldResults = new WithheldResults(log, gateway);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, transport, scheduler, clock, remoteObjects);
     CallRunner runner = new CallRunner(log, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
-            log, runner, bundles, scheduler, sequencer, selector, this::handleLocalDecline);
+            log,
+            runner,
+            bundles,
+            scheduler,
+            sequencer,
+            selector,
+            this::handleLocalDecline,
+            this::hasPredecessor);
     origin = new OriginLeader(log, gateway, bundles, runner, selector, coordinator, probeResponder);
     participant =
-        new ParticipantLeader(log, gateway, transport, scheduler, clock, selector, origin);
+        new ParticipantLeader(
+            log, gateway, transport, scheduler, clock, selector, origin, channelChanges);
     linkRestarts = new LinkRestarts(log, transport, coordinator);
 
     state.links.setListener(transport::sendNewCommand);
@@ -126,6 +137,7 @@ final class TransactionLeader {
     withheldResults.handleTick();
     origin.handleTick();
     releaseWaiters.handleTick();
+    channelChanges.resumeChanges();
   }
 
   List<ObjectName> findStuckKeys(int limit) {
@@ -134,6 +146,10 @@ final class TransactionLeader {
 
   private void handleLocalDecline(LinkMessage.Declined declined) {
     origin.handleDeclined(log.state.shard, declined);
+  }
+
+  private boolean hasPredecessor(RequestId request) {
+    return origin.hasPredecessor(request);
   }
 
   private void sendProbeReply(int shard, LinkMessage.ProbeReply reply) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
@@ -69,6 +70,11 @@ public final class ClaimTable {
   /** Returns all claims in {@link Claim#ORDER}. */
   public List<Claim> copyClaims() {
     return claims.copyEntries().stream().sorted(Claim.ORDER).toList();
+  }
+
+  /** Returns the claims whose footprint satisfies {@code filter}. */
+  public List<Claim> findClaims(Predicate<Footprint> filter) {
+    return claims.copyEntries().stream().filter(claim -> filter.test(claim.footprint)).toList();
   }
 
   /** Adds {@code claim}, and reserves room in its channels. */

@@ -71,6 +71,11 @@ public final class HeldPuts {
     return channelCounts.containsKey(new AttemptKey(coordinator, attemptId));
   }
 
+  /** Returns whether a claim may put on {@code channel}. */
+  public boolean hasClaims(ObjectName channel) {
+    return orders.containsKey(channel);
+  }
+
   /** Makes the puts above the lowest position of {@code claim} wait for its end. */
   void addClaim(Claim claim) {
     List<ObjectName> names = claim.footprint.putChannels();

@@ -1,0 +1,88 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The pipelined calls of one session on one atom, some of which read another shard. */
+class OrderedCallTest {
+  private final ShardFixture fixture = new ShardFixture(2);
+  private final TestClient client = fixture.connect(0);
+  private final TestClient otherClient = fixture.connect(1);
+  private final ObjectName key = fixture.createName("atom", 0);
+  private final ObjectName remoteKey = fixture.createName("tariff", 1);
+
+  @AfterEach
+  void checkQuiescence() {
+    fixture.checkQuiescence();
+  }
+
+  private long appendInOrder(String suffix, boolean readsRemoteKey) {
+    ScriptedEvaluator.Body body =
+        run -> run.append(key, suffix) + (readsRemoteKey ? run.read(remoteKey) : "");
+    return client.send(
+        new Operation.Transact(
+            fixture.evaluator.createCall(null, body), List.of(key), List.of(), List.of(), true));
+  }
+
+  @Test
+  void callThatReadsAnotherShardIsNotOvertaken() {
+    appendInOrder("a", true);
+    appendInOrder("b", false);
+    appendInOrder("c", true);
+    appendInOrder("d", false);
+    fixture.settle();
+    assertThat(fixture.readValue(key)).isEqualTo("abcd");
+  }
+
+  @Test
+  void callThatWaitsForLostShardDelaysOnlyOrderedCallsUntilItIsAbandoned() {
+    fixture.shards.get(1).isDown = true;
+    long first = appendInOrder("a", true);
+    long second = appendInOrder("b", false);
+    appendInOrder("c", false);
+    client.append("unordered ", key);
+    client.abandon(second);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(fixture.readValue(key)).isEqualTo("unordered ");
+
+    client.abandon(first);
+    fixture.settle();
+    assertThat(fixture.readValue(key)).isEqualTo("unordered c");
+    fixture.failOver(1);
+  }
+
+  @Test
+  void orderSurvivesGrantsAndFailovers() {
+    fixture.reconnectsDetachedClients = true;
+    Random random = new Random(1);
+    StringBuilder expected = new StringBuilder();
+    for (int step = 0; step < 5000; step++) {
+      int choice = random.nextInt(100);
+      int shard = random.nextInt(2);
+      if (choice < 10) {
+        appendInOrder(step + ",", random.nextInt(3) == 0);
+        expected.append(step).append(',');
+      } else if (choice < 15) {
+        otherClient.append("", remoteKey, key);
+      } else if (choice < 16) {
+        fixture.failOver(shard);
+        (shard == 0 ? client : otherClient).reconnect();
+      } else if (choice < 20) {
+        fixture.runTick();
+      } else if (choice < 50) {
+        fixture.shards.get(shard).commit();
+      } else if (!fixture.messagesInFlight.isEmpty()) {
+        fixture.deliverMessage(fixture.messagesInFlight.removeFirst());
+      }
+    }
+    fixture.advanceTime(Duration.ofSeconds(3));
+    assertThat(fixture.readValue(key)).isEqualTo(expected.toString());
+  }
+}
