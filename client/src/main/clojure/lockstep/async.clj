@@ -10,12 +10,13 @@
             [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
             [lockstep.core.printing])
   (:import [clojure.lang Var]
-           [java.util.concurrent CompletionStage]
-           [java.util.function Consumer]
+           [java.util.concurrent CompletionStage ExecutionException Future]
+           [java.util.function Consumer Function]
            [lockstep.client LockstepClient]
-           [lockstep.client.channel ChannelConsumer ConsumerOptions DeliveryHandler FailureListener
-            RemoteChannel]
-           [lockstep.handle ChannelHandle PutOptions Store]))
+           [lockstep.client.channel CallerContext ChannelConsumer ConsumerOptions DeliveryHandler
+            FailureListener RemoteChannel]
+           [lockstep.handle ChannelHandle PutOptions Store]
+           [lockstep.protocol ChannelStatistics ObjectName]))
 
 (set! *warn-on-reflection* true)
 
@@ -25,9 +26,10 @@
 (defn- open-remote-channel
   "LockstepClient/openChannel calls this, so that code that calls chan does not reach it and can ship."
   [^LockstepClient client name buffer xform ex-handler ttl]
-  (let [channel-buffer (if (= 'promise buffer) adapter/promise-buffer (adapter/convert-buffer buffer))]
-    (cond-> (.openChannel (.getChannels client) name channel-buffer ttl)
-      xform (.withTransducer xform ex-handler))))
+  (let [channel-buffer (if (= 'promise buffer) adapter/promise-buffer (adapter/convert-buffer buffer))
+        handle (cond-> (.getChannel (.getChannels client) (ObjectName/of name))
+                 xform (.withTransducer xform ex-handler))]
+    (.openHandle (.getChannels client) handle channel-buffer ttl)))
 
 (defn- open-channel
   "arguments are any of buffer, xform and ex-handler, followed by options."
@@ -66,9 +68,10 @@
   (open-channel client name (cons 'promise arguments)))
 
 (defn ack!
-  "Finishes the delivery of value that this client holds: the one taken as this very object, or else
-  the oldest equal one. Inside ls/dosync it is part of the transaction. Returns nil. Throws
-  :lockstep/delivery-revoked if the client no longer holds the value."
+  "Finishes the delivery of value that this client holds: the one taken as this very object, else an
+  equal one of the calling handler or thread, else the oldest equal one. Inside ls/dosync it is part
+  of the transaction. Returns nil. Throws :lockstep/delivery-revoked if the client no longer holds
+  the value."
   [^ChannelHandle channel value]
   (check-channel channel)
   (.acknowledge channel value))
@@ -134,6 +137,13 @@
   (check-channel channel)
   (long (.getDeliveryCount (.getDelivery channel value))))
 
+(defn- convert-statistics [^ChannelStatistics statistics]
+  {:buffered (long (.bufferedCount statistics))
+   :delayed (long (.delayedCount statistics))
+   :held (long (.heldCount statistics))
+   :takers (long (.takerCount statistics))
+   :oldest-age-ms (.oldestAgeMillis statistics)})
+
 (defn get-stats
   "Asks the shard for the backlog of channel. Not available inside ls/dosync. Returns a map of:
     :buffered       values that wait for a taker, or for an earlier value of their :key
@@ -143,12 +153,7 @@
     :oldest-age-ms  the time since the oldest buffered value joined the queue, or 0"
   [^RemoteChannel channel]
   (check-channel channel)
-  (let [statistics (.getStatistics channel)]
-    {:buffered (long (.bufferedCount statistics))
-     :delayed (long (.delayedCount statistics))
-     :held (long (.heldCount statistics))
-     :takers (long (.takerCount statistics))
-     :oldest-age-ms (.oldestAgeMillis statistics)}))
+  (.readStatistics channel (reify Function (apply [_ statistics] (convert-statistics statistics)))))
 
 (defn delete!
   "Removes channel with all its values. It then behaves as a closed channel until it is created again."
@@ -163,6 +168,16 @@
   (check-channel channel)
   (.withAutoAck channel))
 
+(defn- find-completion-stage
+  "Returns the CompletionStage with which a handler ends, or nil if it has ended with result. Any
+  other future has no callback, so this waits for it, and throws its exception."
+  [result]
+  (condp instance? result
+    CompletionStage result
+    Future (recur (try (.get ^Future result)
+                       (catch ExecutionException e (throw (or (ex-cause e) e)))))
+    nil))
+
 (defn- wrap-handler
   "Returns a DeliveryHandler that calls f on the value, with the caller's dynamic bindings."
   ^DeliveryHandler [f]
@@ -170,9 +185,8 @@
     (reify DeliveryHandler
       (handle [_ delivery]
         (Var/resetThreadBindingFrame frame)
-        (let [result (f (.getValue delivery))]
-          (when (instance? CompletionStage result)
-            result))))))
+        (find-completion-stage
+         (with-bindings* {CallerContext/CONVEYED_DELIVERY delivery} f (.getValue delivery)))))))
 
 (defn- set-dead-letter [^ConsumerOptions options channel]
   (check-argument (satisfies? impl/WritePort channel) "a channel as :dead-letter" channel)
@@ -208,8 +222,8 @@
 (defn consume
   "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
   handler returns, unless handler did so. If handler throws, the value is given back with a delay
-  that doubles with each attempt, as by nack!. A handler that returns a CompletionStage ends when
-  that does.
+  that doubles with each attempt, as by nack!. A handler that returns a future or a
+  CompletionStage ends when that does.
 
   Returns a Closeable. Closing stops taking and waits for the running handlers. The consumer also
   ends when the channel is closed and drained.
@@ -232,8 +246,7 @@
   ^ChannelConsumer [^RemoteChannel channel handler & {:as options}]
   (check-channel channel)
   (check-argument (ifn? handler) "a function as the handler" handler)
-  (let [given (into {} (remove (comp nil? val)) options)
-        defaults (if (:dead-letter given) {:max-attempts 5} {})]
+  (let [given (into {} (remove (comp nil? val)) options)]
     (.consume channel
               (wrap-handler handler)
-              (reduce-kv set-option ConsumerOptions/DEFAULTS (merge defaults given)))))
+              (reduce-kv set-option ConsumerOptions/DEFAULTS given))))

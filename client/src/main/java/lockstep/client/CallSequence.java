@@ -86,6 +86,11 @@ final class CallSequence {
     return true;
   }
 
+  /** Runs {@code action} while no call can be submitted. */
+  synchronized void runExclusively(Runnable action) {
+    action.run();
+  }
+
   /** Records that the call at {@code index} needs a class, and had no effect. */
   synchronized void holdRefusedCall(long index, ObjectCall call) {
     heldCalls.put(index, call);

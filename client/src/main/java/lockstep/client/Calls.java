@@ -48,7 +48,7 @@ final class Calls {
       }
       RefReads reads = RefReads.getCurrent();
       long readCount = reads.getReadCount();
-      CapturedCall call = ENCODER.encodeCall(values, isBlocking);
+      CapturedCall call = ENCODER.encodeTransaction(values, isBlocking);
       reads.requireNoReadSince(readCount);
       return call;
     } catch (ValueLimitException e) {
@@ -63,6 +63,38 @@ final class Calls {
     } catch (UnencodableValueException | VerificationException e) {
       throw ClientRuntime.createEncodingException(e, describe(target));
     }
+  }
+
+  /**
+   * Returns {@code call} with the classes that servers have requested, and with the values that it
+   * was first encoded with, or throws {@link LockstepException}.
+   *
+   * @param isCallerWaiting whether the caller is blocked in the call
+   */
+  static CapturedCall addRequestedClasses(
+      CapturedCall call,
+      @Nullable ReferenceHandle<?> target,
+      Object bindingFrame,
+      boolean isCallerWaiting) {
+    return callWithBindings(
+        bindingFrame,
+        () -> {
+          CapturedCall extended;
+          try {
+            extended = ENCODER.addRequestedClasses(call, isCallerWaiting);
+          } catch (ValueLimitException | UnencodableValueException | VerificationException e) {
+            throw ClientRuntime.createEncodingException(e, describe(target));
+          }
+          if (extended == null) {
+            throw new LockstepException(
+                ErrorType.FUNCTION_REJECTED,
+                describe(target)
+                    + " had no effect: the server needed the class of a stored value for it, and"
+                    + " a static field or a mutable object that its code reads has changed since"
+                    + " the call; repeat it, which now includes the class");
+          }
+          return extended;
+        });
   }
 
   /**

@@ -84,7 +84,8 @@ public final class LockstepClient implements Store, Closeable {
                 loop, network, servers, new SecureRandom(), ClientRuntime.PROCESS_BUDGET),
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
-    channels = new Channels(runtime, this);
+    channels =
+        new Channels(runtime, this, Calls.ENCODER, shouldFailFast(/* isRedelivered= */ true));
     watches = new WatchRegistry(runtime);
     callSequences = new CallSequence.Table(runtime.getPortExecutor());
   }

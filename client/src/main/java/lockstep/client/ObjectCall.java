@@ -106,9 +106,9 @@ final class ObjectCall implements ResultHandler {
                 + " had no effect: the server needed the class of a stored value for it, and a"
                 + " later call of this thread has taken effect meanwhile; repeat it, which now"
                 + " includes the class");
-      } else {
-        captured = Calls.callWithBindings(bindingFrame, this::encode);
       }
+      captured = Calls.addRequestedClasses(captured, target, bindingFrame, isBlocking);
+      Calls.requireOneCluster(client, captured);
     } catch (Throwable e) {
       finishInSequence(/* mayHaveEffect= */ false);
       pending.complete(
@@ -127,6 +127,15 @@ final class ObjectCall implements ResultHandler {
 
   @Override
   public void handleResult(Result result) {
+    if (sequence == null) {
+      acceptResult(result);
+      return;
+    }
+    // A call that already includes the requested class must find that this one was refused.
+    sequence.runExclusively(() -> acceptResult(result));
+  }
+
+  private void acceptResult(Result result) {
     if (!Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)) {
       finishInSequence(/* mayHaveEffect= */ !(result instanceof Result.Failed));
       pending.complete(
@@ -149,7 +158,15 @@ final class ObjectCall implements ResultHandler {
   @Override
   public void handleFailure(RequestFailure failure) {
     finishInSequence(/* mayHaveEffect= */ failure.resolution() != null);
-    completeWithFailure(failure);
+    // A run that asks for a class is not repeated once its caller has stopped waiting.
+    completeWithFailure(
+        failure.mapResolution(
+            resolution ->
+                resolution.thenApply(
+                    result ->
+                        Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)
+                            ? new Result.NotApplied()
+                            : result)));
   }
 
   private void completeWithFailure(RequestFailure failure) {

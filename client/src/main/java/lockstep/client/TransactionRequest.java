@@ -1,16 +1,11 @@
 package lockstep.client;
 
-import clojure.lang.Counted;
-import clojure.lang.Keyword;
 import clojure.lang.LockingTransaction;
 import clojure.lang.Var;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
-import lockstep.client.channel.Delivery;
+import java.util.concurrent.CompletionException;
 import lockstep.client.channel.HeldDeliveries;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.client.core.RequestFailure;
@@ -19,14 +14,12 @@ import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.function.CapturedCall;
-import lockstep.function.ClassRequests;
 import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.Call;
 import lockstep.protocol.CallResult;
 import lockstep.protocol.CallSeeds;
-import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -35,18 +28,13 @@ import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One transaction on the client: predicts its keys, and claims the deliveries that it may
- * acknowledge until it ends. One thread at a time uses it.
- *
- * <p>A delivery is found from an {@code ack!} that the macro saw, else from a captured object that
- * is a delivered value. If the body acknowledges any other value, the run has no effect and reports
- * the value, and the transaction is submitted again with that value's delivery.
+ * One submission of a transaction. It predicts the keys, and submits the transaction again if a run
+ * asks for a class or for deliveries. One thread at a time uses it.
  */
 final class TransactionRequest implements ResultHandler {
   /** Beyond this many, a key is discovered on the server if the body does use it. */
   private static final int MAX_PREDICTED_KEYS = 64;
 
-  private static final int MAX_SEARCHED_BATCH_SIZE = 256;
   private static final int MAX_SUBMISSIONS = 8;
 
   /**
@@ -65,34 +53,40 @@ final class TransactionRequest implements ResultHandler {
       return new Body(function, isBlocking, seed, bindingFrame, samples);
     }
 
-    CapturedCall encode(List<Delivery<?>> deliveries) {
-      @Nullable Object[] arguments = new Object[Procedure.FIRST_DELIVERY_INDEX + deliveries.size()];
+    CapturedCall encode(List<Object> deliveryValues) {
+      @Nullable Object[] arguments =
+          new Object[Procedure.FIRST_DELIVERY_INDEX + deliveryValues.size()];
       arguments[0] = function;
       arguments[1] = seed;
-      for (int index = 0; index < deliveries.size(); index++) {
-        arguments[Procedure.FIRST_DELIVERY_INDEX + index] = deliveries.get(index).getValue();
+      for (int index = 0; index < deliveryValues.size(); index++) {
+        arguments[Procedure.FIRST_DELIVERY_INDEX + index] = deliveryValues.get(index);
       }
-      return Calls.callWithBindings(
-          bindingFrame, () -> Calls.encode(Procedure.DOSYNC, null, arguments, isBlocking));
+      return Calls.encode(Procedure.DOSYNC, null, arguments, isBlocking);
+    }
+  }
+
+  /**
+   * Why a run had no effect, if its deliveries were the cause.
+   *
+   * @param acknowledgements those that matched no delivery
+   * @param checks the calls of {@code held?} that matched none
+   * @param revokedIndexes as in {@link CallResult#endedDeliveries}
+   */
+  private record DeliveryReport(
+      List<?> acknowledgements, Object clockSamples, List<?> checks, List<Integer> revokedIndexes) {
+    boolean hasUnmatchedValues() {
+      return !acknowledgements.isEmpty() || !checks.isEmpty();
     }
   }
 
   private final LockstepClient client;
   private final ClientRuntime runtime;
-  private final HeldDeliveries heldDeliveries;
   private final Body body;
   private final Prediction prediction;
-  private final List<Delivery<?>> deliveries;
+  private final TransactionClaims claims;
+  private final CapturedCall captured;
   private final PendingResult<@Nullable Object> pending;
   private final int submissionNumber;
-
-  /** The call of the first submission, if known. */
-  private @Nullable CapturedCall captured;
-
-  private ClassRequests.@Nullable Inclusion includedClasses;
-
-  /** How many of the deliveries {@link #captured} holds. */
-  private int capturedDeliveryCount;
 
   /** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
   private boolean isResultDecoded;
@@ -101,14 +95,15 @@ final class TransactionRequest implements ResultHandler {
       LockstepClient client,
       Body body,
       Prediction prediction,
-      List<Delivery<?>> deliveries,
+      TransactionClaims claims,
+      CapturedCall captured,
       int submissionNumber) {
     this.client = client;
     this.runtime = client.getRuntime();
-    this.heldDeliveries = client.getChannels().getHeldDeliveries();
     this.body = body;
     this.prediction = prediction;
-    this.deliveries = deliveries;
+    this.claims = claims;
+    this.captured = captured;
     this.pending = runtime.createPendingResult();
     this.submissionNumber = submissionNumber;
   }
@@ -124,22 +119,26 @@ final class TransactionRequest implements ResultHandler {
     List<?> acknowledgements = prediction.acknowledgements();
     LockstepClient client =
         givenClient != null ? givenClient : findClient(acknowledgements, RemoteChannel.class);
-    if (client != null && !acknowledgements.isEmpty()) {
-      TransactionRequest request =
-          new TransactionRequest(client, body, prediction, new ArrayList<>(1), 1);
-      request.claimAcknowledgedValues(acknowledgements, /* isPrediction= */ true);
-      return request;
+    CapturedCall captured = null;
+    if (client == null) {
+      captured = body.encode(List.of());
+      client = selectClient(captured);
     }
-    CapturedCall captured = body.encode(List.of());
-    client = client != null ? client : selectClient(captured);
     if (client == null) {
       return null;
     }
-    TransactionRequest request =
-        new TransactionRequest(client, body, prediction, new ArrayList<>(), 1);
-    request.claimCapturedValues(captured);
-    request.captured = request.deliveries.isEmpty() ? captured : null;
-    return request;
+    TransactionClaims claims = new TransactionClaims(client.getChannels().getHeldDeliveries());
+    try {
+      if (captured == null) {
+        claims.claimPredictedValues(acknowledgements);
+        captured = body.encode(claims.predictedValues);
+      }
+      claims.claimCapturedValues(captured);
+    } catch (Throwable e) {
+      claims.releaseDeliveries(List.of());
+      throw e;
+    }
+    return new TransactionRequest(client, body, prediction, claims, captured, 1);
   }
 
   /** Prefers the client of a channel, since only that client holds its deliveries. */
@@ -163,90 +162,6 @@ final class TransactionRequest implements ResultHandler {
     return null;
   }
 
-  /** Claims a delivery for each channel and value in {@code pairs}; returns whether all exist. */
-  private boolean claimAcknowledgedValues(List<?> pairs, boolean isPrediction) {
-    boolean isComplete = true;
-    for (int index = 0; index + 1 < pairs.size(); index += 2) {
-      Object value = pairs.get(index + 1);
-      if (pairs.get(index) instanceof RemoteChannel<?> channel && value != null) {
-        // Branches of a body may each acknowledge the same value.
-        if (!isPrediction || !isClaimed(channel.getName(), value)) {
-          isComplete &= addDelivery(heldDeliveries.claim(channel.getName(), value));
-        }
-      } else {
-        isComplete = false;
-      }
-    }
-    return isComplete;
-  }
-
-  /** Claims a delivery or a placeholder for each channel and value whose holding is checked. */
-  private void claimCheckedValues(List<?> pairs) {
-    Set<List<?>> claimedPairs = new HashSet<>();
-    deliveries.forEach(
-        claimed -> claimedPairs.add(List.of(claimed.getChannel(), claimed.getValue())));
-    for (int index = 0; index + 1 < pairs.size(); index += 2) {
-      if (pairs.get(index) instanceof RemoteChannel<?> channel
-          && claimedPairs.add(List.of(channel, pairs.get(index + 1)))) {
-        addDelivery(heldDeliveries.claimOrCreatePlaceholder(channel, pairs.get(index + 1)));
-      }
-    }
-  }
-
-  /** Claims the unmatched values of a run's report; returns whether another run can differ. */
-  private boolean claimReportedValues(List<?> acknowledgements, List<?> checks) {
-    boolean isComplete = claimAcknowledgedValues(acknowledgements, /* isPrediction= */ false);
-    claimCheckedValues(checks);
-    return isComplete || !checks.isEmpty();
-  }
-
-  /** Claims the deliveries whose values the body captures, directly or in a short list. */
-  private void claimCapturedValues(CapturedCall call) {
-    for (Handle handle : call.handles()) {
-      if (!(handle instanceof RemoteChannel) || !heldDeliveries.holdsAny(handle.getName())) {
-        continue;
-      }
-      for (Object value : call.capturedValues()) {
-        if (!claimIdenticalValue(handle.getName(), value)
-            && value instanceof List<?> batch
-            && batch.size() <= MAX_SEARCHED_BATCH_SIZE) {
-          batch.forEach(element -> claimIdenticalValue(handle.getName(), element));
-        }
-      }
-    }
-  }
-
-  private boolean claimIdenticalValue(ObjectName channel, @Nullable Object value) {
-    // These are shared instances, so capturing one says nothing about who took it.
-    if (value == null
-        || value instanceof Number
-        || value instanceof Keyword
-        || value instanceof Boolean
-        || value instanceof Character
-        || (value instanceof Counted counted && counted.count() == 0)) {
-      return false;
-    }
-    return isClaimed(channel, value) || addDelivery(heldDeliveries.claimIdentical(channel, value));
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isClaimed(ObjectName channel, Object value) {
-    for (Delivery<?> delivery : deliveries) {
-      if (delivery.getValue() == value && delivery.getId().channel().equals(channel)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean addDelivery(@Nullable Delivery<?> delivery) {
-    if (delivery != null && deliveries.contains(delivery)) {
-      heldDeliveries.unclaim(delivery);
-      return false;
-    }
-    return delivery != null && deliveries.add(delivery);
-  }
-
   PendingResult<@Nullable Object> submit() {
     try {
       LocalTransaction.checkClusterAccess(client);
@@ -255,16 +170,10 @@ final class TransactionRequest implements ResultHandler {
             "ls/dosync cannot run inside clojure.core/dosync, whose retries would repeat it;"
                 + " use ls/dosync alone");
       }
-      if (captured == null) {
-        captured = body.encode(deliveries);
-        capturedDeliveryCount = deliveries.size();
-      }
-      CapturedCall call = captured;
-      Calls.requireOneCluster(client, call);
-      includedClasses = call.requestedClasses();
-      runtime.submitInterruptibly(createOperation(call), call.bundle(), pending, this);
+      Calls.requireOneCluster(client, captured);
+      runtime.submitInterruptibly(createOperation(captured), captured.bundle(), pending, this);
     } catch (Throwable e) {
-      releaseDeliveries(List.of());
+      claims.releaseDeliveries(List.of());
       throw e;
     }
     return pending;
@@ -276,24 +185,16 @@ final class TransactionRequest implements ResultHandler {
     addNames(call.handles(), ReferenceHandle.class, keys);
     List<ObjectName> putChannels = new ArrayList<>();
     addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
-    List<DeliveryId> deliveryIds = new ArrayList<>(deliveries.size());
-    for (Delivery<?> delivery : deliveries) {
-      deliveryIds.add(delivery.getId());
-    }
-    Call submitted = body.clockSamples() == null ? call.call() : encodeResubmission(call.call());
-    return new Operation.Transact(submitted, keys, deliveryIds, putChannels);
+    Call submitted = claims.furtherValues.isEmpty() ? call.call() : encodeResubmission(call.call());
+    return new Operation.Transact(submitted, keys, claims.listDeliveryIds(), putChannels);
   }
 
   /** Embeds {@code firstCall}, whose seed, bindings and captured values must stay the same. */
   private Call encodeResubmission(Call firstCall) {
-    List<byte[]> values = new ArrayList<>();
-    for (Delivery<?> delivery : deliveries.subList(capturedDeliveryCount, deliveries.size())) {
-      values.add(runtime.encodeValue(delivery.getValue(), () -> Calls.describe(null)));
-    }
-    @Nullable Object[] arguments = {firstCall.payload(), body.clockSamples(), values};
-    CapturedCall wrapper =
-        Calls.encode(Procedure.RESUBMIT, null, arguments, /* isBlocking= */ false);
-    return new Call(firstCall.bundleId(), wrapper.call().payload());
+    @Nullable Object[] arguments = {firstCall.payload(), body.clockSamples(), claims.furtherValues};
+    return new Call(
+        firstCall.bundleId(),
+        Calls.ENCODER.encodeData(Procedure.RESUBMIT.toCallValues(null, arguments)));
   }
 
   private static void addNames(
@@ -311,7 +212,7 @@ final class TransactionRequest implements ResultHandler {
   @Override
   public boolean failsFast() {
     return client.shouldFailFast(
-        HeldDeliveries.includesHandledValue(deliveries)
+        claims.includesHandledValue()
             || (body.isBlocking() && HeldDeliveries.isHandlingUnsettledValue()));
   }
 
@@ -322,52 +223,92 @@ final class TransactionRequest implements ResultHandler {
 
   @Override
   public void handleFailure(RequestFailure failure) {
+    if (failure.resolution() == null) {
+      claims.releaseDeliveries(List.of());
+    } else {
+      // The application may repeat the transaction: only one run can acknowledge a delivery.
+      claims.markOutcomeUnknown();
+    }
+    RequestFailure reported =
+        failure.mapResolution(
+            resolution ->
+                resolution.handleAsync(this::finishResolution, runtime.getPortExecutor()));
     pending.complete(
         () -> {
-          // The application may repeat the transaction: only one run can acknowledge a delivery.
-          releaseDeliveries(List.of());
-          throw runtime.createException(failure, Calls.describe(null), this::decodeResolvedResult);
+          throw runtime.createException(reported, Calls.describe(null), this::decodeReturnedValue);
         });
   }
 
-  private @Nullable Object finish(Result result) {
-    List<Integer> reportedIndexes = List.of();
-    boolean isResubmitted = false;
-    try {
-      TransactionRequest resubmission = createResubmission(result);
-      if (resubmission != null) {
-        isResubmitted = true;
-        return resubmission.submit().await();
-      }
-      reportedIndexes = listEndedDeliveries(runtime.requireSuccess(result));
-      return decodeReturnedValue(result);
-    } finally {
-      if (!isResubmitted) {
-        releaseDeliveries(reportedIndexes);
-      }
+  /** A run that asks for another submission gets none once its caller has stopped waiting. */
+  private Result finishResolution(@Nullable Result result, @Nullable Throwable error) {
+    if (result == null) {
+      claims.releaseDeliveries(List.of());
+      throw new CompletionException(error);
     }
+    DeliveryReport report = null;
+    try {
+      report = decodeReport(result);
+    } finally {
+      claims.releaseDeliveries(listEndedDeliveries(result, report));
+    }
+    return Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)
+            || (report != null && report.hasUnmatchedValues())
+        ? new Result.NotApplied()
+        : result;
   }
 
-  /**
-   * Returns null unless {@code result} requests a class, or lists unmatched values that can all be
-   * claimed.
-   */
-  private @Nullable TransactionRequest createResubmission(Result result) {
-    if (Calls.ENCODER.acceptClassRequest(Objects.requireNonNull(includedClasses), result)) {
-      return new TransactionRequest(client, body, prediction, deliveries, submissionNumber);
+  private @Nullable Object finish(Result result) {
+    DeliveryReport report = null;
+    TransactionRequest resubmission = null;
+    try {
+      report = decodeReport(result);
+      resubmission = createResubmission(result, report);
+    } finally {
+      if (resubmission == null) {
+        claims.releaseDeliveries(listEndedDeliveries(result, report));
+      }
     }
+    return resubmission != null
+        ? resubmission.submit().await()
+        : decodeReturnedValue(runtime.requireSuccess(result));
+  }
+
+  private @Nullable DeliveryReport decodeReport(Result result) {
     if (result instanceof Result.Failed failure
         && failure.kind() == FailureKind.DELIVERY_REVOKED
         && failure.exception() != null
+        && runtime.decodeValue(failure.exception()) instanceof List<?> parts) {
+      return new DeliveryReport(
+          (List<?>) parts.get(0),
+          parts.get(1),
+          (List<?>) parts.get(2),
+          ((List<?>) parts.get(3)).stream().map(index -> ((Number) index).intValue()).toList());
+    }
+    return null;
+  }
+
+  /**
+   * Returns null unless {@code result} requests a class, or {@code report} lists unmatched values
+   * that can all be claimed.
+   */
+  private @Nullable TransactionRequest createResubmission(
+      Result result, @Nullable DeliveryReport report) {
+    if (Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)) {
+      CapturedCall extended =
+          Calls.addRequestedClasses(captured, null, body.bindingFrame(), body.isBlocking());
+      return new TransactionRequest(client, body, prediction, claims, extended, submissionNumber);
+    }
+    if (report != null
+        && report.hasUnmatchedValues()
         && submissionNumber < MAX_SUBMISSIONS
-        && runtime.decodeValue(failure.exception()) instanceof List<?> report
-        && claimReportedValues((List<?>) report.get(0), (List<?>) report.get(2))) {
-      Body nextBody = body.withClockSamples(report.get(1));
-      TransactionRequest next =
-          new TransactionRequest(client, nextBody, prediction, deliveries, submissionNumber + 1);
-      next.captured = captured;
-      next.capturedDeliveryCount = capturedDeliveryCount;
-      return next;
+        && claims.claimReportedValues(
+            captured,
+            report.acknowledgements(),
+            report.checks(),
+            value -> runtime.encodeValue(value, () -> Calls.describe(null)))) {
+      Body nextBody = body.withClockSamples(report.clockSamples());
+      return new TransactionRequest(
+          client, nextBody, prediction, claims, captured, submissionNumber + 1);
     }
     return null;
   }
@@ -375,51 +316,15 @@ final class TransactionRequest implements ResultHandler {
   private @Nullable Object decodeReturnedValue(Result result) {
     Object outputBindingFrame = isResultDecoded ? null : body.bindingFrame();
     isResultDecoded = true;
-    return Calls.decodeResult(
-        runtime, Objects.requireNonNull(captured).settableVars(), outputBindingFrame, result);
+    return Calls.decodeResult(runtime, captured.settableVars(), outputBindingFrame, result);
   }
 
-  private @Nullable Object decodeResolvedResult(Result result) {
-    listEndedDeliveries(result).forEach(this::endDelivery);
-    return decodeReturnedValue(result);
-  }
-
-  private List<Integer> listEndedDeliveries(Result result) {
-    if (deliveries.isEmpty()) {
-      return List.of();
+  /** Returns {@link CallResult#endedDeliveries}. */
+  private @Nullable List<Integer> listEndedDeliveries(
+      Result result, @Nullable DeliveryReport report) {
+    if (!claims.isEmpty() && result instanceof Result.Returned returned) {
+      return CallResult.decode(returned.value()).endedDeliveries();
     }
-    List<Integer> indexes = CallResult.decode(((Result.Returned) result).value()).endedDeliveries();
-    if (indexes == null) {
-      indexes = new ArrayList<>(deliveries.size());
-      for (int index = 0; index < deliveries.size(); index++) {
-        indexes.add(index);
-      }
-    }
-    return indexes;
-  }
-
-  /**
-   * Takes the index of an acknowledged delivery or the complement for a revoked one; returns the
-   * index.
-   */
-  private int endDelivery(int reportedIndex) {
-    if (reportedIndex < 0) {
-      heldDeliveries.markRevoked(deliveries.get(~reportedIndex));
-      return ~reportedIndex;
-    }
-    heldDeliveries.markAcknowledged(deliveries.get(reportedIndex));
-    return reportedIndex;
-  }
-
-  private void releaseDeliveries(List<Integer> reportedIndexes) {
-    boolean[] hasEnded = new boolean[deliveries.size()];
-    for (int index : reportedIndexes) {
-      hasEnded[endDelivery(index)] = true;
-    }
-    for (int index = 0; index < hasEnded.length; index++) {
-      if (!hasEnded[index]) {
-        heldDeliveries.unclaim(deliveries.get(index));
-      }
-    }
+    return report == null ? List.of() : report.revokedIndexes();
   }
 }

@@ -64,6 +64,7 @@ final class BundleBuilder implements Reachability.Listener {
   private final Map<Var, Object> roots = new LinkedHashMap<>();
   private final List<BooleanSupplier> assumptions = new ArrayList<>();
   private final List<Var> dynamicVars = new ArrayList<>();
+  private final List<Object> deliveredValues = new ArrayList<>();
   private final List<Handle> handles = new ArrayList<>();
   private final List<Handle> unlistedHandles = new ArrayList<>();
   private @Nullable StoreMarker store;
@@ -111,6 +112,7 @@ final class BundleBuilder implements Reachability.Listener {
         assumptions.toArray(new BooleanSupplier[0]),
         dynamicVars.toArray(new Var[0]),
         builtInVars.keySet().stream().anyMatch(ExtensionTables::isPrintingFunction),
+        deliveredValues,
         handles,
         unlistedHandles,
         store);
@@ -226,6 +228,13 @@ final class BundleBuilder implements Reachability.Listener {
         root instanceof Var.Unbound ? null : encodeData(writer -> writer.writeValue(shippedRoot)));
   }
 
+  /** Makes each Var of {@code earlier} keep the root that it has there. */
+  void adoptRoots(CapturedBundle earlier) {
+    for (int index = 0; index < earlier.vars().length; index++) {
+      roots.put(earlier.vars()[index], earlier.roots()[index]);
+    }
+  }
+
   /** Returns the root of {@code var} as this bundle first saw it. */
   private @Nullable Object recordRoot(Var var) {
     if (!roots.containsKey(var)) {
@@ -327,6 +336,12 @@ final class BundleBuilder implements Reachability.Listener {
     @Override
     int getDefinitionIndex(Object definition) {
       return addDefinition(definition);
+    }
+
+    @Override
+    Object convertDeliveredValue(Object value) {
+      deliveredValues.add(value);
+      return value;
     }
 
     @Override

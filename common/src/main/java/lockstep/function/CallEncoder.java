@@ -29,6 +29,7 @@ import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
 import lockstep.value.ValueLimitException;
 import lockstep.value.ValueOutput;
+import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,11 +153,22 @@ public final class CallEncoder {
 
   /** As {@link #encode}. With {@code canSetBindings}, it marks the bindings of this thread. */
   public CapturedCall encodeCall(@Nullable Object[] values, boolean canSetBindings) {
+    return encodeValues(values, canSetBindings, /* marksDeliveredValues= */ false);
+  }
+
+  /** As {@link #encodeCall}, and gives the call its {@link CapturedCall#markedValues}. */
+  public CapturedCall encodeTransaction(@Nullable Object[] values, boolean canSetBindings) {
+    return encodeValues(values, canSetBindings, /* marksDeliveredValues= */ true);
+  }
+
+  private CapturedCall encodeValues(
+      @Nullable Object[] values, boolean canSetBindings, boolean marksDeliveredValues) {
     List<Object> roots;
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
       // This pass does not enter large captured collections. Most calls have none.
       PayloadWriter writer =
           new PayloadWriter(output, /* promotesCollections= */ true, canSetBindings);
+      writer.marksDeliveredValues = marksDeliveredValues;
       writer.writeCallValues(values);
       if (!writer.hasLargeCollection) {
         return writer.finishCall(true);
@@ -173,6 +185,7 @@ public final class CallEncoder {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
       PayloadWriter writer =
           new PayloadWriter(output, /* promotesCollections= */ false, canSetBindings);
+      writer.marksDeliveredValues = marksDeliveredValues;
       writer.writeCallValues(values);
       if (writer.areLargeCollectionsPlain) {
         promotionPolicy.recordCall(roots, writer.largeCollectionBytes);
@@ -183,11 +196,31 @@ public final class CallEncoder {
 
   /**
    * Returns whether a call with {@code includedClasses} failed with {@code result} only because it
-   * lacked the class of a stored value. It had no effect, and its next encoding includes that
-   * class.
+   * lacked the class of a stored value. It had no effect, and can be repeated after {@link
+   * #addRequestedClasses}.
    */
   public boolean acceptClassRequest(ClassRequests.Inclusion includedClasses, Result result) {
     return classRequests.acceptRequest(includedClasses, result);
+  }
+
+  /**
+   * Returns {@code call} with the classes that servers have requested since. It keeps its encoded
+   * values and the roots of its Vars. The calling thread must have the bindings of its caller.
+   *
+   * @param isCallerWaiting whether the caller is blocked in the call
+   * @return null if the call has returned and other data that its code reads has changed since
+   */
+  public @Nullable CapturedCall addRequestedClasses(CapturedCall call, boolean isCallerWaiting) {
+    if (classRequests.updateInclusion(call.requestedClasses()).equals(call.requestedClasses())) {
+      return call;
+    }
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+      CapturedCall extended =
+          new PayloadWriter(output, /* promotesCollections= */ false, isCallerWaiting)
+              .extendCall(call);
+      CapturedBundle earlier = call.code().bundle;
+      return isCallerWaiting || earlier == null || earlier.areAssumptionsValid() ? extended : null;
+    }
   }
 
   /** Returns the application class {@code name}, or null if it is absent or cannot be shipped. */
@@ -205,10 +238,19 @@ public final class CallEncoder {
 
   /** Encodes a function that runs within another call, and so with that call's extensions. */
   CapturedCall encodeNestedFunction(Object function) {
+    return encodeWithoutExtensions(new Object[] {function});
+  }
+
+  /** Returns the payload for {@code values}, which hold no code and so fit any bundle or none. */
+  public byte[] encodeData(@Nullable Object[] values) {
+    return encodeWithoutExtensions(values).call().payload();
+  }
+
+  private CapturedCall encodeWithoutExtensions(@Nullable Object[] values) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
       PayloadWriter writer =
           new PayloadWriter(output, /* promotesCollections= */ false, /* canSetBindings= */ false);
-      writer.writeCallValues(new Object[] {function});
+      writer.writeCallValues(values);
       return writer.finishCall(false);
     }
   }
@@ -231,11 +273,15 @@ public final class CallEncoder {
     return tables;
   }
 
-  private CapturedBundle getBundle(List<Object> roots) {
+  /** The result agrees with {@code earlier}, unless that is null, on the roots of its Vars. */
+  private CapturedBundle getBundle(List<Object> roots, @Nullable CapturedBundle earlier) {
     CapturedBundle bundle = bundles.get(roots);
-    if (bundle == null || !bundle.isCurrent()) {
-      bundle =
-          new BundleBuilder(codeResolver, this::findShippableClass).buildBundle(roots, verifier);
+    if (bundle == null || !bundle.isCurrent() || (earlier != null && !earlier.isCurrent())) {
+      BundleBuilder builder = new BundleBuilder(codeResolver, this::findShippableClass);
+      if (earlier != null) {
+        builder.adoptRoots(earlier);
+      }
+      bundle = builder.buildBundle(roots, verifier);
       cacheBundle(List.copyOf(roots), bundle);
     }
     return bundle;
@@ -250,8 +296,18 @@ public final class CallEncoder {
     cachedBundleBytes += bundle.bytes().length - (replaced == null ? 0 : replaced.bytes().length);
   }
 
+  private record MarkedValue(Object value) {}
+
   private final class PayloadWriter extends CaptureWriter {
-    final List<Object> capturedValues = new ArrayList<>();
+    private final List<Object> capturedValues = new ArrayList<>();
+    boolean marksDeliveredValues;
+    private final List<Object> markedValues = new ArrayList<>();
+    private @Nullable IdentityHashMap<Object, Integer> markedIndexes;
+
+    /** The bundle of the call that this writer extends. */
+    private @Nullable CapturedBundle earlierBundle;
+
+    private boolean hasSettings;
     final List<Object> roots = new ArrayList<>();
     private @Nullable IdentityHashMap<Object, Integer> rootIndexes;
     private final List<Var> boundVars = new ArrayList<>();
@@ -275,8 +331,12 @@ public final class CallEncoder {
     }
 
     CapturedCall finishCall(boolean includesExtensions) {
+      return finishCall(includesExtensions, classRequests.getInclusion(roots), null);
+    }
+
+    private CapturedCall finishCall(
+        boolean includesExtensions, ClassRequests.Inclusion inclusion, @Nullable Call earlier) {
       promotesCollections = false;
-      ClassRequests.Inclusion inclusion = classRequests.getInclusion(roots);
       if (includesExtensions && !inclusion.classes.isEmpty()) {
         inclusion.classes.forEach(this::getDefinitionIndex);
       }
@@ -292,14 +352,44 @@ public final class CallEncoder {
         unlistedHandles.addAll(bundle.unlistedHandles());
       }
       return new CapturedCall(
-          new Call(bundle == null ? null : bundle.id(), output.toByteArray()),
+          new Call(
+              bundle == null ? null : bundle.id(),
+              earlier == null ? output.toByteArray() : extendPayload(earlier)),
           bundle == null ? null : bundle.bytes(),
           handles,
           unlistedHandles,
           store != null || bundle == null ? store : bundle.store(),
-          capturedValues,
+          markedValues,
+          bundle == null ? List.of() : bundle.deliveredValues(),
           settableVars,
-          inclusion);
+          inclusion,
+          new CallCode(roots, bundle, boundVars, hasSettings, namesPrintingFunction));
+    }
+
+    /**
+     * Adds the requested classes to the bundle of {@code call}, and their bindings to its payload.
+     */
+    CapturedCall extendCall(CapturedCall call) {
+      CallCode code = call.code();
+      code.roots.forEach(this::getDefinitionIndex);
+      earlierBundle = code.bundle;
+      boundVars.addAll(code.boundVars);
+      settableVars.addAll(call.settableVars());
+      hasSettings = code.hasSettings;
+      namesPrintingFunction = code.namesPrintingFunction;
+      handles.addAll(call.handles());
+      unlistedHandles.addAll(call.unlistedHandles());
+      store = call.store();
+      markedValues.addAll(call.markedValues());
+      return finishCall(true, classRequests.updateInclusion(call.requestedClasses()), call.call());
+    }
+
+    /** Returns the payload of {@code earlier}, followed by what was written. */
+    private byte[] extendPayload(Call earlier) {
+      WireWriter payload = new WireWriter();
+      payload.writeRaw(earlier.payload(), 0, earlier.payload().length);
+      payload.writeBytes(output.toByteArray());
+      return payload.toByteArray();
     }
 
     /** A transaction's delivered values are usually locals of its body too. */
@@ -319,7 +409,30 @@ public final class CallEncoder {
     }
 
     @Override
+    Object convertDeliveredValue(Object value) {
+      return marksDeliveredValues ? new MarkedValue(value) : value;
+    }
+
+    private void writeMarkedValue(Object value) {
+      areLargeCollectionsPlain &= !isInLargeCollection;
+      if (markedIndexes == null) {
+        markedIndexes = new IdentityHashMap<>(2);
+      }
+      Integer index = markedIndexes.get(value);
+      output.writeHeader(CodeTags.MARKED_VALUE, index == null ? 0 : index + 1);
+      if (index == null) {
+        writeUnconvertedValue(value);
+        markedIndexes.put(value, markedValues.size());
+        markedValues.add(value);
+      }
+    }
+
+    @Override
     protected void writeComposite(Object value) {
+      if (value instanceof MarkedValue marked) {
+        writeMarkedValue(marked.value());
+        return;
+      }
       if (!isInInstance() || isInLargeCollection || !isLargeCollection(value)) {
         super.writeComposite(value);
         return;
@@ -396,7 +509,10 @@ public final class CallEncoder {
     private @Nullable CapturedBundle writeBindings(boolean includesExtensions) {
       CapturedBundle bundle = null;
       if (hasBuiltInFunction || !roots.isEmpty()) {
-        writeSettings();
+        if (!hasSettings) {
+          hasSettings = true;
+          writeSettings();
+        }
         bundle = writeApplicationBindings();
         if (includesExtensions && writeExtensionTable(bundle)) {
           bundle = writeApplicationBindings();
@@ -425,7 +541,7 @@ public final class CallEncoder {
       // A bound value can hold further code, which can read further Vars.
       for (int coveredRootCount = 0; coveredRootCount < roots.size(); ) {
         coveredRootCount = roots.size();
-        bundle = getBundle(roots);
+        bundle = getBundle(roots, earlierBundle);
         for (Var var : bundle.dynamicVars()) {
           boolean isSettable = canSetBindings && isSettable(var);
           if ((isSettable || var.deref() != var.getRawRoot()) && !boundVars.contains(var)) {

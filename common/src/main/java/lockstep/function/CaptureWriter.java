@@ -48,6 +48,21 @@ abstract class CaptureWriter extends FunctionWriter {
 
   abstract void onBuiltInVar(Var var, Keyword name);
 
+  /** Receives one of the {@link DeliveredValues}, and returns what to write for it. */
+  abstract Object convertDeliveredValue(Object value);
+
+  @Override
+  public final void writeValue(@Nullable Object value) {
+    super.writeValue(
+        value == null || value instanceof Keyword || DeliveredValues.findOrigin(value) == null
+            ? value
+            : convertDeliveredValue(value));
+  }
+
+  final void writeUnconvertedValue(Object value) {
+    super.writeValue(value);
+  }
+
   @Override
   final void writeCode(Object value) {
     if (value instanceof Var var) {

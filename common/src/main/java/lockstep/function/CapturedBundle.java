@@ -24,6 +24,7 @@ record CapturedBundle(
     BooleanSupplier[] assumptions,
     Var[] dynamicVars,
     boolean namesPrintingFunction,
+    List<Object> deliveredValues,
     List<Handle> handles,
     List<Handle> unlistedHandles,
     @Nullable StoreMarker store) {
@@ -34,6 +35,10 @@ record CapturedBundle(
         return false;
       }
     }
+    return areAssumptionsValid();
+  }
+
+  boolean areAssumptionsValid() {
     for (BooleanSupplier assumption : assumptions) {
       if (!assumption.getAsBoolean()) {
         return false;

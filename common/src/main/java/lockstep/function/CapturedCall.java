@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     and possibly repeated, except those in collections that hold more than 16
  * @param unlistedHandles one handle from each such collection
  * @param store the first client that the call captures or reaches through Vars
- * @param capturedValues the non-null locals that the closures in the payload capture
+ * @param markedValues the {@link DeliveredValues} in the payload of a transaction, at any depth
+ * @param bundledDeliveredValues those that the call reaches through Vars and static fields
  * @param settableVars as in {@link DecodedCall}
  * @param requestedClasses see {@link CallEncoder#acceptClassRequest}
  */
@@ -25,6 +26,8 @@ public record CapturedCall(
     List<Handle> handles,
     List<Handle> unlistedHandles,
     @Nullable StoreMarker store,
-    List<Object> capturedValues,
+    List<Object> markedValues,
+    List<Object> bundledDeliveredValues,
     List<Var> settableVars,
-    ClassRequests.Inclusion requestedClasses) {}
+    ClassRequests.Inclusion requestedClasses,
+    CallCode code) {}

@@ -55,6 +55,11 @@ public final class ClassRequests {
     return roots.isEmpty() ? BUILT_IN_CALL : new Inclusion(key, List.of());
   }
 
+  /** Returns the classes that the function of {@code sent} includes by now. */
+  Inclusion updateInclusion(Inclusion sent) {
+    return inclusions.getOrDefault(sent.functionKey, sent);
+  }
+
   /** Returns whether {@code result} asks for a class that is not in {@code sent}, and adds it. */
   boolean acceptRequest(Inclusion sent, Result result) {
     if (!(result instanceof Result.Failed failure)

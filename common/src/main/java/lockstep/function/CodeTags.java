@@ -4,7 +4,7 @@ import lockstep.value.ValueReader;
 
 /** The value tags that only calls and bundles use. The numbers are part of the format. */
 final class CodeTags {
-  static final int DEFINITION = ValueReader.FIRST_EXTENSION_TAG + 2;
+  static final int DEFINITION = ValueReader.FIRST_EXTENSION_TAG + 3;
   static final int INSTANCE = DEFINITION + 1;
   static final int BACK_REFERENCE = DEFINITION + 2;
   static final int BUILT_IN_FUNCTION = DEFINITION + 3;
@@ -24,6 +24,12 @@ final class CodeTags {
   // These occur wherever a function can.
   static final int COMBINATOR = DEFINITION + 14;
   static final int MEMOIZED_FUNCTION = DEFINITION + 15;
+
+  /**
+   * One of the {@link DeliveredValues}, in a transaction: 0 and then the value, or 1 plus the index
+   * of a marked value that is already complete.
+   */
+  static final int MARKED_VALUE = DEFINITION - 3;
 
   /** A value of a call that is also the captured local with this index. */
   static final int CAPTURED_VALUE = DEFINITION - 1;

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param genericLayouts those of the generic records in the call and its bundle, by class name
  * @param settableVars the Vars among {@code bindings} whose new values the caller takes back
  * @param capturedData the copies of the caller's mutable objects, which the call must not change
+ * @param markedValues the copies of {@link CapturedCall#markedValues}
  */
 public record DecodedCall(
     @Nullable Object[] values,
     @Nullable Associative bindings,
     List<Var> settableVars,
     MutableData capturedData,
-    Map<String, RecordLayout> genericLayouts) {}
+    Map<String, RecordLayout> genericLayouts,
+    List<Object> markedValues) {}

@@ -32,7 +32,10 @@ final class FunctionReader extends ValueReader {
   private List<Object> instances = List.of();
 
   private List<Object> capturedValues = List.of();
+  private List<Object> markedValues = List.of();
   private MutableData capturedData = MutableData.NONE;
+  private @Nullable Associative bindings;
+  private List<Var> settableVars = List.of();
   private boolean hasStatefulFunction;
 
   FunctionReader(byte[] bytes, LinkedCode code, boolean isBundleData) {
@@ -43,18 +46,28 @@ final class FunctionReader extends ValueReader {
 
   DecodedCall readCall() {
     @Nullable Object[] values = readElements();
-    Associative bindings = null;
-    List<Var> settableVars = List.of();
-    for (Object key = readValue(); key != null; key = readValue()) {
+    readBindings(this);
+    // Each CallEncoder.addRequestedClasses appends the bindings that the further classes read.
+    while (input.hasRemaining()) {
+      FunctionReader extension = new FunctionReader(input.readBytes(), code, isBundleData);
+      extension.capturedData = capturedData;
+      readBindings(extension);
+      extension.requireEnd();
+      capturedData = extension.capturedData;
+    }
+    return new DecodedCall(
+        values, bindings, settableVars, capturedData, collectGenericLayouts(), markedValues);
+  }
+
+  private void readBindings(FunctionReader source) {
+    for (Object key = source.readValue(); key != null; key = source.readValue()) {
       boolean isSettable = key.equals(true);
-      Var var = resolveBoundVar(isSettable ? readValue(Var.class) : key);
-      bindings = RT.assoc(bindings, var, readValue());
+      Var var = resolveBoundVar(isSettable ? source.readValue(Var.class) : key);
+      bindings = RT.assoc(bindings, var, source.readValue());
       if (isSettable) {
         settableVars = appendElement(settableVars, var);
       }
     }
-    requireEnd();
-    return new DecodedCall(values, bindings, settableVars, capturedData, collectGenericLayouts());
   }
 
   /** Returns whether what was read has no state of its own, so that many runs can share it. */
@@ -94,6 +107,7 @@ final class FunctionReader extends ValueReader {
       case CodeTags.DEFINITION -> code.getDefinition(input.readVarInt());
       case CodeTags.BACK_REFERENCE -> getElement(instances, input.readVarInt());
       case CodeTags.CAPTURED_VALUE -> getElement(capturedValues, input.readVarInt());
+      case CodeTags.MARKED_VALUE -> readMarkedValue(input.readVarInt());
       case CodeTags.BUILT_IN_FUNCTION -> code.resolveVar(readValue(Keyword.class)).getRawRoot();
       case CodeTags.BUILT_IN_VAR -> code.resolveVar(readValue(Keyword.class));
       case CodeTags.BUILT_IN_CLASS -> code.policy.resolveClass(readString());
@@ -158,6 +172,15 @@ final class FunctionReader extends ValueReader {
     if (value != null) {
       capturedValues = appendElement(capturedValues, value);
     }
+    return value;
+  }
+
+  private Object readMarkedValue(int header) {
+    if (header != 0) {
+      return getElement(markedValues, header - 1L);
+    }
+    Object value = DeliveredValues.copyCachedNumber(readValue(Object.class));
+    markedValues = appendElement(markedValues, value);
     return value;
   }
 

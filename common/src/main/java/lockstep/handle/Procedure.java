@@ -50,7 +50,8 @@ public enum Procedure {
   SET_TTL,
   /**
    * Has no target, and runs as the {@link #DOSYNC} that it holds. Arguments: the payload of that
-   * call, the clock samples of its runs, and a list of the encoded values of further deliveries.
+   * call, the clock samples of its runs or nil, and a list with the value of each further delivery:
+   * its index among the marked values of the call, or its encoding.
    */
   RESUBMIT,
 
@@ -70,7 +71,14 @@ public enum Procedure {
   REF_SET,
 
   /** Inside {@link #DOSYNC} only. No arguments. Returns nil. */
-  ENSURE;
+  ENSURE,
+
+  /**
+   * Has no target. Acknowledges the request's one delivery and puts a value, or does neither.
+   * Arguments: the channel of the delivery, the channel of the put, and the bytes to put. Returns
+   * false if the latter channel is closed.
+   */
+  MOVE_DELIVERY;
 
   /** Index of the target handle in the values of a call. */
   public static final int TARGET_INDEX = 1;
@@ -83,7 +91,7 @@ public enum Procedure {
 
   /** Returns whether Clojure allows this operation only while a transaction is running. */
   public boolean requiresDosync() {
-    return compareTo(DOSYNC) > 0;
+    return compareTo(DOSYNC) > 0 && compareTo(ENSURE) <= 0;
   }
 
   /** Returns whether the result is a vector of the old and the new value. */

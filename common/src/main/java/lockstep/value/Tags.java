@@ -51,7 +51,7 @@ final class Tags {
   static final int AUTO_ACK_FLAG = 0x40;
 
   /** The tags from here to {@link #SHORT_KEYWORD} occur only in calls and bundles. */
-  static final int FIRST_EXTENSION = 46;
+  static final int FIRST_EXTENSION = 45;
 
   // Each of these starts a range of 64 tags, whose low bits are a length or the value itself.
   static final int SHORT_KEYWORD = 64;

@@ -64,7 +64,7 @@ public class ValueWriter {
     this.codeResolver = codeResolver;
   }
 
-  public final void writeValue(@Nullable Object value) {
+  public void writeValue(@Nullable Object value) {
     if (value instanceof Keyword keyword) {
       writeKeyword(keyword);
     } else if (value instanceof Long number) {
@@ -279,7 +279,11 @@ public class ValueWriter {
 
   private void writeName(int tag, Symbol symbol) {
     output.writeByte(tag);
-    writeValue(symbol.getNamespace());
+    if (symbol.getNamespace() == null) {
+      output.writeByte(Tags.NIL);
+    } else {
+      output.writeString(symbol.getNamespace());
+    }
     output.writeString(symbol.getName());
   }
 

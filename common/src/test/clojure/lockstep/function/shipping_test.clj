@@ -143,7 +143,6 @@
     (is (= (conj pair hub) (.handles call)))
     (is (= [(first depots)] (.unlistedHandles call)))
     (is (identical? client (.store call)))
-    (is (identical? pair (first (.capturedValues call))))
     (is (= (f nil) (run-shipped f nil)))))
 
 (deftest closures-created-on-the-server-can-be-encoded

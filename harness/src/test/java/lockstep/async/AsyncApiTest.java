@@ -7,7 +7,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the Clojure tests of channels, each namespace on its own cluster. */
 class AsyncApiTest {
   @ParameterizedTest
-  @ValueSource(strings = {"port", "alts", "failure", "consume", "queue", "outage", "differential"})
+  @ValueSource(
+      strings = {
+        "port",
+        "alts",
+        "failure",
+        "consume",
+        "attempt",
+        "identity",
+        "late-reply",
+        "queue",
+        "outage",
+        "differential"
+      })
   void passesClojureTests(String subject) {
     ClojureTests.runNamespace("lockstep.async." + subject + "-test");
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
@@ -26,6 +27,7 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -108,6 +110,72 @@ class JavaChannelTest {
     assertThat(failure.attemptCount()).isEqualTo(1);
     assertThat(failure.error()).isInstanceOf(TimeoutException.class);
     assertThatThrownBy(handled.get()::ack).hasMessageContaining("its handler timed out");
+  }
+
+  /** A value whose decoding runs {@link #constructionHook}. */
+  record HookedTask(long id) {
+    static volatile Runnable constructionHook = () -> {};
+
+    HookedTask {
+      constructionHook.run();
+    }
+  }
+
+  @AfterEach
+  void removeConstructionHook() {
+    HookedTask.constructionHook = () -> {};
+  }
+
+  @Test
+  void takeThatIsCancelledWhileDecodingAcknowledgesNothing() throws Exception {
+    RemoteChannel<HookedTask> channel =
+        client.getChannels().<HookedTask>openChannel("cancelled", BUFFER).withAutoAck();
+    HookedTask task = new HookedTask(1);
+    CompletableFuture<Delivery<HookedTask>> take = channel.takeAsync();
+    HookedTask.constructionHook = () -> take.cancel(false);
+    channel.put(task);
+    assertThatThrownBy(take::join).isInstanceOf(CancellationException.class);
+    assertThat(channel.take().getValue()).isEqualTo(task);
+  }
+
+  @Test
+  void undecodableValueBecomesADeadLetterAfterFiveAttempts() throws Exception {
+    RemoteChannel<HookedTask> channel = client.getChannels().openChannel("undecodable", BUFFER);
+    RemoteChannel<HookedTask> deadLetters =
+        client.getChannels().openChannel("undecodable-dead", BUFFER);
+    channel.put(new HookedTask(1));
+    channel.close();
+    HookedTask.constructionHook =
+        () -> {
+          throw new IllegalStateException("the task lacks a field");
+        };
+    ConsumerOptions options =
+        ConsumerOptions.DEFAULTS
+            .withRetryDelay(Duration.ZERO)
+            .withDeadLetterChannel(deadLetters)
+            .withErrorListener(error -> {});
+    channel.consume(delivery -> null, options).getCompletion().get();
+    removeConstructionHook();
+    Delivery<HookedTask> letter = deadLetters.take();
+    assertThat(letter.getValue()).isEqualTo(new HookedTask(1));
+    assertThat(letter.getFailure().attemptCount()).isEqualTo(5);
+  }
+
+  @Test
+  void forgetsTheDeliveriesOfAChannelThatAnotherClientDeleted() throws Exception {
+    try (LockstepClient holder = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<byte[]> reply = holder.getChannels().openChannel("reply", BUFFER);
+      reply.put(new byte[1]);
+      Delivery<byte[]> deleted = reply.take();
+      client.getChannels().getChannel(reply.getName()).delete();
+      RemoteChannel<byte[]> next = holder.getChannels().openChannel("next-reply", BUFFER);
+      next.put(new byte[2 << 20]);
+      Delivery<byte[]> held = next.take();
+      while (!deleted.isRevoked()) {
+        assertThat(held.isHeld()).isTrue();
+      }
+      assertThat(held.isHeld()).isTrue();
+    }
   }
 
   @Test

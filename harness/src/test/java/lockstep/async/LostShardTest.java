@@ -17,6 +17,7 @@ import lockstep.client.LockstepClient;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.runtime.ShardUnreachableException;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
@@ -35,6 +36,43 @@ class LostShardTest {
       if (cluster.findLeader(prefix + index) == nodeId) {
         return prefix + index;
       }
+    }
+  }
+
+  @Test
+  void handlerRunsOnlyItsAttemptsWhileTheDeadLetterShardIsDown() throws Exception {
+    try (TestCluster cluster = TestCluster.start(options -> options.setReplicaCount(1));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList(), OPTIONS)) {
+      ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10);
+      RemoteChannel<String> tasks =
+          client.getChannels().openChannel(findName(cluster, "tasks-", 0), buffer);
+      RemoteChannel<String> deadLetters =
+          client.getChannels().openChannel(findName(cluster, "dead-", 2), buffer);
+      List<Integer> attempts = new CopyOnWriteArrayList<>();
+      CompletableFuture<Throwable> outage = new CompletableFuture<>();
+      cluster.kill(2);
+      tasks.put("task");
+      try (ChannelConsumer unused =
+          tasks.consume(
+              delivery -> {
+                attempts.add(delivery.getDeliveryCount());
+                throw new IllegalStateException("failed");
+              },
+              ConsumerOptions.DEFAULTS
+                  .withMaxAttempts(1)
+                  .withDeadLetterChannel(deadLetters)
+                  .withErrorListener(
+                      error -> {
+                        if (error instanceof ShardUnreachableException) {
+                          outage.complete(error);
+                        }
+                      }))) {
+        assertThat(outage.get(60, SECONDS)).hasMessageContaining("no reachable leader");
+        cluster.restart(2);
+        assertThat(deadLetters.takeAsync().get(90, SECONDS).getFailure().error())
+            .hasMessage("failed");
+      }
+      assertThat(attempts).containsExactly(1);
     }
   }
 

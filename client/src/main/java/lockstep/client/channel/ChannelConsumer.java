@@ -36,6 +36,7 @@ public final class ChannelConsumer implements Closeable {
   // Guarded by this object's monitor.
   private final Set<PendingTake> takes = new LinkedHashSet<>();
   private final ArrayDeque<TakeOutcome.Taken> prefetched = new ArrayDeque<>();
+  private final PrefetchGate prefetchGate;
   private int runningCount;
   private int overdueCount;
 
@@ -51,6 +52,7 @@ public final class ChannelConsumer implements Closeable {
     this.channel = channel;
     this.processor = processor;
     this.options = options;
+    this.prefetchGate = new PrefetchGate(options);
     this.executor = new HandlerPool(options.threadFactory());
   }
 
@@ -95,7 +97,7 @@ public final class ChannelConsumer implements Closeable {
       TakeOutcome.Taken taken = prefetched.remove();
       if (givesBack) {
         chargeBudget(taken, -1);
-        settle(new Operation.Nack(taken.delivered().id(), false), this::handleSettled);
+        giveBack(taken);
       } else {
         runningCount++;
         executor.execute(
@@ -105,7 +107,7 @@ public final class ChannelConsumer implements Closeable {
             });
       }
     }
-    int capacity = concurrency <= 0 ? 0 : concurrency + options.prefetch();
+    int capacity = concurrency <= 0 ? 0 : concurrency + prefetchGate.getPrefetchCount();
     int expectedTakeCount = capacity - prefetched.size() - runningCount;
     // Each refill is a logged request, so it waits until half of the demand has been used. A small
     // one waits for all of it, which limits a backlogged consumer to one refill per round trip.
@@ -136,8 +138,12 @@ public final class ChannelConsumer implements Closeable {
   private synchronized void handleTake(PendingTake take, TakeOutcome outcome) {
     takes.remove(take);
     if (outcome instanceof TakeOutcome.Taken taken) {
-      chargeBudget(taken, 1);
-      prefetched.add(taken);
+      if (prefetchGate.admitValue(taken) || runningCount < options.concurrency()) {
+        chargeBudget(taken, 1);
+        prefetched.add(taken);
+      } else {
+        giveBack(taken);
+      }
     } else if (outcome instanceof TakeOutcome.Drained) {
       isDrained = true;
     } else if (outcome instanceof TakeOutcome.Failed failed && !isStopping) {
@@ -168,6 +174,10 @@ public final class ChannelConsumer implements Closeable {
 
   private void reportError(Throwable error) {
     executor.execute(() -> processor.reportError(error));
+  }
+
+  private void giveBack(TakeOutcome.Taken taken) {
+    settle(new Operation.Nack(taken.delivered().id(), false), this::handleSettled);
   }
 
   private void settle(Operation operation, Runnable onSettled) {
@@ -235,6 +245,7 @@ public final class ChannelConsumer implements Closeable {
         } else {
           settlingCount--;
         }
+        prefetchGate.recordHandledValue(taken);
         // The handler may have given its value back.
         isDrained = false;
         advance();

@@ -64,6 +64,7 @@ public final class ChannelPort {
       }
       Delivery<?> delivery = decodeOrSkip(channel, taken);
       if (delivery != null) {
+        channel.channels.getHeldDeliveries().assignToCallingThread(delivery);
         return delivery.getValue();
       }
     }

@@ -112,6 +112,17 @@ final class ChannelWriter {
     }
   }
 
+  /**
+   * Puts a value with its envelope, past any transducer. Returns false if the channel is closed.
+   */
+  boolean putEncodedValue(byte[] encoded) {
+    requireAdmission(/* isCallerWaiting= */ true);
+    channels.parkedClauses.removeInactive(name);
+    PendingResult<Boolean> pending = runtime.createPendingResult();
+    submit(new Operation.Put(name, encoded), createHandler(pending::complete));
+    return pending.await();
+  }
+
   private void submit(Operation operation, ResultHandler handler) {
     channels.core.submit(operation, null, ClientCore.NO_TIMEOUT, handler);
   }

@@ -8,6 +8,7 @@ import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.function.CallEncoder;
 import lockstep.handle.Store;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
@@ -19,6 +20,8 @@ public final class Channels {
   final ClientRuntime runtime;
   final ClientCore core;
   final Store store;
+  final CallEncoder encoder;
+  final boolean doHandlersFailFast;
   final ParkedClauses parkedClauses;
   final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
@@ -27,11 +30,14 @@ public final class Channels {
   private final OrderedExecutor orderedExecutor;
   private volatile boolean isClosed;
 
-  public Channels(ClientRuntime runtime, Store store) {
+  public Channels(
+      ClientRuntime runtime, Store store, CallEncoder encoder, boolean doHandlersFailFast) {
+    this.encoder = encoder;
+    this.doHandlersFailFast = doHandlersFailFast;
     this.runtime = runtime;
     this.core = runtime.getCore();
     this.store = store;
-    this.heldDeliveries = new HeldDeliveries(core.getBudget().deliveries);
+    this.heldDeliveries = new HeldDeliveries(token, core);
     this.probes = new ShardProbes(core);
     this.parkedClauses = new ParkedClauses(runtime);
     this.orderedExecutor = new OrderedExecutor(runtime.getPortExecutor());
@@ -50,7 +56,12 @@ public final class Channels {
   /** Also sets a {@link RemoteChannel#setTtl TTL}. A channel that exists keeps its own. */
   public <T> RemoteChannel<T> openChannel(
       String name, ChannelBuffer buffer, @Nullable Duration ttl) {
-    RemoteChannel<T> channel = getChannel(ObjectName.of(name));
+    return openHandle(getChannel(ObjectName.of(name)), buffer, ttl);
+  }
+
+  /** Creates the channel of a handle unless it exists, and returns that handle. */
+  public <T> RemoteChannel<T> openHandle(
+      RemoteChannel<T> channel, ChannelBuffer buffer, @Nullable Duration ttl) {
     channel.create(buffer, TimeToLive.of(ttl));
     return channel;
   }

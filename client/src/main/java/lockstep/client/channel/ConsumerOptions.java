@@ -1,13 +1,10 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
-import lockstep.handle.Handles;
-import lockstep.handle.PutOptions;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +35,7 @@ public record ConsumerOptions(
     @Nullable Duration timeout,
     @Nullable FailureListener failureListener) {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
+  private static final int DEAD_LETTER_MAX_ATTEMPTS = 5;
 
   /** One value at a time, unlimited attempts, and errors to the uncaught exception handler. */
   public static final ConsumerOptions DEFAULTS =
@@ -52,24 +50,11 @@ public record ConsumerOptions(
           null,
           null);
 
+  /** Stands for a move of the stored bytes, which the consumer makes without decoding them. */
   private record DeadLetterChannel(RemoteChannel<?> channel) implements DeliveryHandler<Object> {
     @Override
     public @Nullable CompletionStage<?> handle(Delivery<Object> delivery) {
-      PutOptions options =
-          new PutOptions(Duration.ZERO, null, Objects.requireNonNull(delivery.failure));
-      // A transaction uses one client. Otherwise the consumer acknowledges after the put.
-      boolean isAccepted =
-          channel.channels.equals(delivery.getChannel().channels)
-              ? DeadLetters.move(delivery.getChannel(), delivery.getValue(), channel, options)
-              : channel.put(Handles.castValue(delivery.getValue()), options);
-      if (!isAccepted) {
-        throw new IllegalStateException(
-            "dead-letter "
-                + channel
-                + " is closed, so the value stays in "
-                + delivery.getChannel());
-      }
-      return null;
+      throw new IllegalStateException("only a consumer can move a value to dead-letter " + channel);
     }
   }
 
@@ -133,11 +118,12 @@ public record ConsumerOptions(
         failureListener);
   }
 
+  /** Also limits the attempts to 5 if they are unlimited. */
   public ConsumerOptions withDeadLetterHandler(DeliveryHandler<Object> handler) {
     return new ConsumerOptions(
         concurrency,
         prefetch,
-        maxAttempts,
+        maxAttempts == DEFAULTS.maxAttempts ? DEAD_LETTER_MAX_ATTEMPTS : maxAttempts,
         handler,
         retryDelay,
         errorListener,

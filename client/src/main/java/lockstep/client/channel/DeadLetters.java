@@ -1,28 +1,86 @@
 package lockstep.client.channel;
 
-import lockstep.handle.ChannelHandle;
-import lockstep.handle.PutOptions;
-import lockstep.handle.TransactionBody;
-import lockstep.handle.Transactions;
+import java.util.List;
+import java.util.Objects;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
+import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.PendingResult;
+import lockstep.handle.Procedure;
+import lockstep.protocol.Call;
+import lockstep.protocol.CallResult;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.Envelope;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
 
-/** Moves values between channels. The transaction body is shipped like an application's. */
+/** Moves values between channels as their stored bytes, which nothing decodes on the way. */
 final class DeadLetters {
   private DeadLetters() {}
 
   /**
-   * Acknowledges {@code value} on {@code source} and puts it on {@code target}, or does neither.
-   * Returns false if {@code target} is closed.
+   * Puts {@code delivered} on {@code target} with {@code failure}, or throws.
+   *
+   * @return whether it was acknowledged in the same transaction, which needs both channels to be of
+   *     one client
    */
   static boolean move(
-      ChannelHandle source, Object value, ChannelHandle target, PutOptions options) {
-    TransactionBody<Object> body =
-        () -> {
-          if (!target.putInTransaction(value, options)) {
-            return false;
+      RemoteChannel<?> source, DeliveredValue delivered, RemoteChannel<?> target, byte[] failure) {
+    byte[] letter = Envelope.replaceFailure(Envelope.unwrapValue(delivered.value()), failure);
+    boolean isAtomic = target.channels.equals(source.channels);
+    if (!(isAtomic
+        ? moveInTransaction(source, delivered, target, letter)
+        : target.writer.putEncodedValue(letter))) {
+      throw new IllegalStateException(
+          "dead-letter " + target + " is closed, so the value stays in " + source);
+    }
+    return isAtomic;
+  }
+
+  private static boolean moveInTransaction(
+      RemoteChannel<?> source, DeliveredValue delivered, RemoteChannel<?> target, byte[] letter) {
+    ClientRuntime runtime = source.channels.runtime;
+    @Nullable Object[] arguments = {source, target, letter};
+    Operation move =
+        new Operation.Transact(
+            new Call(
+                null,
+                source.channels.encoder.encodeData(
+                    Procedure.MOVE_DELIVERY.toCallValues(null, arguments))),
+            List.of(),
+            List.of(delivered.id()),
+            List.of(target.getName()));
+    PendingResult<Boolean> pending = runtime.createPendingResult();
+    runtime.submitInterruptibly(
+        move,
+        null,
+        pending,
+        new ResultHandler() {
+          @Override
+          public boolean failsFast() {
+            return source.channels.doHandlersFailFast;
           }
-          source.acknowledge(value);
-          return true;
-        };
-    return Boolean.TRUE.equals(Transactions.run(body, null));
+
+          @Override
+          public void handleResult(Result result) {
+            pending.complete(() -> isMoved(runtime.requireSuccess(result)));
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            pending.complete(
+                () -> {
+                  throw runtime.createException(
+                      failure, "the move to dead-letter " + target, this::isMoved);
+                });
+          }
+
+          private boolean isMoved(Result result) {
+            byte[] value = CallResult.decode(((Result.Returned) result).value()).value();
+            return Objects.equals(runtime.decodeValue(value), true);
+          }
+        });
+    return pending.await();
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import clojure.lang.Util;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import lockstep.client.core.RequestFailure;
@@ -14,6 +15,7 @@ import lockstep.handle.LockstepException;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,40 @@ public final class Delivery<T> {
   /** Whether its handler exceeded the consumer's timeout, and may no longer settle it. */
   volatile boolean isTimedOut;
 
+  /** Whether the client has forgotten it as revoked. */
+  volatile boolean isKnownRevoked;
+
+  /** Whether its consumer has taken it back from a handler that failed. */
+  volatile boolean isTakenBack;
+
+  /** Whether an acknowledgement or a transaction with a claim on it threw an unknown outcome. */
+  volatile boolean hadUnknownOutcome;
+
+  /** Whether the shard has applied the application's ack or nack. */
+  volatile boolean isSettledByCaller;
+
+  /** Whether no other delivery has the same value object. Set before it is published. */
+  boolean hasUniqueValue;
+
   /** Acknowledgements and transactions in progress; guarded by {@link HeldDeliveries}. */
   int claimCount;
+
+  /** Completes when {@link #claimCount} reaches 0; guarded like it. */
+  @Nullable CompletableFuture<@Nullable Void> claimsEnd;
+
+  /** Whether an unidentified caller has claimed or settled it; guarded like {@link #claimCount}. */
+  boolean isGuessed;
+
+  /**
+   * Gets the outcome of its handler, if {@link GuessedDeliveries} gave that to another delivery.
+   */
+  @Nullable CompletableFuture<@Nullable Throwable> adoptedOutcome;
+
+  /** The thread whose blocking take returned a scalar value; guarded like {@link #claimCount}. */
+  CallerContext.@Nullable ThreadState taker;
+
+  /** Whether its handler has not ended, even if timed out; guarded like {@link #claimCount}. */
+  boolean isHandlerRunning;
 
   /** The estimated memory of the decoded value. */
   final long heapBytes;
@@ -50,11 +84,8 @@ public final class Delivery<T> {
   /** Whether the client has acknowledged it, given it back, or been told that it was revoked. */
   volatile boolean isSettled;
 
-  /** Whether it belongs to a consumer. Set before the handler gets it. */
+  /** Whether it belongs to a consumer. Set before it is published. */
   boolean isHandled;
-
-  /** Whether its handler has failed on an unreachable shard. Set before the verdict. */
-  boolean isPostponed;
 
   Delivery(
       RemoteChannel<T> channel,
@@ -68,10 +99,12 @@ public final class Delivery<T> {
     this.heapBytes = heapBytes;
     this.epoch = epoch;
     this.value = value;
-    byte[] storedFailure = Envelope.parse(delivered.value()).failure();
-    if (storedFailure != null) {
-      failure = DeliveryFailure.expandFailure(storedFailure, channel);
-    }
+    this.failure = parseFailure(delivered, channel);
+  }
+
+  static byte @Nullable [] parseFailure(DeliveredValue delivered, RemoteChannel<?> channel) {
+    byte[] stored = Envelope.parse(delivered.value()).failure();
+    return stored == null ? null : DeliveryFailure.expandFailure(stored, channel);
   }
 
   /**
@@ -89,6 +122,15 @@ public final class Delivery<T> {
 
   boolean isPlaceholder() {
     return id.valueId() < 0;
+  }
+
+  boolean hasEqualValue(RemoteChannel<?> source, Object other) {
+    return channel.equals(source) && Util.equiv(value, other);
+  }
+
+  /** Returns whether {@code other} is the object that was taken, and identifies this delivery. */
+  boolean isValueObject(Object other) {
+    return hasUniqueValue && Util.identical(value, other);
   }
 
   public RemoteChannel<T> getChannel() {
@@ -115,17 +157,19 @@ public final class Delivery<T> {
   }
 
   /**
-   * Returns whether the client has learned that it was considered failed while holding this, or the
-   * handler has timed out. Unlike {@link #isHeld}, it does not ask the shard.
+   * Returns whether the client has learned that it lost the value: it was considered failed, the
+   * channel was deleted, or the handler has failed or timed out. Unlike {@link #isHeld}, it does
+   * not ask the shard.
    */
   public boolean isRevoked() {
-    return epoch == null || epoch.hasEnded() || isTimedOut;
+    return epoch == null || epoch.hasEnded() || isTimedOut || isKnownRevoked || isTakenBack;
   }
 
   /** Asks the shard whether this client still holds the value. */
   public boolean isHeld() {
     LocalTransaction.checkClusterAccess(channel);
     if (isSettled || isRevoked()) {
+      channel.channels.getHeldDeliveries().markRevoked(this);
       return false;
     }
     try {
@@ -177,44 +221,78 @@ public final class Delivery<T> {
 
   private PendingResult<@Nullable Void> claimAndSettle(Operation operation) {
     LocalTransaction.checkClusterAccess(channel);
-    channel.channels.getHeldDeliveries().addClaim(this);
-    return settle(operation);
+    if (channel.channels.getHeldDeliveries().tryClaim(this)) {
+      return settle(operation);
+    }
+    PendingResult<@Nullable Void> pending = channel.channels.runtime.createPendingResult();
+    pending.complete(
+        () -> {
+          throw new LockstepException(
+              ErrorType.DELIVERY_REVOKED,
+              this + " was given back, because its handler timed out; do not process it further");
+        });
+    return pending;
   }
 
   /** Submits an ack or a nack of this delivery, and ends the caller's claim with its outcome. */
   PendingResult<@Nullable Void> settle(Operation operation) {
     ClientRuntime runtime = channel.channels.runtime;
-    HeldDeliveries held = channel.channels.getHeldDeliveries();
     PendingResult<@Nullable Void> pending = runtime.createPendingResult();
-    if (isTimedOut) {
-      pending.complete(
-          () -> {
-            throw new LockstepException(
-                ErrorType.DELIVERY_REVOKED,
-                this + " was given back, because its handler timed out; do not process it further");
-          });
-      return pending;
-    }
     ResultHandler handler =
         new ResultHandler() {
           @Override
           public void handleResult(Result result) {
-            held.markAcknowledged(Delivery.this);
-            pending.complete(() -> ignoreResult(runtime.requireSuccess(result)));
+            Result answer = convertNotFound(result);
+            endClaim(answer);
+            pending.complete(() -> ignoreResult(runtime.requireSuccess(answer)));
           }
 
           @Override
           public void handleFailure(RequestFailure failure) {
-            held.unclaim(Delivery.this);
+            RequestFailure reported = endClaimAfterFailure(failure);
             String subject = "settling a delivery of " + channel;
             pending.complete(
                 () -> {
-                  throw runtime.createException(failure, subject, Delivery::ignoreResult);
+                  throw runtime.createException(reported, subject, Delivery::ignoreResult);
                 });
           }
         };
     runtime.getCore().submit(operation, null, runtime.getTimeoutNanos(), handler);
     return pending;
+  }
+
+  /** Deleting a channel revokes its deliveries. */
+  private Result convertNotFound(Result result) {
+    return result instanceof Result.Failed failed && failed.kind() == FailureKind.NOT_FOUND
+        ? new Result.Failed(
+            FailureKind.DELIVERY_REVOKED, this + " was deleted with its channel; drop the value")
+        : result;
+  }
+
+  /** Returns {@code failure}, with a resolution that completes only after the claim has ended. */
+  private RequestFailure endClaimAfterFailure(RequestFailure failure) {
+    if (failure.resolution() == null) {
+      endClaim(null);
+      return failure;
+    }
+    HeldDeliveries.markOutcomeUnknown(this);
+    return failure.mapResolution(
+        resolution ->
+            resolution
+                .thenApply(this::convertNotFound)
+                .whenComplete((result, error) -> endClaim(result)));
+  }
+
+  /** {@code result} is null if the shard will never answer. */
+  private void endClaim(@Nullable Result result) {
+    HeldDeliveries held = channel.channels.getHeldDeliveries();
+    if (result instanceof Result.Done) {
+      held.markAcknowledged(this);
+    } else if (result instanceof Result.Failed failed
+        && failed.kind() == FailureKind.DELIVERY_REVOKED) {
+      held.markRevoked(this);
+    }
+    held.unclaim(this);
   }
 
   static @Nullable Void ignoreResult(Result result) {

@@ -1,11 +1,13 @@
 package lockstep.client.channel;
 
 import clojure.lang.Util;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,8 +15,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The held deliveries of one channel, by value. Among several matches a search prefers the calling
- * thread's current delivery, then the oldest that is unclaimed, then the oldest. Not thread-safe.
+ * The held deliveries of one channel, by value. Among equal values a search prefers the oldest that
+ * is unclaimed, then the oldest. Not thread-safe.
  */
 final class DeliveryIndex {
   /** Up to this many deliveries, comparing a value with each is cheaper than hashing them all. */
@@ -24,23 +26,26 @@ final class DeliveryIndex {
       Comparator.<Delivery<?>>comparingInt(delivery -> delivery.claimCount == 0 ? 0 : 1)
           .thenComparingLong(delivery -> delivery.arrivalNumber);
 
+  /** Selects the deliveries of one thread, or those of all if {@code taker} is null. */
+  private record GroupKey(int valueHash, CallerContext.@Nullable ThreadState taker) {}
+
   /** In the order of arrival. */
   final Set<Delivery<?>> deliveries = new LinkedHashSet<>(2);
 
-  private final IdentityHashMap<Object, Set<Delivery<?>>> byIdentity = new IdentityHashMap<>(2);
+  private final IdentityHashMap<Object, Delivery<?>> byIdentity = new IdentityHashMap<>(2);
 
   /** Present once a search has needed it. */
-  private @Nullable Map<Integer, Set<Delivery<?>>> byHash;
+  private @Nullable Map<GroupKey, Set<Delivery<?>>> groups;
 
   private long arrivalCount;
 
   void add(Delivery<?> delivery) {
     delivery.arrivalNumber = arrivalCount++;
     deliveries.add(delivery);
-    addToGroup(byIdentity, delivery.getValue(), delivery);
-    if (byHash != null) {
-      addByHash(byHash, delivery);
+    if (delivery.hasUniqueValue) {
+      byIdentity.put(delivery.getValue(), delivery);
     }
+    addToGroups(delivery);
   }
 
   /** Returns whether {@code delivery} was present. */
@@ -48,73 +53,55 @@ final class DeliveryIndex {
     if (!deliveries.remove(delivery)) {
       return false;
     }
-    removeFromGroup(byIdentity, delivery.getValue(), delivery);
-    if (byHash != null) {
-      removeFromGroup(byHash, delivery.valueHash, delivery);
-    }
+    byIdentity.remove(delivery.getValue());
+    removeFromGroups(delivery);
     return true;
   }
 
-  /** Changes the claim count of a present delivery, and with it its position in its groups. */
-  void addClaims(Delivery<?> delivery, int count) {
-    Set<Delivery<?>> identical = byIdentity.get(delivery.getValue());
-    Set<Delivery<?>> sameHash = byHash == null ? null : byHash.get(delivery.valueHash);
-    boolean movesInIdentical = leaveSharedGroup(identical, delivery);
-    boolean movesInSameHash = leaveSharedGroup(sameHash, delivery);
-    delivery.claimCount += count;
-    if (movesInIdentical && identical != null) {
-      identical.add(delivery);
-    }
-    if (movesInSameHash && sameHash != null) {
-      sameHash.add(delivery);
-    }
+  /** Runs {@code change}, which sets the claim count or the taker of a present delivery. */
+  void updateDelivery(Delivery<?> delivery, Runnable change) {
+    removeFromGroups(delivery);
+    change.run();
+    addToGroups(delivery);
   }
 
-  private static boolean leaveSharedGroup(@Nullable Set<Delivery<?>> group, Delivery<?> delivery) {
-    return group != null && group.size() > 1 && group.remove(delivery);
+  @Nullable Delivery<?> findIdentical(Object value) {
+    return byIdentity.get(value);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  @Nullable Delivery<?> findIdentical(@Nullable Object value) {
-    return select(byIdentity.get(value), delivery -> delivery.getValue() == value);
-  }
-
-  @Nullable Delivery<?> findEqual(@Nullable Object value) {
-    Predicate<Delivery<?>> isEqual = delivery -> Util.equiv(delivery.getValue(), value);
+  /** Searches the deliveries of {@code taker}, or all if it is null. */
+  @Nullable Delivery<?> findEqual(
+      Object value, CallerContext.@Nullable ThreadState taker, Predicate<Delivery<?>> isEligible) {
     Delivery<?> found =
         deliveries.size() > MAX_SCANNED_COUNT
-            ? select(getByHash().get(Util.hasheq(value)), isEqual)
+            ? select(getGroup(new GroupKey(Util.hasheq(value), taker)), value, taker, isEligible)
             : null;
-    // A Java collection can equal a Clojure one that has another hash.
-    return found != null ? found : select(deliveries, isEqual);
+    // A Java collection can equal a Clojure one that has another hash. Only scalars have a taker.
+    return found != null || (taker != null && deliveries.size() > MAX_SCANNED_COUNT)
+        ? found
+        : select(deliveries, value, taker, isEligible);
   }
 
-  private Map<Integer, Set<Delivery<?>>> getByHash() {
-    if (byHash == null) {
-      Map<Integer, Set<Delivery<?>>> groups = new HashMap<>();
-      deliveries.forEach(delivery -> addByHash(groups, delivery));
-      byHash = groups;
+  private Set<Delivery<?>> getGroup(GroupKey key) {
+    Map<GroupKey, Set<Delivery<?>>> present = groups;
+    if (present == null) {
+      present = new HashMap<>();
+      groups = present;
+      deliveries.forEach(this::addToGroups);
     }
-    return byHash;
+    return present.getOrDefault(key, Set.of());
   }
 
-  private static void addByHash(Map<Integer, Set<Delivery<?>>> groups, Delivery<?> delivery) {
-    delivery.valueHash = Util.hasheq(delivery.getValue());
-    addToGroup(groups, delivery.valueHash, delivery);
-  }
-
-  private @Nullable Delivery<?> select(
-      @Nullable Collection<Delivery<?>> candidates, Predicate<Delivery<?>> isMatch) {
-    if (candidates == null) {
-      return null;
-    }
-    Delivery<?> current = HeldDeliveries.CURRENT.get();
-    if (current != null && deliveries.contains(current) && isMatch.test(current)) {
-      return current;
-    }
+  private static @Nullable Delivery<?> select(
+      Collection<Delivery<?>> candidates,
+      Object value,
+      CallerContext.@Nullable ThreadState taker,
+      Predicate<Delivery<?>> isEligible) {
     Delivery<?> oldestClaimed = null;
     for (Delivery<?> candidate : candidates) {
-      if (isMatch.test(candidate)) {
+      if ((taker == null || taker.equals(candidate.taker))
+          && isEligible.test(candidate)
+          && Util.equiv(candidate.getValue(), value)) {
         if (candidate.claimCount == 0) {
           return candidate;
         }
@@ -124,15 +111,32 @@ final class DeliveryIndex {
     return oldestClaimed;
   }
 
-  private static <K> void addToGroup(Map<K, Set<Delivery<?>>> groups, K key, Delivery<?> delivery) {
-    groups.computeIfAbsent(key, unused -> new TreeSet<>(UNCLAIMED_THEN_OLDEST)).add(delivery);
+  private static List<GroupKey> listGroupKeys(Delivery<?> delivery) {
+    List<GroupKey> keys = new ArrayList<>(2);
+    keys.add(new GroupKey(delivery.valueHash, null));
+    if (delivery.taker != null) {
+      keys.add(new GroupKey(delivery.valueHash, delivery.taker));
+    }
+    return keys;
   }
 
-  private static <K> void removeFromGroup(
-      Map<K, Set<Delivery<?>>> groups, K key, Delivery<?> delivery) {
-    Set<Delivery<?>> group = groups.get(key);
-    if (group != null && group.remove(delivery) && group.isEmpty()) {
-      groups.remove(key);
+  private void addToGroups(Delivery<?> delivery) {
+    if (groups != null) {
+      delivery.valueHash = Util.hasheq(delivery.getValue());
+      for (GroupKey key : listGroupKeys(delivery)) {
+        groups.computeIfAbsent(key, unused -> new TreeSet<>(UNCLAIMED_THEN_OLDEST)).add(delivery);
+      }
+    }
+  }
+
+  private void removeFromGroups(Delivery<?> delivery) {
+    if (groups != null) {
+      for (GroupKey key : listGroupKeys(delivery)) {
+        Set<Delivery<?>> group = groups.get(key);
+        if (group != null && group.remove(delivery) && group.isEmpty()) {
+          groups.remove(key);
+        }
+      }
     }
   }
 }

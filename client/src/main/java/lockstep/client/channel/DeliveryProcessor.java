@@ -1,6 +1,7 @@
 package lockstep.client.channel;
 
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -38,6 +39,7 @@ final class DeliveryProcessor<T> {
   final OutageBackoff outageBackoff = new OutageBackoff();
 
   private final RemoteChannel<T> channel;
+  private final HeldDeliveries held;
   private final DeliveryHandler<T> handler;
   private final ConsumerOptions options;
   private final DeadLetterGate deadLetterGate;
@@ -45,13 +47,11 @@ final class DeliveryProcessor<T> {
 
   DeliveryProcessor(RemoteChannel<T> channel, DeliveryHandler<T> handler, ConsumerOptions options) {
     this.channel = channel;
+    held = channel.channels.getHeldDeliveries();
     this.handler = handler;
     this.options = options;
     deadLetterGate = new DeadLetterGate(channel.channels.core);
-    timer =
-        options.timeout() == null
-            ? null
-            : new HandlerTimer(channel.channels.core, options.timeout());
+    timer = options.timeout() == null ? null : new HandlerTimer(options.timeout());
     if (channel.equals(options.findDeadLetterChannel())) {
       throw new IllegalArgumentException(
           channel + " cannot be its own dead-letter channel; use another, or unlimited attempts");
@@ -60,158 +60,250 @@ final class DeliveryProcessor<T> {
 
   /** Runs on a thread of {@code executor}, and continues there if the handler is asynchronous. */
   void process(TakeOutcome.Taken taken, Executor executor, Progress progress) {
-    Delivery<T> delivery = decodeOrFinish(taken, progress);
-    if (delivery == null) {
-      return;
-    }
-    if (delivery.getDeliveryCount() > options.maxAttempts() && options.deadLetter() != null) {
-      // Earlier attempts ended with their takers, which this value may have brought down.
-      giveUp(delivery, null, executor, progress);
-    } else if (timer == null) {
-      run(handler, delivery, executor, error -> endAttempt(delivery, error, executor, progress));
-    } else {
-      runWithTimeout(timer, taken, delivery, executor, progress);
-    }
+    new Attempt(taken, executor, progress).start();
   }
 
-  private @Nullable Delivery<T> decodeOrFinish(TakeOutcome.Taken taken, Progress progress) {
-    if (taken.epoch().hasEnded()) {
-      progress.finish(Verdict.SETTLED, null);
-      return null;
-    }
-    try {
-      Delivery<T> delivery = channel.decode(taken);
-      delivery.isHandled = true;
-      return delivery;
-    } catch (Throwable e) {
-      reportError(e);
-      progress.finish(Verdict.RETRY, null);
-      return null;
-    }
-  }
+  /** The work on one delivery, from its decoding to its verdict. */
+  private final class Attempt {
+    private final TakeOutcome.Taken taken;
+    private final Executor executor;
+    private final Progress progress;
+    private final int deliveryCount;
 
-  private void runWithTimeout(
-      HandlerTimer handlerTimer,
-      TakeOutcome.Taken taken,
-      Delivery<T> delivery,
-      Executor executor,
-      Progress progress) {
-    Runnable timeoutAction = () -> handleTimeout(taken, delivery, executor, progress);
-    handlerTimer.startTimeout(timeoutAction, executor);
-    run(
-        handler,
-        delivery,
-        executor,
-        error -> {
-          if (handlerTimer.cancelTimeout(timeoutAction)) {
-            endAttempt(delivery, error, executor, progress);
-          } else {
-            progress.addOverdueHandlers(-1);
-            if (error != null) {
-              reportError(error);
-            }
-          }
-        });
-  }
-
-  /** Revokes the handler's {@code delivery}, and fails the attempt with a copy of it. */
-  private void handleTimeout(
-      TakeOutcome.Taken taken, Delivery<T> delivery, Executor executor, Progress progress) {
-    progress.addOverdueHandlers(1);
-    boolean wasSettled = delivery.isSettled;
-    delivery.isTimedOut = true;
-    channel.channels.getHeldDeliveries().markRevoked(delivery);
-    Throwable error =
-        new TimeoutException(
-            "the handler of "
-                + delivery
-                + " has exceeded its timeout of "
-                + Objects.requireNonNull(options.timeout()).toMillis()
-                + " ms");
-    if (wasSettled) {
-      reportError(error);
-      progress.finish(Verdict.SETTLED, null);
-      return;
+    Attempt(TakeOutcome.Taken taken, Executor executor, Progress progress) {
+      this.taken = taken;
+      this.executor = executor;
+      this.progress = progress;
+      deliveryCount = taken.delivered().deliveryCount();
     }
-    Delivery<T> copy = decodeOrFinish(taken, progress);
-    if (copy != null) {
-      endAttempt(copy, error, executor, progress);
-    }
-  }
 
-  private void endAttempt(
-      Delivery<T> delivery, @Nullable Throwable error, Executor executor, Progress progress) {
-    if (error != null && !postponeOnOutage(delivery, error)) {
-      reportFailure(delivery, error);
-      if (delivery.getDeliveryCount() >= options.maxAttempts()
-          && !delivery.isSettled
-          && !delivery.isRevoked()) {
-        giveUp(delivery, error, executor, progress);
+    void start() {
+      if (taken.epoch().hasEnded()) {
+        progress.finish(Verdict.SETTLED, null);
+        return;
+      } else if (deliveryCount > options.maxAttempts() && options.deadLetter() != null) {
+        // Earlier attempts ended with their takers, which this value may have brought down.
+        giveUp(null);
         return;
       }
+      Delivery<T> delivery = decodeOrFail(this::failAttempt);
+      if (delivery == null) {
+        return;
+      }
+      if (timer == null) {
+        run(handler, delivery, executor, error -> endHandler(delivery, error));
+      } else {
+        runWithTimeout(timer, delivery);
+      }
     }
-    progress.finish(decide(delivery, error == null), null);
-  }
 
-  /** {@code error} is null if the last attempt was an earlier delivery. */
-  @SuppressWarnings("unchecked")
-  private void giveUp(
-      Delivery<T> delivery, @Nullable Throwable error, Executor executor, Progress progress) {
-    DeliveryHandler<Object> deadLetter = options.deadLetter();
-    if (deadLetter == null) {
-      reportError(
-          new IllegalStateException(
-              delivery
-                  + " has used up max-attempts, so the value is discarded; set a dead-letter channel to keep such values"));
-      progress.finish(decide(delivery, true), null);
-      return;
-    }
-    byte[] newFailure = recordFailure(delivery, error);
-    DeadLetterGate.Move move =
-        deadLetterGate.startMove(
-            () -> {
-              progress.releaseSlot();
-              executor.execute(() -> reportError(createStallException()));
-            });
-    if (move == null) {
-      progress.finish(decide(delivery, false), newFailure);
-      return;
-    } else if (move.isProbe) {
-      progress.releaseSlot();
-    }
-    run(
-        deadLetter,
-        (Delivery<Object>) delivery,
-        executor,
-        moveError -> {
-          if (moveError != null && !postponeOnOutage(delivery, moveError)) {
-            reportError(moveError);
-          }
-          move.finish(moveError == null);
-          progress.finish(decide(delivery, moveError == null), newFailure);
-        });
-  }
-
-  /** Sets and returns the failure of {@code delivery}, unless an earlier move has stored one. */
-  private byte @Nullable [] recordFailure(Delivery<T> delivery, @Nullable Throwable error) {
-    int attemptCount = delivery.getDeliveryCount();
-    Throwable lastError = error;
-    if (lastError == null) {
-      byte[] stored = delivery.failure;
-      if (stored != null && DeliveryFailure.isFromChannel(stored, channel)) {
+    /** Returns a new copy of the value, or reports the error and passes it to {@code onFailure}. */
+    private @Nullable Delivery<T> decodeOrFail(Consumer<Throwable> onFailure) {
+      try {
+        return channel.createDelivery(taken, /* isHandled= */ true);
+      } catch (Throwable e) {
+        reportError(e);
+        onFailure.accept(e);
         return null;
       }
-      attemptCount--;
-      lastError =
-          new LockstepException(
-              ErrorType.DELIVERY_REVOKED,
-              "the last attempt threw no exception: its taker failed, or gave the value back");
     }
-    byte[] failure =
-        new DeliveryFailure(channel.getName().toString(), attemptCount, lastError)
-            .encode(channel.channels.runtime);
-    delivery.failure = failure;
-    return failure;
+
+    private void runWithTimeout(HandlerTimer handlerTimer, Delivery<T> delivery) {
+      Runnable timeoutAction =
+          () -> {
+            progress.addOverdueHandlers(1);
+            continueAfter(held.markTimedOut(delivery), unused -> handleTimeout(delivery));
+          };
+      handlerTimer.startTimeout(timeoutAction, executor);
+      run(
+          handler,
+          delivery,
+          executor,
+          error -> {
+            if (handlerTimer.cancelTimeout(timeoutAction)) {
+              endHandler(delivery, error);
+            } else {
+              progress.addOverdueHandlers(-1);
+              if (error != null) {
+                reportError(error);
+              }
+            }
+          });
+    }
+
+    /** Runs {@code step} after {@code future}, and lets other handlers start meanwhile. */
+    private <V extends @Nullable Object> void continueAfter(
+        CompletableFuture<V> future, Consumer<V> step) {
+      if (!future.isDone()) {
+        progress.releaseSlot();
+      }
+      var unused = future.thenAccept(value -> executor.execute(() -> step.accept(value)));
+    }
+
+    /** Fails the attempt with a copy of {@code delivery}, on which no claim is left. */
+    private void handleTimeout(Delivery<T> delivery) {
+      Throwable error =
+          new TimeoutException(
+              "the handler of "
+                  + delivery
+                  + " has exceeded its timeout of "
+                  + Objects.requireNonNull(options.timeout()).toMillis()
+                  + " ms");
+      if (delivery.isSettledByCaller || taken.epoch().hasEnded()) {
+        reportError(error);
+        decide(delivery, error, this::failAttempt);
+        return;
+      }
+      Delivery<T> copy = decodeOrFail(this::failAttempt);
+      if (copy != null) {
+        held.markHandlerEnded(copy);
+        endHandler(copy, error);
+      }
+    }
+
+    private void endHandler(Delivery<T> delivery, @Nullable Throwable error) {
+      if (error != null && !delivery.isSettled && OutageBackoff.isCausedByOutage(error)) {
+        reportOutage(error);
+      } else if (error != null) {
+        reportFailure(delivery, error);
+      }
+      decide(delivery, error, this::failAttempt);
+    }
+
+    /**
+     * Finishes with {@code delivery} once the acknowledgements in flight have ended. {@code
+     * onFailure} runs instead if the value is still held, and its handler has failed.
+     */
+    private void decide(
+        Delivery<T> delivery, @Nullable Throwable error, Consumer<Throwable> onFailure) {
+      CompletableFuture<@Nullable Throwable> laterOutcome = held.endAttempt(delivery, error);
+      if (laterOutcome != null) {
+        continueAfter(laterOutcome, laterError -> decide(delivery, laterError, onFailure));
+      } else if (delivery.isSettledByCaller || delivery.isKnownRevoked) {
+        progress.finish(Verdict.SETTLED, null);
+      } else if (error == null) {
+        progress.finish(Verdict.ACKNOWLEDGE, null);
+      } else {
+        onFailure.accept(error);
+      }
+    }
+
+    private void failAttempt(Throwable error) {
+      if (OutageBackoff.isCausedByOutage(error)) {
+        progress.finish(Verdict.POSTPONE, null);
+      } else if (deliveryCount >= options.maxAttempts() && !taken.epoch().hasEnded()) {
+        giveUp(error);
+      } else {
+        progress.finish(Verdict.RETRY, null);
+      }
+    }
+
+    /** {@code error} is null if the last attempt was an earlier delivery. */
+    private void giveUp(@Nullable Throwable error) {
+      DeliveryHandler<Object> deadLetter = options.deadLetter();
+      if (deadLetter == null) {
+        reportError(
+            new IllegalStateException(
+                "value "
+                    + taken.delivered().id().valueId()
+                    + " of "
+                    + channel
+                    + " has used up max-attempts, so the value is discarded; set a dead-letter"
+                    + " channel to keep such values"));
+        progress.finish(Verdict.ACKNOWLEDGE, null);
+        return;
+      }
+      byte[] storedFailure = error == null ? findStoredFailure() : null;
+      byte[] failure = storedFailure != null ? storedFailure : encodeFailure(error);
+      byte[] newFailure = storedFailure != null ? null : failure;
+      DeadLetterGate.Move move =
+          deadLetterGate.startMove(
+              () -> {
+                progress.releaseSlot();
+                executor.execute(() -> reportError(createStallException()));
+              });
+      if (move == null) {
+        progress.finish(Verdict.RETRY, newFailure);
+        return;
+      } else if (move.isProbe) {
+        progress.releaseSlot();
+      }
+      // Whatever stops the move, the handler's attempt has failed and counts.
+      Consumer<Throwable> onFailure = unused -> progress.finish(Verdict.RETRY, newFailure);
+      RemoteChannel<?> target = options.findDeadLetterChannel();
+      if (target != null) {
+        moveToChannel(target, failure, move, onFailure);
+      } else {
+        moveToHandler(deadLetter, failure, move, onFailure);
+      }
+    }
+
+    private void moveToChannel(
+        RemoteChannel<?> target,
+        byte[] failure,
+        DeadLetterGate.Move move,
+        Consumer<Throwable> onFailure) {
+      boolean isAcknowledged;
+      try {
+        isAcknowledged = DeadLetters.move(channel, taken.delivered(), target, failure);
+      } catch (Throwable e) {
+        endMove(move, e);
+        onFailure.accept(e);
+        return;
+      }
+      endMove(move, null);
+      progress.finish(isAcknowledged ? Verdict.SETTLED : Verdict.ACKNOWLEDGE, null);
+    }
+
+    /** Gives {@code deadLetter} a new copy, since the failed handler may have modified its own. */
+    @SuppressWarnings("unchecked")
+    private void moveToHandler(
+        DeliveryHandler<Object> deadLetter,
+        byte[] failure,
+        DeadLetterGate.Move move,
+        Consumer<Throwable> onFailure) {
+      Delivery<T> copy = decodeOrFail(onFailure);
+      if (copy == null) {
+        move.finish(/* hasSucceeded= */ false);
+        return;
+      }
+      copy.failure = failure;
+      run(
+          deadLetter,
+          (Delivery<Object>) copy,
+          executor,
+          error -> {
+            endMove(move, error);
+            decide(copy, error, onFailure);
+          });
+    }
+
+    private void endMove(DeadLetterGate.Move move, @Nullable Throwable error) {
+      if (error != null && OutageBackoff.isCausedByOutage(error)) {
+        reportOutage(error);
+      } else if (error != null) {
+        reportError(error);
+      }
+      move.finish(error == null);
+    }
+
+    /** Returns the failure that an earlier, refused move has stored with the value. */
+    private byte @Nullable [] findStoredFailure() {
+      byte[] stored = Delivery.parseFailure(taken.delivered(), channel);
+      return stored != null && DeliveryFailure.isFromChannel(stored, channel) ? stored : null;
+    }
+
+    private byte[] encodeFailure(@Nullable Throwable error) {
+      Throwable lastError =
+          error != null
+              ? error
+              : new LockstepException(
+                  ErrorType.DELIVERY_REVOKED,
+                  "the last attempt threw no exception: its taker failed, or gave the value back");
+      int attemptCount = error != null ? deliveryCount : deliveryCount - 1;
+      return new DeliveryFailure(channel.getName().toString(), attemptCount, lastError)
+          .encode(channel.channels.runtime);
+    }
   }
 
   private LockstepException createStallException() {
@@ -233,21 +325,24 @@ final class DeliveryProcessor<T> {
       Consumer<@Nullable Throwable> receiver) {
     CompletionStage<?> stage = null;
     Throwable thrown = null;
-    HeldDeliveries.CURRENT.set(delivery);
+    CallerContext.ThreadState thread = CallerContext.getThreadState();
+    thread.handledDelivery = delivery;
     try {
       stage = deliveryHandler.handle(delivery);
     } catch (Throwable e) {
       thrown = e;
     } finally {
-      HeldDeliveries.CURRENT.set(null);
+      thread.handledDelivery = null;
     }
     if (stage == null) {
+      held.markHandlerEnded(delivery);
       receiver.accept(unwrapError(thrown));
       return;
     }
     var unused =
         stage.whenComplete(
             (result, error) -> {
+              held.markHandlerEnded(delivery);
               if (error == null) {
                 receiver.accept(null);
               } else {
@@ -256,13 +351,11 @@ final class DeliveryProcessor<T> {
             });
   }
 
-  /** Returns whether {@code error} is caused by an unreachable shard, and is no failed attempt. */
-  private boolean postponeOnOutage(Delivery<?> delivery, Throwable error) {
-    delivery.isPostponed = !delivery.isSettled && OutageBackoff.isCausedByOutage(error);
-    if (delivery.isPostponed && outageBackoff.recordRefusal(System.nanoTime())) {
+  /** Reports only the first {@code error} of each outage. */
+  private void reportOutage(Throwable error) {
+    if (outageBackoff.recordRefusal(System.nanoTime())) {
       reportError(error);
     }
-    return delivery.isPostponed;
   }
 
   private static @Nullable Throwable unwrapError(@Nullable Throwable error) {
@@ -278,10 +371,14 @@ final class DeliveryProcessor<T> {
       reportError(error);
     }
     if (listener != null) {
+      CallerContext.ThreadState thread = CallerContext.getThreadState();
+      thread.handledDelivery = delivery;
       try {
         listener.handleFailure(delivery.getValue(), error, delivery.getDeliveryCount());
       } catch (Throwable e) {
         reportError(e);
+      } finally {
+        thread.handledDelivery = null;
       }
     }
   }
@@ -292,16 +389,5 @@ final class DeliveryProcessor<T> {
     } catch (Throwable e) {
       UncaughtErrors.reportError(e);
     }
-  }
-
-  private Verdict decide(Delivery<T> delivery, boolean hasSucceeded) {
-    if (delivery.isSettled) {
-      return Verdict.SETTLED;
-    }
-    channel.channels.getHeldDeliveries().markAcknowledged(delivery);
-    if (hasSucceeded) {
-      return Verdict.ACKNOWLEDGE;
-    }
-    return delivery.isPostponed ? Verdict.POSTPONE : Verdict.RETRY;
   }
 }

@@ -4,23 +4,23 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import lockstep.client.core.ClientCore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The timeouts of one consumer's running handlers. They expire in the order of their starts, so
- * they share one timer of the event loop. Thread-safe.
+ * they share one timer. That is the JDK's, because the client's event loop ends with the client.
+ * Thread-safe.
  */
 final class HandlerTimer {
-  private final ClientCore core;
   private final long timeoutNanos;
 
   // Guarded by this object's monitor.
   private final Map<Runnable, Long> startNanos = new LinkedHashMap<>();
   private boolean isScheduled;
 
-  HandlerTimer(ClientCore core, Duration timeout) {
-    this.core = core;
+  HandlerTimer(Duration timeout) {
     timeoutNanos = timeout.toNanos();
   }
 
@@ -29,7 +29,7 @@ final class HandlerTimer {
     startNanos.put(action, System.nanoTime());
     if (!isScheduled) {
       isScheduled = true;
-      core.schedule(timeoutNanos, () -> expireTimeouts(executor));
+      scheduleExpiry(timeoutNanos, executor);
     }
   }
 
@@ -38,13 +38,18 @@ final class HandlerTimer {
     return startNanos.remove(action) != null;
   }
 
+  private void scheduleExpiry(long delayNanos, Executor executor) {
+    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(() -> expireTimeouts(executor));
+  }
+
   private synchronized void expireTimeouts(Executor executor) {
     for (Iterator<Map.Entry<Runnable, Long>> entries = startNanos.entrySet().iterator();
         entries.hasNext(); ) {
       Map.Entry<Runnable, Long> entry = entries.next();
       long remainingNanos = timeoutNanos - (System.nanoTime() - entry.getValue());
       if (remainingNanos > 0) {
-        core.schedule(remainingNanos, () -> expireTimeouts(executor));
+        scheduleExpiry(remainingNanos, executor);
         return;
       }
       executor.execute(entry.getKey());

@@ -1,45 +1,71 @@
 package lockstep.client.channel;
 
-import clojure.lang.Util;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
+import lockstep.function.DeliveredValues;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the delivery that a plain value stands for. An acknowledgement or a transaction claims the
- * delivery while it runs, so that a concurrent one for an equal value gets another. Thread-safe.
+ * delivery until its outcome is known, so that a concurrent one for an equal value gets another.
+ * Thread-safe.
  *
- * <p>A revoked delivery stays until it is acknowledged, so that the late acknowledgement is refused
- * instead of matching a redelivery. Revoked ones are dropped whenever the count has doubled or the
+ * <p>A value stands for the first of these, whether that delivery is held or revoked:
+ *
+ * <ol>
+ *   <li>the delivery of that very object;
+ *   <li>an equal one that the calling thread took, or that the calling handler has;
+ *   <li>the oldest equal one. This is a guess, which {@link GuessedDeliveries} can correct.
+ * </ol>
+ *
+ * <p>A revoked delivery stays until a caller was refused for it, so that a late acknowledgement
+ * does not match a redelivery. Revoked ones are also dropped whenever the count has doubled or the
  * budget has filled. Their value objects then stand for a placeholder.
  */
 public final class HeldDeliveries {
   private static final int MIN_PURGE_COUNT = 65_536;
 
-  /** The delivery whose consumer handler runs on this thread. */
-  static final ThreadLocal<@Nullable Delivery<?>> CURRENT = new ThreadLocal<>();
+  /** The memory of the deliveries at which {@link DeletionDetector} first checks them. */
+  private static final long MIN_ROUND_BYTES = 1 << 20;
 
+  private final Object clientToken;
   private final Map<ObjectName, DeliveryIndex> deliveriesByChannel = new HashMap<>();
-  private final RevokedValues revokedValues = new RevokedValues();
+  private final GuessedDeliveries guessedDeliveries = new GuessedDeliveries();
+
+  /** The revoked deliveries whose handlers are still running, and may yet acknowledge. */
+  private final Set<Delivery<?>> revokedInHandlers = new LinkedHashSet<>();
+
   private long placeholderCount;
   private int count;
   private int purgeCount = MIN_PURGE_COUNT;
 
   private final ClientMemoryBudget.Share memory;
   private long chargedBytes;
-  private boolean hasRevokedValue;
   private boolean isClosed;
 
-  HeldDeliveries(ClientMemoryBudget.Share memory) {
-    this.memory = memory;
+  private final DeletionDetector deletionDetector;
+  private long nextRoundBytes = MIN_ROUND_BYTES;
+  private boolean isTimerRunning;
+
+  HeldDeliveries(Object clientToken, ClientCore core) {
+    this.clientToken = clientToken;
+    memory = core.getBudget().deliveries;
+    deletionDetector = new DeletionDetector(core, this);
   }
 
   /** Returns whether this thread runs a consumer's handler, whose value could be given back. */
   public static boolean isHandlingUnsettledValue() {
-    Delivery<?> delivery = CURRENT.get();
+    Delivery<?> delivery = CallerContext.getThreadState().handledDelivery;
     return delivery != null && !delivery.isSettled;
   }
 
@@ -51,6 +77,11 @@ public final class HeldDeliveries {
       }
     }
     return false;
+  }
+
+  /** Records that the holder of a claim on {@code delivery} has stopped waiting for its outcome. */
+  public static void markOutcomeUnknown(Delivery<?> delivery) {
+    delivery.hadUnknownOutcome = true;
   }
 
   private void addUsage(Delivery<?> delivery, int sign) {
@@ -69,9 +100,12 @@ public final class HeldDeliveries {
   }
 
   synchronized void add(Delivery<?> delivery) {
-    deliveriesByChannel
-        .computeIfAbsent(delivery.getId().channel(), name -> new DeliveryIndex())
-        .add(delivery);
+    ObjectName channel = delivery.getId().channel();
+    deliveriesByChannel.computeIfAbsent(channel, name -> new DeliveryIndex()).add(delivery);
+    if (delivery.hasUniqueValue) {
+      DeliveredValues.addValue(
+          delivery.getValue(), new DeliveredValues.Origin(clientToken, channel));
+    }
     boolean wasFull = memory.isFull();
     addUsage(delivery, 1);
     if (++count >= purgeCount || (!wasFull && memory.isFull())) {
@@ -79,106 +113,295 @@ public final class HeldDeliveries {
           .flatMap(index -> index.deliveries.stream())
           .filter(Delivery::isRevoked)
           .toList()
-          .forEach(this::markAcknowledged);
+          .forEach(this::dropUnlessClaimed);
       purgeCount = Math.max(MIN_PURGE_COUNT, 2 * count);
+    }
+    // A consumer forgets its deliveries by itself.
+    if (!delivery.isHandled && chargedBytes >= nextRoundBytes) {
+      nextRoundBytes = Long.MAX_VALUE;
+      deletionDetector.requestRound();
+    }
+    if (!delivery.isHandled && !isTimerRunning) {
+      isTimerRunning = true;
+      deletionDetector.startTimer();
     }
   }
 
-  public synchronized boolean holdsAny(ObjectName channel) {
-    return deliveriesByChannel.containsKey(channel);
+  synchronized boolean shouldContinueTimer() {
+    isTimerRunning = count > 0 && !isClosed;
+    return isTimerRunning;
+  }
+
+  synchronized void recordRoundEnd() {
+    nextRoundBytes = Math.max(MIN_ROUND_BYTES, 2 * chargedBytes);
+  }
+
+  synchronized List<ObjectName> listChannels() {
+    return List.copyOf(deliveriesByChannel.keySet());
+  }
+
+  synchronized List<Delivery<?>> listDeliveries(ObjectName channel) {
+    DeliveryIndex index = deliveriesByChannel.get(channel);
+    return index == null ? List.of() : List.copyOf(index.deliveries);
+  }
+
+  synchronized @Nullable Delivery<?> findOldest(ObjectName channel) {
+    DeliveryIndex index = deliveriesByChannel.get(channel);
+    return index == null ? null : index.deliveries.iterator().next();
   }
 
   /**
-   * Claims the delivery of {@code value} itself, or else the oldest one of an equal value. The
-   * caller must later call {@link #markAcknowledged} or {@link #unclaim}.
+   * Forgets a revoked {@code delivery} whose holder has not been told, and returns whether it did.
+   * The outcome of a claim decides on a claimed one.
    */
-  public synchronized @Nullable Delivery<?> claim(ObjectName channel, @Nullable Object value) {
-    return addClaimIfPresent(find(channel, value));
-  }
-
-  /** Like {@link #claim}, but never compares values. */
-  public synchronized @Nullable Delivery<?> claimIdentical(
-      ObjectName channel, @Nullable Object value) {
-    return addClaimIfPresent(findIdentical(channel, value));
-  }
-
-  /** Like {@link #claim}, but returns a revoked placeholder if the client holds no such value. */
-  public synchronized Delivery<?> claimOrCreatePlaceholder(RemoteChannel<?> channel, Object value) {
-    Delivery<?> delivery = claim(channel.getName(), value);
-    return delivery != null ? delivery : createPlaceholder(channel, value);
-  }
-
-  private Delivery<?> createPlaceholder(RemoteChannel<?> channel, Object value) {
-    return Delivery.createPlaceholder(channel, value, ++placeholderCount);
-  }
-
-  /** On the thread of a handler whose delivery was revoked, an equal value stands for that one. */
-  private @Nullable Delivery<?> findIdentical(ObjectName channel, @Nullable Object value) {
-    if (value == null) {
-      return null;
+  synchronized boolean dropUnlessClaimed(Delivery<?> delivery) {
+    if (delivery.claimCount > 0) {
+      return false;
     }
-    Delivery<?> current = hasRevokedValue ? CURRENT.get() : null;
-    if (current != null
-        && current.isSettled
-        && current.isRevoked()
-        && current.getId().channel().equals(channel)
-        && Util.equiv(current.getValue(), value)) {
-      return createPlaceholder(current.getChannel(), value);
+    if (delivery.taker != null && !delivery.isSettled) {
+      delivery.taker.selectedDelivery = delivery;
     }
-    DeliveryIndex index = deliveriesByChannel.get(channel);
-    Delivery<?> identical = index == null ? null : index.findIdentical(value);
-    RemoteChannel<?> source = identical == null ? revokedValues.findChannel(channel, value) : null;
-    return source == null ? identical : createPlaceholder(source, value);
+    markRevoked(delivery);
+    return true;
   }
 
-  synchronized @Nullable Delivery<?> find(ObjectName channel, @Nullable Object value) {
-    Delivery<?> identical = findIdentical(channel, value);
-    DeliveryIndex index = identical == null ? deliveriesByChannel.get(channel) : null;
-    return index == null ? identical : index.findEqual(value);
-  }
-
-  private void addClaims(Delivery<?> delivery, int claimCount) {
-    DeliveryIndex index = deliveriesByChannel.get(delivery.getId().channel());
-    if (index != null && index.deliveries.contains(delivery)) {
-      index.addClaims(delivery, claimCount);
-    }
-  }
-
-  private @Nullable Delivery<?> addClaimIfPresent(@Nullable Delivery<?> delivery) {
-    if (delivery != null) {
-      addClaims(delivery, 1);
+  /** Records that a blocking take returns {@code delivery} to the calling thread. */
+  <T> @Nullable Delivery<T> assignToCallingThread(@Nullable Delivery<T> delivery) {
+    // A number loses its identity when it is unboxed.
+    if (delivery != null
+        && !delivery.isSettled
+        && (!delivery.hasUniqueValue || delivery.getValue() instanceof Number)) {
+      CallerContext.ThreadState thread = CallerContext.getThreadState();
+      Delivery<?> selected = thread.selectedDelivery;
+      if (selected != null && selected.getChannel().equals(delivery.getChannel())) {
+        thread.selectedDelivery = null;
+      }
+      updateDelivery(delivery, () -> delivery.taker = thread);
     }
     return delivery;
   }
 
-  synchronized void addClaim(Delivery<?> delivery) {
-    addClaims(delivery, 1);
+  /** Returns the channel if this very object stands for a delivery to this client. */
+  public @Nullable ObjectName findSourceChannel(Object value) {
+    DeliveredValues.Origin origin = DeliveredValues.findOrigin(value);
+    return origin != null && origin.clientToken().equals(clientToken) ? origin.channel() : null;
   }
 
-  /** Ends a claim that left the delivery unacknowledged, or whose outcome is unknown. */
-  public synchronized void unclaim(Delivery<?> delivery) {
-    addClaims(delivery, -1);
-    if (delivery.isRevoked()) {
-      markAcknowledged(delivery);
+  /**
+   * Claims the delivery that {@code value} stands for, other than those in {@code excluded}. The
+   * caller must later call {@link #unclaim}.
+   *
+   * @throws LockstepException if the caller may be a handler whose delivery was revoked
+   */
+  public synchronized @Nullable Delivery<?> claim(
+      RemoteChannel<?> channel,
+      @Nullable Object value,
+      CallerContext caller,
+      Set<Delivery<?>> excluded) {
+    if (value == null) {
+      return null;
+    }
+    Predicate<Delivery<?>> isEligible = delivery -> !excluded.contains(delivery);
+    Delivery<?> own = findOwnDelivery(channel, value, caller, isEligible);
+    Delivery<?> delivery = own != null ? own : guessDelivery(channel, value, isEligible);
+    if (delivery != null) {
+      addClaim(delivery);
+      delivery.isGuessed |= own == null;
+    }
+    return delivery;
+  }
+
+  /** Returns the delivery that {@link #claim} would select for the calling thread. */
+  synchronized @Nullable Delivery<?> find(RemoteChannel<?> channel, @Nullable Object value) {
+    if (value == null) {
+      return null;
+    }
+    Delivery<?> own = findOwnDelivery(channel, value, CallerContext.captureContext(), any -> true);
+    return own != null ? own : guessDelivery(channel, value, any -> true);
+  }
+
+  /** Returns a revoked delivery, for a value that the client does not hold. */
+  public synchronized Delivery<?> createPlaceholder(RemoteChannel<?> channel, Object value) {
+    return Delivery.createPlaceholder(channel, value, ++placeholderCount);
+  }
+
+  private @Nullable Delivery<?> findOwnDelivery(
+      RemoteChannel<?> channel,
+      Object value,
+      CallerContext caller,
+      Predicate<Delivery<?>> isEligible) {
+    DeliveryIndex index = deliveriesByChannel.get(channel.getName());
+    Delivery<?> identical = index == null ? null : index.findIdentical(value);
+    if (identical != null && isEligible.test(identical)) {
+      return identical;
+    } else if (identical == null && channel.getName().equals(findSourceChannel(value))) {
+      return createPlaceholder(channel, value);
+    }
+    Delivery<?> handled = filterEqual(caller.handledDelivery, channel, value);
+    if (handled != null && !handled.isSettled && isEligible.test(handled)) {
+      return handled;
+    }
+    Delivery<?> taken = index == null ? null : index.findEqual(value, caller.thread, isEligible);
+    if (taken != null) {
+      caller.thread.selectedDelivery = taken;
+      return taken;
+    }
+    Delivery<?> selected = filterEqual(caller.thread.selectedDelivery, channel, value);
+    boolean hasEnded =
+        handled != null
+            ? handled.isRevoked() || (handled.isValueObject(value) && !handled.isGuessed)
+            : selected != null && selected.isRevoked();
+    return hasEnded ? createPlaceholder(channel, value) : null;
+  }
+
+  private @Nullable Delivery<?> filterEqual(
+      @Nullable Delivery<?> delivery, RemoteChannel<?> channel, Object value) {
+    return delivery != null
+            && delivery.getChannel().channels.token.equals(clientToken)
+            && delivery.hasEqualValue(channel, value)
+        ? delivery
+        : null;
+  }
+
+  private @Nullable Delivery<?> guessDelivery(
+      RemoteChannel<?> channel, Object value, Predicate<Delivery<?>> isEligible) {
+    Delivery<?> oldest = findEqual(channel, value, isEligible);
+    while (oldest != null && oldest.isHandlerRunning && oldest.isRevoked()) {
+      markRevoked(oldest);
+      oldest = findEqual(channel, value, isEligible);
+    }
+    if (oldest != null
+        && revokedInHandlers.stream().anyMatch(revoked -> revoked.hasEqualValue(channel, value))) {
+      // "Not held" would make the rightful handler skip its work and succeed.
+      throw new LockstepException(
+          ErrorType.DELIVERY_REVOKED,
+          "a handler whose delivery of an equal value from "
+              + channel
+              + " was revoked is still running, and may be the caller; pass the very object that"
+              + " was taken, and for a keyword or another shared object call from the handler's"
+              + " thread, a future, a go block or a bound-fn");
+    }
+    return oldest;
+  }
+
+  private @Nullable Delivery<?> findEqual(
+      RemoteChannel<?> channel, Object value, Predicate<Delivery<?>> isEligible) {
+    DeliveryIndex index = deliveriesByChannel.get(channel.getName());
+    return index == null ? null : index.findEqual(value, null, isEligible);
+  }
+
+  private synchronized void updateDelivery(Delivery<?> delivery, Runnable change) {
+    DeliveryIndex index =
+        delivery.isSettled ? null : deliveriesByChannel.get(delivery.getId().channel());
+    if (index == null) {
+      change.run();
+    } else {
+      index.updateDelivery(delivery, change);
     }
   }
 
-  /** Forgets {@code delivery}, which the shard no longer counts as held. Idempotent. */
-  public synchronized void markAcknowledged(Delivery<?> delivery) {
+  /** Returns false, with no claim, if the handler of {@code delivery} has timed out. */
+  synchronized boolean tryClaim(Delivery<?> delivery) {
+    if (!delivery.isTimedOut) {
+      addClaim(delivery);
+    }
+    return !delivery.isTimedOut;
+  }
+
+  private void addClaim(Delivery<?> delivery) {
+    updateDelivery(delivery, () -> delivery.claimCount++);
+  }
+
+  /** Ends a claim, after {@link #markAcknowledged} or {@link #markRevoked} if either applies. */
+  public synchronized void unclaim(Delivery<?> delivery) {
+    updateDelivery(delivery, () -> delivery.claimCount--);
     if (delivery.isRevoked()) {
       markRevoked(delivery);
-    } else {
+    }
+    if (delivery.claimCount == 0) {
+      delivery.isGuessed &= delivery.isSettledByCaller;
+      if (delivery.claimsEnd != null) {
+        delivery.claimsEnd.complete(null);
+        delivery.claimsEnd = null;
+      }
+    }
+  }
+
+  /** Forgets {@code delivery}, which a caller has acknowledged or given back. Idempotent. */
+  public synchronized void markAcknowledged(Delivery<?> delivery) {
+    // A caller that was not told the outcome may repeat the acknowledgement.
+    if (!delivery.isSettled && !delivery.isRevoked() && !delivery.hadUnknownOutcome) {
+      DeliveredValues.removeValue(delivery.getValue());
+    }
+    if (!delivery.isSettledByCaller && delivery.isGuessed && delivery.isHandled) {
+      guessedDeliveries.addDelivery(delivery);
+    }
+    delivery.isSettledByCaller = true;
+    removeDelivery(delivery);
+  }
+
+  /** Forgets {@code delivery}, and keeps its holder from using a redelivery. Idempotent. */
+  public synchronized void markRevoked(Delivery<?> delivery) {
+    if (!delivery.isSettled) {
+      delivery.isKnownRevoked = true;
+      if (delivery.isHandlerRunning) {
+        revokedInHandlers.add(delivery);
+      }
       removeDelivery(delivery);
     }
   }
 
-  /** Forgets {@code delivery}, and keeps its value object from matching a redelivery. */
-  public synchronized void markRevoked(Delivery<?> delivery) {
-    if (!delivery.isPlaceholder()) {
-      hasRevokedValue = true;
-      revokedValues.addValue(delivery);
-      removeDelivery(delivery);
+  /** Refuses further claims. Returns a future for the end of those that have begun. */
+  synchronized CompletableFuture<?> markTimedOut(Delivery<?> delivery) {
+    delivery.isTimedOut = true;
+    markRevoked(delivery);
+    if (delivery.isGuessed && delivery.isHandlerRunning) {
+      revokedInHandlers.add(delivery);
     }
+    return observeClaimsEnd(delivery);
+  }
+
+  private static CompletableFuture<?> observeClaimsEnd(Delivery<?> delivery) {
+    if (delivery.claimCount == 0) {
+      return CompletableFuture.completedFuture(null);
+    } else if (delivery.claimsEnd == null) {
+      delivery.claimsEnd = new CompletableFuture<>();
+    }
+    return delivery.claimsEnd;
+  }
+
+  synchronized void markHandlerEnded(Delivery<?> delivery) {
+    delivery.isHandlerRunning = false;
+    revokedInHandlers.remove(delivery);
+  }
+
+  /**
+   * Takes {@code delivery} back from a handler that has failed with {@code error}, or succeeded.
+   *
+   * @return null if the consumer now decides, unless {@link Delivery#isSettledByCaller}; otherwise
+   *     a future of the error with which to call this again. It may complete under this monitor.
+   */
+  synchronized @Nullable CompletableFuture<@Nullable Throwable> endAttempt(
+      Delivery<?> delivery, @Nullable Throwable error) {
+    if (delivery.claimCount > 0) {
+      return observeClaimsEnd(delivery).thenApply(unused -> error);
+    }
+    CompletableFuture<@Nullable Throwable> adoptedOutcome =
+        error == null && !delivery.isSettled ? guessedDeliveries.adoptOutcome(delivery) : null;
+    if (adoptedOutcome == null) {
+      // What a failed handler has left running must not use the redelivery.
+      delivery.isTakenBack = error != null && !delivery.isSettled;
+      if (!delivery.isSettled && !delivery.isRevoked()) {
+        DeliveredValues.removeValue(delivery.getValue());
+      }
+      removeDelivery(delivery);
+      guessedDeliveries.recordOutcome(delivery, error, this::isEqualValueHandled);
+    }
+    return adoptedOutcome;
+  }
+
+  private boolean isEqualValueHandled(Delivery<?> delivery) {
+    return findEqual(delivery.getChannel(), delivery.getValue(), other -> other.isHandled) != null;
   }
 
   private void removeDelivery(Delivery<?> delivery) {

@@ -1,7 +1,12 @@
 package lockstep.client.channel;
 
 import clojure.lang.IFn;
+import clojure.lang.Keyword;
+import clojure.lang.Util;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +22,7 @@ import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.ResultFuture;
+import lockstep.function.DeliveredValues;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
@@ -46,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteChannel<T> implements ChannelHandle {
   /** Keeps a value that this client cannot decode from blocking the values behind it. */
   private static final Duration UNDECODABLE_VALUE_DELAY = Duration.ofSeconds(5);
+
+  /** No other shared instance than a keyword or an enum constant has a longer encoding. */
+  private static final int MAX_SHARED_CONSTANT_BYTES = 8;
 
   final Channels channels;
   final ChannelWriter writer;
@@ -111,25 +120,43 @@ public final class RemoteChannel<T> implements ChannelHandle {
         ttl.isLimited()
             ? new Operation.CreateExpiringChannel(name, buffer, ttl)
             : new Operation.CreateChannel(name, buffer);
-    Result result = execute(creation, "creating ");
-    isPromise = ((Result.ChannelOpened) result).buffer().kind() == ChannelBuffer.Kind.PROMISE;
+    execute(
+        creation,
+        "creating ",
+        result -> {
+          isPromise = ((Result.ChannelOpened) result).buffer().kind() == ChannelBuffer.Kind.PROMISE;
+          return this;
+        });
   }
 
-  private Result execute(Operation operation, String action) {
+  /** {@code decoder} also gives the result of an outcome that is resolved later. */
+  private <R extends @Nullable Object> R execute(
+      Operation operation, String action, Function<Result, R> decoder) {
     LocalTransaction.checkClusterAccess(this);
-    return channels.runtime.submit(operation, null, () -> action + this, result -> result).await();
+    return channels.runtime.submit(operation, null, () -> action + this, decoder).await();
   }
 
   /** Removes the channel with all its values. */
   @Override
   public void delete() {
-    execute(new Operation.DeleteChannel(name), "deleting ");
+    // A later delivery may belong to a channel that has been created again.
+    HeldDeliveries held = channels.getHeldDeliveries();
+    List<Delivery<?>> deliveries = held.listDeliveries(name);
+    Function<Result, @Nullable Void> decoder =
+        result -> {
+          deliveries.forEach(held::dropUnlessClaimed);
+          return null;
+        };
+    execute(new Operation.DeleteChannel(name), "deleting ", decoder);
   }
 
   /** Makes the shard {@link #delete} the channel once {@code ttl} has passed. Null is no limit. */
   @Override
   public void setTtl(@Nullable Duration ttl) {
-    execute(new Operation.SetChannelTtl(name, TimeToLive.of(ttl)), "setting the TTL of ");
+    execute(
+        new Operation.SetChannelTtl(name, TimeToLive.of(ttl)),
+        "setting the TTL of ",
+        Delivery::ignoreResult);
   }
 
   /** Refuses later puts, from any client. Values already put can still be taken. */
@@ -146,8 +173,15 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Asks the shard for the channel's backlog. Throws {@code NOT_FOUND} if it does not exist. */
   public ChannelStatistics getStatistics() {
-    Result result = execute(new Operation.GetStatistics(name), "reading the statistics of ");
-    return ((Result.Statistics) result).statistics();
+    return readStatistics(statistics -> statistics);
+  }
+
+  /** As {@link #getStatistics}. {@code converter} also applies to an outcome resolved later. */
+  public <R> R readStatistics(Function<ChannelStatistics, R> converter) {
+    return execute(
+        new Operation.GetStatistics(name),
+        "reading the statistics of ",
+        result -> converter.apply(((Result.Statistics) result).statistics()));
   }
 
   /** Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. */
@@ -202,7 +236,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Like {@link #take()}, but also returns null after {@code timeout}. */
   public @Nullable Delivery<T> take(Duration timeout) throws InterruptedException {
-    return accept(awaitTake(timeout));
+    return channels.getHeldDeliveries().assignToCallingThread(accept(awaitTake(timeout)));
   }
 
   /** Throws if the client is closed, or has no memory for a further take. */
@@ -254,13 +288,25 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   private void complete(CompletableFuture<@Nullable Delivery<T>> future, TakeOutcome outcome) {
-    Delivery<T> delivery = future.isDone() ? null : accept(outcome);
-    if (!future.complete(delivery)) {
-      if (delivery != null) {
-        channels.getHeldDeliveries().markAcknowledged(delivery);
+    Delivery<T> delivery = future.isDone() ? null : acceptWithoutAutoAck(outcome);
+    if (delivery == null) {
+      if (!future.complete(null)) {
+        giveBack(outcome);
       }
-      giveBack(outcome);
+      return;
     }
+    // Stages run in reverse order, so the application's callbacks cannot delay this one.
+    var unused =
+        future.whenComplete(
+            (received, error) -> {
+              if (delivery.equals(received)) {
+                acknowledgeIfAutoAck(delivery);
+              } else {
+                channels.getHeldDeliveries().markAcknowledged(delivery);
+                giveBack(outcome);
+              }
+            });
+    future.complete(delivery);
   }
 
   Cancellable startTake(Consumer<TakeOutcome> receiver) {
@@ -272,7 +318,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Takes a value if that needs no waiting, and otherwise returns null. */
   public @Nullable Delivery<T> poll() {
     LocalTransaction.checkClusterAccess(this);
-    return accept(startPoll(channels.runtime.getTimeoutNanos(), () -> true).join());
+    TakeOutcome outcome = startPoll(channels.runtime.getTimeoutNanos(), () -> true).join();
+    return channels.getHeldDeliveries().assignToCallingThread(accept(outcome));
   }
 
   CompletableFuture<TakeOutcome> startPoll(long timeoutNanos, BooleanSupplier isWaiting) {
@@ -284,6 +331,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Hands what a take got to the application. A value that cannot be decoded is given back. */
   @Nullable Delivery<T> accept(TakeOutcome outcome) {
+    Delivery<T> delivery = acceptWithoutAutoAck(outcome);
+    return delivery == null ? null : acknowledgeIfAutoAck(delivery);
+  }
+
+  private @Nullable Delivery<T> acceptWithoutAutoAck(TakeOutcome outcome) {
     if (outcome instanceof TakeOutcome.Failed failed) {
       throw ClientRuntime.createException(failed.failure(), describeTake());
     }
@@ -291,7 +343,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
       return null;
     }
     try {
-      return decode(taken);
+      return createDelivery(taken, /* isHandled= */ false);
     } catch (RuntimeException | Error e) {
       submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), UNDECODABLE_VALUE_DELAY));
       throw e;
@@ -299,22 +351,51 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   Delivery<T> decode(TakeOutcome.Taken taken) {
+    return acknowledgeIfAutoAck(createDelivery(taken, /* isHandled= */ false));
+  }
+
+  private Delivery<T> acknowledgeIfAutoAck(Delivery<T> delivery) {
+    if (isAutoAck && !delivery.getId().isPromised()) {
+      submitUnanswered(new Operation.Ack(delivery.getId()));
+    }
+    return delivery;
+  }
+
+  /** Decodes {@code taken}. With {@code isHandled}, it is for a consumer's handler. */
+  Delivery<T> createDelivery(TakeOutcome.Taken taken, boolean isHandled) {
     DeliveredValue delivered = taken.delivered();
     AllocationMeter meter = new AllocationMeter(delivered.value().length);
-    T value =
-        Handles.castValue(channels.runtime.decodeValue(Envelope.unwrapValue(delivered.value())));
+    byte[] encoded = Envelope.unwrapValue(delivered.value());
+    Object value = decodeValue(encoded);
     Delivery<T> delivery =
-        new Delivery<>(this, delivered, taken.epoch(), value, meter.estimateDecodedBytes());
+        new Delivery<>(
+            this, delivered, taken.epoch(), Handles.castValue(value), meter.estimateDecodedBytes());
+    delivery.isHandled = isHandled;
+    delivery.isHandlerRunning = isHandled;
     if (delivered.id().isPromised()) {
       isPromise = true;
       delivery.isSettled = true;
+      delivery.isSettledByCaller = true;
     } else if (isAutoAck) {
       delivery.isSettled = true;
-      submitUnanswered(new Operation.Ack(delivered.id()));
     } else {
+      delivery.hasUniqueValue = !isSharedInstance(value, encoded);
       channels.getHeldDeliveries().add(delivery);
     }
     return delivery;
+  }
+
+  private Object decodeValue(byte[] encoded) {
+    return DeliveredValues.copyCachedNumber(
+        Objects.requireNonNull(channels.runtime.decodeValue(encoded), "a channel value is nil"));
+  }
+
+  /** Returns whether each decoding of {@code encoded} gives this very {@code value}. */
+  private boolean isSharedInstance(Object value, byte[] encoded) {
+    return value instanceof Keyword
+        || value instanceof Enum
+        || (encoded.length <= MAX_SHARED_CONSTANT_BYTES
+            && Util.identical(value, decodeValue(encoded)));
   }
 
   /** Returns a value that the application has not seen to its position. */
@@ -330,7 +411,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
         operation, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(() -> {}));
   }
 
-  /** Acknowledges the held delivery of {@code value} itself, or else of the oldest equal value. */
+  /**
+   * Acknowledges the held delivery of {@code value} itself, else of an equal value: the caller's
+   * own, or the oldest.
+   */
   @Override
   public void acknowledge(@Nullable Object value) {
     settle(value, Operation.Ack::new).await();
@@ -354,7 +438,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private PendingResult<@Nullable Void> settle(
       @Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
     LocalTransaction.checkClusterAccess(this);
-    Delivery<?> delivery = channels.getHeldDeliveries().claim(name, value);
+    Delivery<?> delivery =
+        channels.getHeldDeliveries().claim(this, value, CallerContext.captureContext(), Set.of());
     if (delivery != null && !delivery.isPlaceholder()) {
       return delivery.settle(operationFactory.apply(delivery.getId()));
     }
@@ -372,13 +457,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
   @Override
   public boolean isHeld(@Nullable Object value) {
     LocalTransaction.checkClusterAccess(this);
-    Delivery<?> delivery = channels.getHeldDeliveries().find(name, value);
+    Delivery<?> delivery = channels.getHeldDeliveries().find(this, value);
     return delivery != null && delivery.isHeld();
   }
 
   /** Returns the delivery that {@link #acknowledge} would select. */
   public Delivery<?> getDelivery(@Nullable Object value) {
-    Delivery<?> delivery = channels.getHeldDeliveries().find(name, value);
+    Delivery<?> delivery = channels.getHeldDeliveries().find(this, value);
     if (delivery == null || delivery.isSettled) {
       throw createNotHeldException();
     }

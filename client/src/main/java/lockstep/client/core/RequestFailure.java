@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -41,5 +42,10 @@ public record RequestFailure(
 
   static RequestFailure createLimitExceeded(String message) {
     return new RequestFailure(Kind.LIMIT_EXCEEDED, message, null);
+  }
+
+  /** Returns this failure with what {@code mapper} makes of its resolution, if it has one. */
+  public RequestFailure mapResolution(UnaryOperator<CompletableFuture<Result>> mapper) {
+    return resolution == null ? this : new RequestFailure(kind, message, mapper.apply(resolution));
   }
 }

@@ -59,7 +59,7 @@ public final class OutcomeUnknownException extends LockstepException {
       result = resolution.copy().orTimeout(timeoutNanos, NANOSECONDS).join();
     } catch (CompletionException e) {
       String cause =
-          resolution.isDone()
+          resolution.isCompletedExceptionally()
               ? "its session ended before the shard answered, so only the data can tell"
               : "its shard is still unreachable";
       throw new OutcomeUnknownException(subject, cause, timeoutNanos, resolution, decoder);

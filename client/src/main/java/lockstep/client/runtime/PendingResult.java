@@ -3,6 +3,8 @@ package lockstep.client.runtime;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientMemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * the application's callbacks run on the waiting thread or on the callback executor.
  */
 public final class PendingResult<T extends @Nullable Object> {
+  /** Longer than a failover. */
+  private static final long INTERRUPT_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final CompletableFuture<Supplier<T>> completion = new CompletableFuture<>();
   private final Executor callbackExecutor;
   private final ClientMemoryBudget.Share memory;
@@ -39,22 +44,40 @@ public final class PendingResult<T extends @Nullable Object> {
   }
 
   /**
-   * Waits for the result, for at most the operation's timeout. An interrupt during the wait ends an
-   * operation that has a timeout. An earlier one does not, so that cleanup code can write, as with
-   * Clojure's own atoms and refs. Either stays set.
+   * Waits for the result, for at most the operation's timeout. As with Clojure's own atoms and
+   * refs, an interrupt stays set and does not fail an operation, unless it comes during the wait
+   * for one that has a timeout, and that is still unanswered after a grace period.
    */
   public T await() {
     if (onInterrupt != null && !Thread.currentThread().isInterrupted()) {
       try {
         completion.get();
       } catch (InterruptedException e) {
-        onInterrupt.run();
+        if (!awaitGracePeriod()) {
+          onInterrupt.run();
+        }
         Thread.currentThread().interrupt();
       } catch (ExecutionException e) {
         throw new IllegalStateException("a completion is never exceptional", e);
       }
     }
     return completion.join().get();
+  }
+
+  /** Returns whether the operation has ended. Further interrupts do not shorten the wait. */
+  private boolean awaitGracePeriod() {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        completion.get(
+            INTERRUPT_GRACE_NANOS - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
+        return true;
+      } catch (InterruptedException expected) {
+        // The caller sets the interrupt status again.
+      } catch (ExecutionException | TimeoutException e) {
+        return false;
+      }
+    }
   }
 
   /** Returns a future that completes off the event loop. Cancelling it does not undo anything. */

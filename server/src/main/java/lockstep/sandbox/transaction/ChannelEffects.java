@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.handle.ChannelHandle;
@@ -34,30 +35,40 @@ final class ChannelEffects {
   private final CallRuntime runtime;
   private final @Nullable Object[] deliveryValues;
 
-  /** Alternating channels and values of the acknowledgements that matched no delivery. */
+  /** The objects that the client took. Each matches only the delivery that the client gave it. */
+  private final List<Object> markedValues;
+
+  /** The acknowledgements that matched no delivery, each as {@link #describeUse} gives it. */
   private final List<@Nullable Object> unmatchedAcknowledgements = new ArrayList<>();
 
   /** The same for the calls of {@link #isHeld}. */
-  private PersistentVector unmatchedChecks = PersistentVector.EMPTY;
+  private final List<@Nullable Object> unmatchedChecks = new ArrayList<>();
 
-  /** The complements of the indexes of the deliveries that {@link #isHeld} found revoked. */
+  /** The complements of the indexes of the deliveries that the run found revoked. */
   private PersistentVector refusedIndexes = PersistentVector.EMPTY;
 
   private @Nullable ChannelHandle revokedChannel;
 
   /** {@code deliveryValues} has the value of each of the input's deliveries. */
-  ChannelEffects(TransactionInput input, CallRuntime runtime, @Nullable Object[] deliveryValues) {
+  ChannelEffects(
+      TransactionInput input,
+      CallRuntime runtime,
+      @Nullable Object[] deliveryValues,
+      List<Object> markedValues) {
     this.input = input;
     this.runtime = runtime;
     this.deliveryValues = deliveryValues;
+    this.markedValues = markedValues;
   }
 
   void acknowledge(ChannelHandle channel, @Nullable Object value) {
     int index = findDelivery(channel, value, acknowledgedIndexes);
+    if (index < 0 && isAcknowledged(channel, value)) {
+      index = findEqualDelivery(channel, value, acknowledgedIndexes);
+    }
     if (index < 0) {
-      unmatchedAcknowledgements.add(channel);
-      unmatchedAcknowledgements.add(value);
-    } else if (input.isDeliveryRevoked(index)) {
+      unmatchedAcknowledgements.addAll(describeUse(channel, value));
+    } else if (!checkDelivery(index)) {
       revokedChannel = channel;
       throw LockstepException.fromFailure(FailureKind.DELIVERY_REVOKED, describeRevoked(channel));
     } else {
@@ -82,23 +93,53 @@ final class ChannelEffects {
   boolean isHeld(ChannelHandle channel, @Nullable Object value) {
     int index = findDelivery(channel, value, acknowledgedIndexes);
     if (index >= 0) {
-      if (input.isDeliveryRevoked(index) && !refusedIndexes.contains(~index)) {
-        refusedIndexes = refusedIndexes.cons(~index);
-      }
-      return !input.isDeliveryRevoked(index);
-    } else if (value == null || findDelivery(channel, value, new BitSet()) >= 0) {
+      return checkDelivery(index);
+    } else if (value == null || isAcknowledged(channel, value)) {
       return false;
     }
     // The run will have no effect. It continues on the likelier branch, to find further values.
-    unmatchedChecks = unmatchedChecks.cons(channel).cons(value);
+    unmatchedChecks.addAll(describeUse(channel, value));
     return true;
+  }
+
+  /** Returns whether the delivery at {@code index} is held, and records it otherwise. */
+  private boolean checkDelivery(int index) {
+    if (input.isDeliveryRevoked(index) && !refusedIndexes.contains(~index)) {
+      refusedIndexes = refusedIndexes.cons(~index);
+    }
+    return !input.isDeliveryRevoked(index);
+  }
+
+  /** Returns the channel, and either the value and nil, or nil and the value's marked index. */
+  private List<@Nullable Object> describeUse(ChannelHandle channel, @Nullable Object value) {
+    long index = findMarkedIndex(value);
+    return index < 0 ? Arrays.asList(channel, value, null) : Arrays.asList(channel, null, index);
+  }
+
+  private int findMarkedIndex(@Nullable Object value) {
+    for (int index = 0; index < markedValues.size(); index++) {
+      if (ObjectState.isSame(markedValues.get(index), value)) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private int findDelivery(ChannelHandle channel, @Nullable Object value, BitSet skippedIndexes) {
     int index = findDelivery(channel, value, skippedIndexes, ObjectState::isSame);
-    if (index < 0) {
-      index = findDelivery(channel, value, skippedIndexes, Util::equiv);
-    }
+    return index >= 0 || findMarkedIndex(value) >= 0
+        ? index
+        : findEqualDelivery(channel, value, skippedIndexes);
+  }
+
+  /** For a {@code value} that matches no delivery apart from those that the run acknowledged. */
+  private boolean isAcknowledged(ChannelHandle channel, @Nullable Object value) {
+    return findDelivery(channel, value, new BitSet()) >= 0;
+  }
+
+  private int findEqualDelivery(
+      ChannelHandle channel, @Nullable Object value, BitSet skippedIndexes) {
+    int index = findDelivery(channel, value, skippedIndexes, Util::equiv);
     return index < 0 ? findDelivery(channel, value, skippedIndexes, this::hasSameEncoding) : index;
   }
 
@@ -129,6 +170,16 @@ final class ChannelEffects {
     if (value == null) {
       throw new IllegalArgumentException("Can't put nil on channel");
     }
+    return putEncodedValue(
+        channel,
+        () -> {
+          byte[] encoded = runtime.encodeValue(value);
+          return options.isDefault() ? encoded : options.wrapValue(encoded, runtime::encodeValue);
+        });
+  }
+
+  /** Calls {@code encoder} only if the run has room on {@code channel}. */
+  boolean putEncodedValue(ChannelHandle channel, Supplier<byte[]> encoder) {
     switch (input.getPutAccess(channel.getName())) {
       case CLOSED -> {
         return false;
@@ -148,11 +199,7 @@ final class ChannelEffects {
                   + channel
                   + "; split it into smaller transactions.");
         }
-        byte[] encoded = runtime.encodeValue(value);
-        if (!options.isDefault()) {
-          encoded = options.wrapValue(encoded, runtime::encodeValue);
-        }
-        puts.add(new Evaluation.Put(channel.getName(), encoded));
+        puts.add(new Evaluation.Put(channel.getName(), encoder.get()));
       }
     }
     return true;
@@ -166,7 +213,8 @@ final class ChannelEffects {
    */
   Result.@Nullable Failed findFailure() {
     if (revokedChannel != null && unmatchedChecks.isEmpty()) {
-      return new Result.Failed(FailureKind.DELIVERY_REVOKED, describeRevoked(revokedChannel));
+      return new Result.Failed(
+          FailureKind.DELIVERY_REVOKED, describeRevoked(revokedChannel), encodeReport(List.of()));
     }
     if (unmatchedAcknowledgements.isEmpty() && unmatchedChecks.isEmpty()) {
       return null;
@@ -178,11 +226,16 @@ final class ChannelEffects {
                 ? " checks on " + unmatchedChecks.get(0)
                 : " acknowledges on " + unmatchedAcknowledgements.get(0))
             + "; acknowledge each value once, as it was taken",
-        runtime.encodeValue(
-            Tuple.create(
-                PersistentVector.create(unmatchedAcknowledgements),
-                RunEnvironment.getCurrent().getClockSamples(),
-                unmatchedChecks)));
+        encodeReport(unmatchedAcknowledgements));
+  }
+
+  private byte[] encodeReport(List<@Nullable Object> acknowledgements) {
+    return runtime.encodeValue(
+        Tuple.create(
+            PersistentVector.create(acknowledgements),
+            RunEnvironment.getCurrent().getClockSamples(),
+            PersistentVector.create(unmatchedChecks),
+            refusedIndexes));
   }
 
   private static String describeRevoked(ChannelHandle channel) {

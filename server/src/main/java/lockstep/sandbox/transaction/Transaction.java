@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
+import lockstep.handle.ChannelHandle;
 import lockstep.handle.Handles;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
@@ -66,7 +67,9 @@ final class Transaction {
     @Nullable Object[] arguments = Procedure.getArguments(values);
     Object result;
     if (procedure == Procedure.DOSYNC) {
-      result = runDosync(arguments);
+      result = runDosync(arguments, call.markedValues());
+    } else if (procedure == Procedure.MOVE_DELIVERY) {
+      result = moveDelivery(arguments);
     } else if (values[Procedure.TARGET_INDEX] instanceof ReferenceHandle<?> target) {
       result = execute(procedure, target, arguments);
     } else {
@@ -98,11 +101,24 @@ final class Transaction {
     return failure == null ? null : new Evaluation.Failed(failure);
   }
 
-  private @Nullable Object runDosync(@Nullable Object[] arguments) throws Exception {
+  private boolean moveDelivery(@Nullable Object[] arguments) {
+    byte[] bytes = (byte[]) Objects.requireNonNull(arguments[2]);
+    ChannelEffects effects = new ChannelEffects(input, runtime, new Object[] {bytes}, List.of());
+    channelEffects = effects;
+    boolean isOpen =
+        effects.putEncodedValue((ChannelHandle) Objects.requireNonNull(arguments[1]), () -> bytes);
+    if (isOpen) {
+      effects.acknowledge((ChannelHandle) Objects.requireNonNull(arguments[0]), bytes);
+    }
+    return isOpen;
+  }
+
+  private @Nullable Object runDosync(@Nullable Object[] arguments, List<Object> markedValues)
+      throws Exception {
     RunEnvironment.getCurrent().setClientSeed((UUID) arguments[1]);
     @Nullable Object[] deliveryValues =
         Arrays.copyOfRange(arguments, Procedure.FIRST_DELIVERY_INDEX, arguments.length);
-    ChannelEffects effects = new ChannelEffects(input, runtime, deliveryValues);
+    ChannelEffects effects = new ChannelEffects(input, runtime, deliveryValues, markedValues);
     channelEffects = effects;
     Object result;
     isInDosync = true;
@@ -240,7 +256,7 @@ final class Transaction {
       }
       case REF_SET -> setRef(state, arguments[0]);
       case ENSURE -> {}
-      case DOSYNC, RESUBMIT ->
+      case DOSYNC, RESUBMIT, MOVE_DELIVERY ->
           throw new IllegalArgumentException(procedure + " has no target, but got " + target);
     }
     return null;

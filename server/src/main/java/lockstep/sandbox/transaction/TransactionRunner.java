@@ -75,19 +75,25 @@ public final class TransactionRunner {
       return decoded;
     }
     @Nullable Object[] arguments = Procedure.getArguments(decoded.values());
-    RunEnvironment.getCurrent().adoptClockSamples((long[]) requireNonNull(arguments[1]));
+    if (arguments[1] instanceof long[] clockSamples) {
+      RunEnvironment.getCurrent().adoptClockSamples(clockSamples);
+    }
     DecodedCall first =
         runtime.decodeCall(new Call(call.bundleId(), (byte[]) requireNonNull(arguments[0])));
     List<@Nullable Object> values = new ArrayList<>(Arrays.asList(first.values()));
-    for (Object encodedValue : (List<?>) requireNonNull(arguments[2])) {
-      values.add(runtime.decodeValue((byte[]) encodedValue));
+    for (Object value : (List<?>) requireNonNull(arguments[2])) {
+      values.add(
+          value instanceof Long index
+              ? first.markedValues().get(index.intValue())
+              : runtime.decodeValue((byte[]) value));
     }
     return new DecodedCall(
         values.toArray(),
         first.bindings(),
         first.settableVars(),
         first.capturedData(),
-        first.genericLayouts());
+        first.genericLayouts(),
+        first.markedValues());
   }
 
   private static Evaluation describeOutcome(

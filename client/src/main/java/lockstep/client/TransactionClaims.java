@@ -1,0 +1,208 @@
+package lockstep.client;
+
+import clojure.lang.Util;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import lockstep.client.channel.CallerContext;
+import lockstep.client.channel.Delivery;
+import lockstep.client.channel.HeldDeliveries;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.function.CapturedCall;
+import lockstep.handle.LockstepException;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.value.Handle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deliveries that one transaction may acknowledge or check. One thread at a time uses it.
+ *
+ * <p>A delivery is found from an {@code ack!} that the macro saw, else from a delivered object that
+ * the body captures together with its channel. If the body uses any other value, the run has no
+ * effect and reports the value, and the transaction is submitted again with that value's delivery.
+ */
+final class TransactionClaims {
+  /** Beyond this many, a captured delivery is claimed only if the body does use it. */
+  private static final int MAX_CAPTURED_DELIVERY_COUNT = 256;
+
+  /** A report has a channel, a value and its index among the marked values for each use. */
+  private static final int REPORTED_USE_LENGTH = 3;
+
+  /** The predicted values, for the arguments of {@link lockstep.handle.Procedure#DOSYNC}. */
+  final List<Object> predictedValues = new ArrayList<>(1);
+
+  /** The values of the other deliveries, as {@link lockstep.handle.Procedure#RESUBMIT} has them. */
+  final List<Object> furtherValues = new ArrayList<>();
+
+  private final HeldDeliveries heldDeliveries;
+  private final CallerContext caller = CallerContext.captureContext();
+  private final List<Delivery<?>> deliveries = new ArrayList<>(1);
+  private final Set<Delivery<?>> claimedDeliveries = new HashSet<>(2);
+
+  TransactionClaims(HeldDeliveries heldDeliveries) {
+    this.heldDeliveries = heldDeliveries;
+  }
+
+  List<DeliveryId> listDeliveryIds() {
+    List<DeliveryId> ids = new ArrayList<>(deliveries.size());
+    deliveries.forEach(delivery -> ids.add(delivery.getId()));
+    return ids;
+  }
+
+  boolean isEmpty() {
+    return deliveries.isEmpty();
+  }
+
+  /** Returns whether a consumer's handler is working on one of the deliveries. */
+  boolean includesHandledValue() {
+    return HeldDeliveries.includesHandledValue(deliveries);
+  }
+
+  /** Claims a delivery for each channel and value in {@code pairs}. */
+  void claimPredictedValues(List<?> pairs) {
+    for (int index = 0; index + 1 < pairs.size(); index += 2) {
+      Object value = pairs.get(index + 1);
+      try {
+        // Branches of a body may each acknowledge the same value.
+        if (pairs.get(index) instanceof RemoteChannel<?> channel
+            && value != null
+            && !isPredicted(channel.getName(), value)
+            && claimValue(channel, value)) {
+          predictedValues.add(value);
+        }
+      } catch (LockstepException expected) {
+        // The claim is refused again if the body gets this far.
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isPredicted(ObjectName channel, Object value) {
+    for (int index = 0; index < predictedValues.size(); index++) {
+      if (predictedValues.get(index) == value
+          && deliveries.get(index).getId().channel().equals(channel)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Claims the deliveries whose value objects and channels {@code call} captures. */
+  void claimCapturedValues(CapturedCall call) {
+    List<Object> values = call.markedValues();
+    for (int index = 0; index < Math.min(values.size(), MAX_CAPTURED_DELIVERY_COUNT); index++) {
+      Object value = values.get(index);
+      ObjectName source = heldDeliveries.findSourceChannel(value);
+      RemoteChannel<?> channel =
+          source == null || isPredicted(source, value) ? null : findChannel(call, source);
+      if (channel != null && claimValue(channel, value)) {
+        furtherValues.add((long) index);
+      }
+    }
+  }
+
+  private static @Nullable RemoteChannel<?> findChannel(CapturedCall call, ObjectName name) {
+    for (Handle handle : call.handles()) {
+      if (handle instanceof RemoteChannel<?> channel && channel.getName().equals(name)) {
+        return channel;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Claims the values that a run of {@code call} has reported; returns whether another run can
+   * differ. A checked value that the client does not hold gets a placeholder.
+   */
+  boolean claimReportedValues(
+      CapturedCall call,
+      List<?> acknowledgements,
+      List<?> checks,
+      Function<Object, byte[]> encoder) {
+    List<Object> uses = new ArrayList<>(acknowledgements);
+    uses.addAll(checks);
+    Set<List<?>> claimedUses = new HashSet<>();
+    boolean isComplete = true;
+    for (int offset = 0; offset < uses.size(); offset += REPORTED_USE_LENGTH) {
+      List<?> use = uses.subList(offset, offset + REPORTED_USE_LENGTH);
+      boolean isCheck = offset >= acknowledgements.size();
+      if (isCheck && claimedUses.contains(use)) {
+        continue;
+      }
+      RemoteChannel<?> channel = (RemoteChannel<?>) use.get(0);
+      Object markedIndex = use.get(2);
+      Object value =
+          markedIndex instanceof Long index
+              ? call.markedValues().get(index.intValue())
+              : findOriginal(call, channel, use.get(1));
+      if (value == null
+          || !(claimValue(channel, value) || (isCheck && addPlaceholder(channel, value)))) {
+        isComplete = false;
+      } else {
+        claimedUses.add(use);
+        furtherValues.add(markedIndex != null ? markedIndex : encoder.apply(value));
+      }
+    }
+    return isComplete || !checks.isEmpty();
+  }
+
+  /**
+   * Returns an unclaimed delivered object of {@code call} that equals {@code copy}, or else that.
+   */
+  private @Nullable Object findOriginal(
+      CapturedCall call, RemoteChannel<?> channel, @Nullable Object copy) {
+    for (List<Object> values : List.of(call.markedValues(), call.bundledDeliveredValues())) {
+      for (Object value : values) {
+        if ((Util.equiv(value, copy) || Objects.deepEquals(value, copy))
+            && channel.getName().equals(heldDeliveries.findSourceChannel(value))
+            && deliveries.stream()
+                .noneMatch(claimed -> Util.identical(claimed.getValue(), value))) {
+          return value;
+        }
+      }
+    }
+    return copy;
+  }
+
+  private boolean claimValue(RemoteChannel<?> channel, Object value) {
+    Delivery<?> delivery = heldDeliveries.claim(channel, value, caller, claimedDeliveries);
+    if (delivery != null) {
+      deliveries.add(delivery);
+      claimedDeliveries.add(delivery);
+    }
+    return delivery != null;
+  }
+
+  private boolean addPlaceholder(RemoteChannel<?> channel, Object value) {
+    return deliveries.add(heldDeliveries.createPlaceholder(channel, value));
+  }
+
+  void markOutcomeUnknown() {
+    deliveries.forEach(HeldDeliveries::markOutcomeUnknown);
+  }
+
+  /**
+   * Ends all claims.
+   *
+   * @param endedIndexes as {@link lockstep.protocol.CallResult#endedDeliveries}
+   */
+  void releaseDeliveries(@Nullable List<Integer> endedIndexes) {
+    if (endedIndexes == null) {
+      deliveries.forEach(heldDeliveries::markAcknowledged);
+    } else {
+      for (int index : endedIndexes) {
+        if (index < 0) {
+          heldDeliveries.markRevoked(deliveries.get(~index));
+        } else {
+          heldDeliveries.markAcknowledged(deliveries.get(index));
+        }
+      }
+    }
+    deliveries.forEach(heldDeliveries::unclaim);
+    deliveries.clear();
+  }
+}

@@ -1,0 +1,96 @@
+(ns lockstep.async.attempt-test
+  "When an attempt of a consumer's handler ends, and what becomes of its value."
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.async.fixtures
+             :refer [*client* *other-client* await-value create-name run-with-cluster
+                     take-value wait-until]]
+            [lockstep.core :as ls])
+  (:import [java.util ArrayList]
+           [java.util.concurrent CompletableFuture]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once run-with-cluster)
+
+(defn- open-closed-channel [& values]
+  (let [channel (lsa/chan *client* (create-name) 100)]
+    (run! #(lsa/put! channel %) values)
+    (doto channel a/close!)))
+
+(defn- consume-all [channel handler options]
+  (await-value (.getCompletion (lsa/consume channel handler (assoc options :on-error identity)))))
+
+(deftest dead-letter-lacks-the-changes-of-its-handler
+  (doseq [dead-letters [(lsa/chan *client* (create-name) 1)
+                        (lsa/chan *other-client* (create-name) 1)
+                        (a/chan 1)]]
+    (consume-all (open-closed-channel (ArrayList. [1 2]))
+                 (fn [^ArrayList stops] (.clear stops) (throw (ex-info "failed" {})))
+                 {:max-attempts 1 :dead-letter dead-letters})
+    (is (= [1 2] (a/poll! dead-letters)))))
+
+(defrecord UnshippableTask [path]
+  Runnable
+  (run [_] (slurp path)))
+
+(deftest value-that-cannot-be-shipped-becomes-a-dead-letter
+  (doseq [value [(->UnshippableTask "route.edn") ##NaN (nth (iterate vector 1) 512)]]
+    (let [dead-letters (lsa/chan *client* (create-name) 1)]
+      (consume-all (open-closed-channel value)
+                   (fn [_] (throw (ex-info "failed" {})))
+                   {:max-attempts 1 :dead-letter dead-letters})
+      (is (.equals ^Object value (a/poll! dead-letters))))))
+
+(deftest handler-ends-with-the-future-that-it-returns
+  (let [channel (open-closed-channel :task)
+        failures (atom [])]
+    (consume-all channel
+                 (fn [_] (future (when (empty? @failures) (throw (ex-info "failed" {})))))
+                 {:retry-delay-ms 1
+                  :on-failure (fn [value error _] (swap! failures conj [value (ex-message error)]))})
+    (is (= [[:task "failed"]] @failures))))
+
+(deftest timeout-awaits-the-acknowledgement-in-flight
+  (let [channel (open-closed-channel {:id 1} ::marker)
+        results (doto (lsa/chan *client* (create-name) 1) (lsa/put! :earlier))
+        dead-letters (a/chan)
+        [slot-released transaction] (repeatedly promise)
+        consumer (lsa/consume channel
+                              #(if (= ::marker %)
+                                 (deliver slot-released true)
+                                 @(deliver transaction
+                                           (ls/dosync-async (lsa/put! results %) (lsa/ack! channel %))))
+                              {:timeout-ms 1000 :max-attempts 1 :dead-letter dead-letters
+                               :on-error identity})]
+    (await-value slot-released)
+    (take-value results)
+    (wait-until #(.isDone ^CompletableFuture @transaction))
+    (let [letters (a/into [] dead-letters)]
+      (await-value (.getCompletion consumer))
+      (a/close! dead-letters)
+      (is (= [{:id 1}] (filter map? (cons (a/poll! results) (take-value letters))))))))
+
+(deftest value-is-not-prefetched-for-its-last-attempt
+  (doseq [[max-attempts first-value] [[1 nil] [2 :quick]]]
+    (let [channel (lsa/chan *client* (create-name) 100)
+          [started proceed] (repeatedly promise)]
+      (when first-value
+        (lsa/put! channel first-value {:key 1})
+        (lsa/put! channel first-value {:key 1})
+        (take-value channel))
+      (dotimes [index 4] (lsa/put! channel index))
+      (when first-value
+        (run! #(lsa/nack! channel %) (vec (repeatedly 4 #(take-value channel))))
+        (lsa/ack! channel first-value))
+      (with-open [_ (lsa/consume channel
+                                 #(when (number? %) (deliver started true) @proceed)
+                                 {:prefetch 8 :max-attempts max-attempts :dead-letter (a/chan)})]
+        (try
+          (await-value started)
+          (is (= 3 (->> (repeatedly #(lsa/get-stats channel))
+                        (some #(when (= 1 (:held %)) (:buffered %)))
+                        future
+                        await-value)))
+          (finally (deliver proceed true)))))))

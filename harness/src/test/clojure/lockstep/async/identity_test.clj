@@ -1,0 +1,180 @@
+(ns lockstep.async.identity-test
+  "Which of several equal deliveries an acknowledgement or a check stands for."
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is testing use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.async.fixtures
+             :refer [*client* *other-client* await-value catch-type create-name run-with-cluster
+                     take-value wait-until]]
+            [lockstep.core :as ls])
+  (:import [java.io Closeable]
+           [java.util.concurrent CompletableFuture]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once run-with-cluster)
+
+(defn- open-channel [& values]
+  (let [channel (lsa/chan *client* (create-name) 1000)]
+    (run! #(lsa/put! channel %) values)
+    channel))
+
+(defn- start-plain-thread
+  "Returns a future of (f), which runs on a thread that has none of the caller's bindings."
+  ^CompletableFuture [f]
+  (let [result (CompletableFuture.)]
+    (.start (Thread. ^Runnable #(try (.complete result (f))
+                                     (catch Throwable e (.completeExceptionally result e)))))
+    result))
+
+(defn- finish-job! [{:keys [channel counter tasks]}]
+  (swap! counter inc)
+  (lsa/ack! channel (first tasks)))
+
+(defn- check-job [{:keys [channel tasks]}]
+  (lsa/held? channel (first tasks)))
+
+(defn- create-job [channel counter task]
+  {:channel channel :counter counter :tasks #{task}})
+
+(deftest handlers-of-equal-tasks-each-take-effect
+  (doseq [task [{:item :tyre} 123456 7 "text" :restock true []]
+          [label start] {"dosync-async" (fn [await-turn job]
+                                          (await-turn)
+                                          (ls/dosync-async (finish-job! job)))
+                         "another thread" (fn [await-turn job]
+                                            (start-plain-thread #(do (await-turn)
+                                                                     (ls/dosync (finish-job! job)))))}
+          first-handler-fails? [false true]]
+    (testing [task label first-handler-fails?]
+      (let [channel (open-channel task)
+            counter (ls/atom *client* (create-name) 0)
+            [first-started second-ended] (repeatedly promise)
+            await-second #(do (await-value second-ended)
+                              (when first-handler-fails? (throw (ex-info "failed" {}))))
+            consumer (lsa/consume channel
+                                  #(if (= ::marker %)
+                                     (deliver second-ended true)
+                                     (start (if (deliver first-started true) await-second +)
+                                            (create-job channel counter %)))
+                                  {:concurrency 2 :retry-delay-ms 1 :on-error identity})]
+        (await-value first-started)
+        (run! #(lsa/put! channel %) [task ::marker])
+        (a/close! channel)
+        (await-value (.getCompletion consumer))
+        (is (= [2 0] [@counter (:held (lsa/get-stats channel))]))))))
+
+(def ^:private global-job nil)
+(def ^:private ^:dynamic *job* nil)
+
+(defn- finish-global-job! [] (finish-job! global-job))
+(defn- finish-bound-job! [] (finish-job! *job*))
+
+(deftest acknowledgement-finishes-the-object-at-any-depth
+  (doseq [task [{:id 1} 5 (byte-array 1)]
+          [label finish-second!]
+          {"beside the first" (fn [jobs _] (ls/dosync (finish-job! (last jobs))))
+           "in a large collection" (fn [jobs _]
+                                     (let [padded (into (vec (range 5000)) (map :tasks jobs))
+                                           job (dissoc (last jobs) :tasks)]
+                                       (dotimes [index 20]
+                                         (ls/dosync (when (= 19 index)
+                                                      (finish-job! (assoc job :tasks (last padded))))))))
+           "on a channel opened by name" (fn [jobs channel-name]
+                                           (let [client *client*
+                                                 jobs (mapv #(dissoc % :channel) jobs)]
+                                             (ls/dosync
+                                              (finish-job! (assoc (last jobs)
+                                                                  :channel (lsa/chan client channel-name))))))
+           "in a binding" (fn [jobs _] (binding [*job* (last jobs)] (ls/dosync (finish-bound-job!))))
+           "in a Var" (fn [jobs _] (with-redefs [global-job (last jobs)] (ls/dosync (finish-global-job!))))}]
+    (testing [task label]
+      (let [channel-name (create-name)
+            channel (lsa/chan *client* channel-name 10)
+            counter (ls/atom *client* (create-name) 0)]
+        (doseq [[value key] [[task 1] [task 2] [:after-first 1] [:after-second 2]]]
+          (lsa/put! channel value {:key key}))
+        (finish-second! (vec (repeatedly 2 #(create-job channel counter (take-value channel))))
+                        channel-name)
+        (is (= [:after-second nil] [(a/poll! channel) (a/poll! channel)]))))))
+
+(deftest each-acknowledgement-of-a-transaction-finishes-another-equal-delivery
+  (doseq [task [:tick {:id 1}]]
+    (let [channel (apply open-channel (repeat 3 task))
+          values (vec (repeatedly 3 #(take-value channel)))]
+      (ls/dosync (dotimes [_ 3] (lsa/ack! channel (peek values))))
+      (is (zero? (:held (lsa/get-stats channel)))))))
+
+(deftest thread-acknowledges-the-keyword-that-it-took
+  (let [channel (open-channel)]
+    (doseq [[value key] [[:tick 1] [:tick 2] [:after-first 1] [:after-second 2]]]
+      (lsa/put! channel value {:key key}))
+    (a/<!! channel)
+    (await-value (start-plain-thread #(lsa/ack! channel (a/<!! channel))))
+    (is (= [:after-second nil] [(a/poll! channel) (a/poll! channel)]))))
+
+(defn- use-job [{:keys [channel tasks] :as job}]
+  (mapv #(try (%) (catch clojure.lang.ExceptionInfo e (:type (ex-data e))))
+        [#(lsa/held? channel (first tasks))
+         #(ls/dosync (check-job job))
+         #(ls/dosync (finish-job! job))
+         #(lsa/ack! channel (first tasks))]))
+
+(deftest timed-out-handler-cannot-use-the-redelivery-on-any-thread
+  (doseq [[task wrap-function check-result] [[{:id 1} identity false]
+                                             [7 identity false]
+                                             [:tick bound-fn* false]
+                                             [:tick identity :lockstep/delivery-revoked]]]
+    (testing [task wrap-function]
+      (let [channel (open-channel task)
+            counter (ls/atom *client* (create-name) 0)
+            [late-use consumer closed] (repeatedly promise)]
+        (deliver consumer
+                 (lsa/consume channel
+                              (fn [value]
+                                (deliver late-use
+                                         (wrap-function #(use-job (create-job channel counter value))))
+                                (CompletableFuture.))
+                              {:timeout-ms 1
+                               :retry-delay-ms 0
+                               :on-failure (fn [& _] (deliver closed (.close ^Closeable @consumer)))}))
+        (await-value closed)
+        (let [redelivered (a/<!! channel)]
+          (is (= [check-result check-result :lockstep/delivery-revoked :lockstep/delivery-revoked]
+                 (await-value (start-plain-thread (await-value late-use)))))
+          (is (= [true true nil :lockstep/delivery-revoked]
+                 (use-job (create-job channel counter redelivered))))
+          (is (= 1 @counter)))))))
+
+(deftest failed-handler-cannot-use-the-redelivery
+  (let [channel (open-channel {:id 1})
+        [failed-value consumer] (repeatedly promise)]
+    (deliver consumer (lsa/consume channel
+                                   (fn [value]
+                                     (.close ^Closeable @consumer)
+                                     (deliver failed-value value)
+                                     (throw (ex-info "failed" {})))
+                                   {:retry-delay-ms 0 :on-error identity}))
+    (is (= [false true]
+           (mapv #(lsa/held? channel %) [(await-value failed-value) (take-value channel)])))))
+
+(deftest delivery-of-a-deleted-channel-refuses-at-most-one-acknowledgement
+  (doseq [[deleting-client expected] [[*client* [:committed]]
+                                      [*other-client* [:lockstep/delivery-revoked :committed]]]]
+    (let [channel-name (create-name)
+          acquire #(doto (lsa/chan *client* channel-name 1) (lsa/put! :permit) take-value)
+          channel (acquire)]
+      (lsa/delete! (lsa/chan deleting-client channel-name))
+      (acquire)
+      (is (= expected
+             (mapv (fn [_] (try (ls/dosync (lsa/ack! channel :permit) :committed)
+                                (catch clojure.lang.ExceptionInfo e (:type (ex-data e)))))
+                   expected))))))
+
+(deftest acknowledgement-after-a-deletion-is-revoked
+  (doseq [deleting-client [*client* *other-client*]]
+    (let [channel-name (create-name)
+          channel (doto (lsa/chan *client* channel-name 1) (lsa/put! {:id 1}))
+          task (take-value channel)]
+      (lsa/delete! (lsa/chan deleting-client channel-name))
+      (is (= :lockstep/delivery-revoked (catch-type (lsa/ack! channel task)))))))

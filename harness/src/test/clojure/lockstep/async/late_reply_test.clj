@@ -1,0 +1,79 @@
+(ns lockstep.async.late-reply-test
+  "Operations whose reply arrives after the client's timeout, or after an interrupt."
+  (:require [clojure.test :refer [deftest is use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.async.fixtures
+             :refer [*client* await-value create-name take-value wait-until]]
+            [lockstep.core :as ls])
+  (:import [java.io Closeable]
+           [lockstep.async ReplyGate]
+           [lockstep.objects SampleTypes$Priority]))
+
+(set! *warn-on-reflection* true)
+
+(def ^:private ^:dynamic ^ReplyGate *gate* nil)
+(def ^:private ^:dynamic *short-timeout-client* nil)
+
+(use-fixtures :once
+  (fn [run-tests]
+    (with-open [gate (ReplyGate.)
+                cluster (.startCluster gate)
+                ^Closeable client (ls/connect (.getServerList cluster))
+                ^Closeable short-timeout-client (ls/connect (.getServerList cluster) :timeout-ms 3000)]
+      (binding [*gate* gate *client* client *short-timeout-client* short-timeout-client]
+        (run-tests)))))
+
+(defn- resolve-late-reply
+  "Withholds the reply to operation until it has thrown, and returns its resolved outcome."
+  [operation]
+  (.holdReplies *gate*)
+  (ls/resolve-outcome (try (operation)
+                           (catch Exception e e)
+                           (finally (.releaseReplies *gate*)))))
+
+(defn- open-channel [& values]
+  (let [channel-name (create-name)]
+    (run! (partial lsa/put! (lsa/chan *client* channel-name 4)) values)
+    (lsa/chan *short-timeout-client* channel-name)))
+
+(defn- finish-task! [channel id]
+  (lsa/ack! channel {:id id}))
+
+(deftest run-that-asks-for-a-delivery-resolves-as-not-applied
+  (let [finish! #(ls/dosync (finish-task! % 1))]
+    (doto (lsa/chan *client* (create-name) 1) (lsa/put! {:id 1}) take-value finish!)
+    (let [channel (doto (open-channel {:id 1}) take-value)]
+      (is (= :lockstep/not-applied (resolve-late-reply #(finish! channel)))))))
+
+(deftest run-that-asks-for-a-class-resolves-as-not-applied
+  (doseq [update! [#(swap! % (fn [value] [value])) #(ls/dosync (swap! % vector))]]
+    (let [atom-name (create-name)
+          _ (doto (ls/atom *client* atom-name 0) update! (reset! SampleTypes$Priority/LOW))
+          priority (ls/atom *short-timeout-client* atom-name)]
+      (is (= :lockstep/not-applied (resolve-late-reply #(update! priority)))))))
+
+(deftest resolved-acknowledgement-ends-its-delivery
+  (let [channel (doto (open-channel :permit :permit) take-value)]
+    (is (nil? (resolve-late-reply #(lsa/ack! channel :permit))))
+    (is (nil? (lsa/ack! channel (take-value channel))))))
+
+(deftest resolved-channel-operations-return-their-usual-results
+  (let [channel-name (create-name)
+        channel (lsa/chan *short-timeout-client* channel-name 1)]
+    (is (= channel (resolve-late-reply #(lsa/chan *short-timeout-client* channel-name 1))))
+    (is (= (lsa/get-stats channel) (resolve-late-reply #(lsa/get-stats channel))))
+    (is (nil? (resolve-late-reply #(lsa/delete! channel))))))
+
+(deftest interrupt-does-not-fail-an-operation-that-is-answered
+  (let [counter (doto (ls/atom *client* (create-name) 0) (swap! inc))
+        outcome (promise)
+        thread (Thread. ^Runnable #(deliver outcome [(try (swap! counter inc) (catch Exception e e))
+                                                     (Thread/interrupted)]))]
+    (.holdReplies *gate*)
+    (try
+      (.start thread)
+      (wait-until #(= Thread$State/WAITING (.getState thread)))
+      (.interrupt thread)
+      (wait-until #(#{Thread$State/TIMED_WAITING Thread$State/TERMINATED} (.getState thread)))
+      (finally (.releaseReplies *gate*)))
+    (is (= [2 true] (await-value outcome)))))
