@@ -142,7 +142,7 @@
   was current at some time during the use; together they are no snapshot."
   [^LockstepClient client prefix]
   (check-client-and-prefix client prefix)
-  (eduction (map (juxt key val)) (.scan client prefix)))
+  (eduction (map #(if (vector? %) % [(key %) (val %)])) (.scan client prefix)))
 
 (defn set-validators!
   "Calls `set-validator!` with `validator` on each object that a `scan` of `prefix` finds. An object

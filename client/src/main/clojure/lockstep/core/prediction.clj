@@ -97,11 +97,17 @@
 (defn- find-symbols [form]
   (filter symbol? (tree-seq coll? seq form)))
 
+(defn- find-bound-names
+  "Returns exactly the locals that `pattern` binds. A further name could hide a macro from the walk."
+  [pattern]
+  (try (take-nth 2 (destructure [pattern nil]))
+       ;; The expansion of `let` reports an invalid pattern.
+       (catch Exception _ nil)))
+
 (defn- bind-pattern
   "Returns `scope` with the locals that the destructuring `pattern` binds to `predictor`."
   [scope pattern predictor]
-  (let [bound-names (for [element (tree-seq coll? seq pattern) :when (ident? element)]
-                      (symbol (name element)))
+  (let [bound-names (find-bound-names pattern)
         predictors (cond
                      (symbol? pattern) {pattern predictor}
 

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
+import lockstep.function.verifier.VerificationException;
 import lockstep.handle.LockstepException;
 import lockstep.handle.Prediction;
 import lockstep.handle.Transactions;
@@ -64,8 +65,11 @@ public final class ClientTransactions {
           TransactionRequest.create(
               null, body, prediction == null ? Prediction.EMPTY : prediction, isBlocking);
     } catch (LockstepException e) {
-      if (e.getCause() instanceof UnencodableValueException cause && cause.isLocalRef()) {
-        return onLocal.apply(() -> LocalTransaction.run((IFn) body, cause.getMessage()));
+      Throwable cause = e.getCause();
+      if ((cause instanceof UnencodableValueException || cause instanceof VerificationException)
+          && Calls.ENCODER.isLocalBody(body)) {
+        return onLocal.apply(
+            () -> LocalTransaction.run((IFn) body, String.valueOf(cause.getMessage())));
       }
       throw e;
     }

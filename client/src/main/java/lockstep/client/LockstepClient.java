@@ -36,6 +36,7 @@ import lockstep.handle.Transactions;
 import lockstep.handle.Validator;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ScanPage;
 import lockstep.protocol.StoredObject;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
@@ -150,17 +151,23 @@ public final class LockstepClient implements Store, Closeable {
    *
    * <p>An object that exists throughout an iteration appears exactly once, and any other at most
    * once. Each value was current at some time during the iteration; together they are no snapshot.
+   * If a value cannot be decoded, only {@code getValue} of its entry throws.
    */
   public <T extends @Nullable Object> Iterable<Map.Entry<ReferenceHandle<T>, T>> scan(
       String prefix) {
-    return ScanIterator.createIterable(
-        this,
-        prefix,
-        /* includesValues= */ true,
-        entry ->
-            new AbstractMap.SimpleImmutableEntry<ReferenceHandle<T>, T>(
-                createHandle(entry.kind(), entry.name()),
-                Handles.<T>castValue(runtime.decodeValue(entry.value()))));
+    return ScanIterator.createIterable(this, prefix, /* includesValues= */ true, this::decodeEntry);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <T extends @Nullable Object> Map.Entry<ReferenceHandle<T>, T> decodeEntry(
+      ScanPage.Entry entry) {
+    ReferenceHandle<T> handle = createHandle(entry.kind(), entry.name());
+    try {
+      return new AbstractMap.SimpleImmutableEntry<ReferenceHandle<T>, T>(
+          handle, Handles.<T>castValue(runtime.decodeValue(entry.value())));
+    } catch (RuntimeException | LinkageError e) {
+      return new UndecodableEntry(handle, e);
+    }
   }
 
   /**

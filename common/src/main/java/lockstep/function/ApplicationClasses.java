@@ -94,6 +94,15 @@ final class ApplicationClasses {
     }
   }
 
+  /** Returns whether loading a namespace again has replaced {@code type}. */
+  static boolean isRedefined(Class<?> type) {
+    Class<?> latest =
+        type.getClassLoader() instanceof DynamicClassLoader || IRecord.class.isAssignableFrom(type)
+            ? findClass(type.getName())
+            : null;
+    return latest != null && latest != type;
+  }
+
   /**
    * Returns the class to ship with an instance of the record, enum or array {@code type}, or null
    * if a server treats the instance correctly without it.

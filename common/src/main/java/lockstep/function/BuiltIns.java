@@ -36,7 +36,9 @@ final class BuiltIns {
           new Setting(getCoreVar("*print-level*"), null),
           new Setting(getCoreVar("*print-meta*"), false),
           new Setting(getCoreVar("*print-namespace-maps*"), false),
-          new Setting(getCoreVar("*print-readably*"), true));
+          new Setting(getCoreVar("*print-readably*"), true),
+          new Setting(getCoreVar("*assert*"), true),
+          new Setting(getCoreVar("*flush-on-newline*"), true));
 
   /** These read the global hierarchy, so they travel together with the client's. */
   static final List<Var> HIERARCHY_VARS =
@@ -54,6 +56,12 @@ final class BuiltIns {
           "clojure.set",
           "clojure.string",
           "clojure.walk");
+
+  /** These hold plain data, which travels by value because its redefinition cannot be detected. */
+  private static final Set<String> DATA_VAR_NAMES =
+      Set.of("E", "PI", "char-escape-string", "char-name-string");
+
+  private static final Keyword PARAMETER_LISTS_KEY = Keyword.intern("arglists");
 
   private static final Set<String> CLOJURE_PACKAGES =
       Set.of("clojure.lang", "clojure.core", "clojure.core.protocols");
@@ -132,8 +140,15 @@ final class BuiltIns {
       return false;
     }
     Object root = var.getRawRoot();
-    if (!(root instanceof Fn) || var.isMacro() || var.isDynamic()) {
+    // RT itself implements in-ns and load-file, which are no instances of Fn.
+    if (var.isMacro()
+        || var.isDynamic()
+        || (root != null && root.getClass().getName().startsWith("clojure.lang.RT$"))) {
       return true;
+    } else if (!(root instanceof Fn)) {
+      // A Var that was defined as a function keeps its parameter lists when it is redefined.
+      return RT.get(var.meta(), PARAMETER_LISTS_KEY) == null
+          && !DATA_VAR_NAMES.contains(var.sym.getName());
     }
     BuiltInFunction function = findFunction(root.getClass());
     return function != null && function.var() == var;

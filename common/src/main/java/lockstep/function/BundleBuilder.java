@@ -1,6 +1,7 @@
 package lockstep.function;
 
 import clojure.lang.AFunction;
+import clojure.lang.Atom;
 import clojure.lang.Compiler;
 import clojure.lang.IDeref;
 import clojure.lang.IPersistentMap;
@@ -10,15 +11,15 @@ import clojure.lang.Keyword;
 import clojure.lang.MethodImplCache;
 import clojure.lang.MultiFn;
 import clojure.lang.Namespace;
-import clojure.lang.PersistentArrayMap;
-import clojure.lang.PersistentHashMap;
 import clojure.lang.PersistentVector;
 import clojure.lang.RT;
+import clojure.lang.Ref;
 import clojure.lang.Var;
+import clojure.lang.Volatile;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -47,9 +48,6 @@ import org.objectweb.asm.tree.FieldNode;
 /** Builds one bundle: the transitive closure of the code and data that a call's roots reach. */
 final class BundleBuilder implements Reachability.Listener {
   private static final int MAX_DEFINITION_COUNT = 16_384;
-  private static final Keyword INTERFACE_KEY = Keyword.intern("on-interface");
-  private static final Keyword IMPLEMENTATIONS_KEY = Keyword.intern("impls");
-  private static final Keyword METHOD_BUILDERS_KEY = Keyword.intern("method-builders");
   private static final Field MULTIMETHOD_NAME = Reflection.getField(MultiFn.class, "name");
 
   private final CodeResolver codeResolver;
@@ -58,8 +56,15 @@ final class BundleBuilder implements Reachability.Listener {
   private final Reachability reachability = new Reachability(queue, this);
   private final IdentityHashMap<Object, Integer> definitionIndexes = new IdentityHashMap<>();
   private final Map<Integer, Bundle.Definition> definitions = new TreeMap<>();
-  private final List<Bundle.Constant> clojureConstants = new ArrayList<>();
-  private final List<Bundle.Constant> javaConstants = new ArrayList<>();
+  private final List<Bundle.Constant> constants = new ArrayList<>();
+  private final IdentityHashMap<Object, ObjectLocation> objectLocations = new IdentityHashMap<>();
+
+  /** The definition indexes of the redefined classes that data holds, such as a hierarchy. */
+  private final Map<Class<?>, Integer> redefinedClasses = new LinkedHashMap<>();
+
+  /** The values without an encoding that {@link #isLocalBody} has passed; null outside it. */
+  private @Nullable Set<Object> skippedValues;
+
   private final Map<String, Bundle.BuiltInVar> builtInVars = new LinkedHashMap<>();
   private final Map<Var, Object> roots = new LinkedHashMap<>();
   private final List<BooleanSupplier> assumptions = new ArrayList<>();
@@ -87,14 +92,12 @@ final class BundleBuilder implements Reachability.Listener {
       boolean isSpecTrial = callRoots.get(0) instanceof SpecCapture.Group;
       captureSpecRegistry(specRegistry, isSpecTrial, verifier);
     }
+    resolveRedefinedClasses();
     List<Bundle.ShippedClass> classes = new ArrayList<>();
     for (ReachedClass reached : reachability.classes.values()) {
       byte[] classFile = new ClassEmitter(reachability.classes, reached).emitClass();
       classes.add(new Bundle.ShippedClass(reached.name, reached.path, classFile));
     }
-    // Decoding a Java constant can run the methods of a record, which need their own constants.
-    List<Bundle.Constant> constants = new ArrayList<>(clojureConstants);
-    constants.addAll(javaConstants);
     Bundle bundle =
         new Bundle(
             classes,
@@ -107,6 +110,7 @@ final class BundleBuilder implements Reachability.Listener {
     return new CapturedBundle(
         BundleId.compute(bytes),
         bytes,
+        objectLocations,
         roots.keySet().toArray(new Var[0]),
         roots.values().toArray(),
         assumptions.toArray(new BooleanSupplier[0]),
@@ -116,6 +120,42 @@ final class BundleBuilder implements Reachability.Listener {
         handles,
         unlistedHandles,
         store);
+  }
+
+  /**
+   * A redefined class stays a sentinel if the bundle has another class of its name, which its
+   * instances then have.
+   */
+  private void resolveRedefinedClasses() {
+    for (int index = 0; index < redefinedClasses.size(); index++) {
+      Map.Entry<Class<?>, Integer> entry = List.copyOf(redefinedClasses.entrySet()).get(index);
+      if (!reachability.hasOtherDefinition(entry.getKey())) {
+        int classIndex = addDefinition(entry.getKey());
+        queue.runAll();
+        definitions.put(
+            entry.getValue(),
+            new Bundle.ObjectDefinition(
+                encodeData(null, writer -> writer.writeDefinition(classIndex))));
+      }
+    }
+  }
+
+  /**
+   * See {@link CallEncoder#isLocalBody}. It visits what a bundle would hold, and continues after
+   * refusals.
+   */
+  boolean isLocalBody(Object body) {
+    Set<Object> skipped = Collections.newSetFromMap(new IdentityHashMap<>());
+    skippedValues = skipped;
+    addDefinition(Var.create(body));
+    boolean isComplete = queue.runAllDespiteFailures();
+    for (int index = 0; index < dynamicVars.size(); index++) {
+      Var bound = Var.create(dynamicVars.get(index).deref());
+      queue.add("", () -> addDefinition(bound));
+      isComplete &= queue.runAllDespiteFailures();
+    }
+    return skipped.stream().anyMatch(Ref.class::isInstance)
+        || (isComplete && store == null && handles.isEmpty() && unlistedHandles.isEmpty());
   }
 
   /** Runs last, because the keywords of all other code and data select the specs. */
@@ -130,7 +170,7 @@ final class BundleBuilder implements Reachability.Listener {
       groups.forEach(this::addDefinition);
       queue.runAll();
     }
-    byte[] root = encodeData(writer -> writer.writeValue(capture.createRegistry(groups)));
+    byte[] root = encodeData(null, writer -> writer.writeValue(capture.createRegistry(groups)));
     definitions.put(
         addDefinition(var), new Bundle.VarDefinition(var.toSymbol().toString(), false, root));
   }
@@ -196,9 +236,10 @@ final class BundleBuilder implements Reachability.Listener {
       return layouts.definition;
     } else if (definition instanceof CapturedCollection captured) {
       return new Bundle.CollectionDefinition(
-          encodeData(writer -> writer.writeValue(captured.collection())));
+          encodeData(null, writer -> writer.writeValue(captured.collection())));
     }
-    return new Bundle.ObjectDefinition(encodeData(writer -> writer.writeObject(definition)));
+    return new Bundle.ObjectDefinition(
+        encodeData(addDefinition(definition), writer -> writer.writeObject(definition)));
   }
 
   private Bundle.VarDefinition captureVar(Var var) {
@@ -212,7 +253,7 @@ final class BundleBuilder implements Reachability.Listener {
     } else if (ToolsLogging.isFactoryVar(var)) {
       // The caller's factory, or its binding, applies when the caller writes the entries.
       return new Bundle.VarDefinition(
-          var.toSymbol().toString(), true, encodeData(writer -> writer.writeValue(null)));
+          var.toSymbol().toString(), true, encodeData(null, writer -> writer.writeValue(null)));
     }
     Substitute substitute = Substitute.findForVar(var.toString());
     Object replacement = substitute != null ? substitute : SpecCapture.findReplacementRoot(var);
@@ -221,11 +262,15 @@ final class BundleBuilder implements Reachability.Listener {
       dynamicVars.add(var);
     }
     Object shippedRoot =
-        root instanceof IPersistentMap map && isProtocol(map) ? trimProtocol(map, null) : root;
+        root instanceof IPersistentMap map && DispatchTables.isProtocol(map)
+            ? DispatchTables.trimProtocol(map, null)
+            : root;
     return new Bundle.VarDefinition(
         var.ns == null ? "" : var.toSymbol().toString(),
         var.isDynamic(),
-        root instanceof Var.Unbound ? null : encodeData(writer -> writer.writeValue(shippedRoot)));
+        root instanceof Var.Unbound
+            ? null
+            : encodeData(addDefinition(var), writer -> writer.writeValue(shippedRoot)));
   }
 
   /** Makes each Var of {@code earlier} keep the root that it has there. */
@@ -241,39 +286,6 @@ final class BundleBuilder implements Reachability.Listener {
       roots.put(var, var.getRawRoot());
     }
     return roots.get(var);
-  }
-
-  private static boolean isProtocol(IPersistentMap value) {
-    return (value instanceof PersistentArrayMap || value instanceof PersistentHashMap)
-        && RT.get(value, INTERFACE_KEY) instanceof Class
-        && RT.get(value, METHOD_BUILDERS_KEY) != null;
-  }
-
-  /** Keeps what dispatch on {@code methodKey} needs, or what {@code satisfies?} needs if null. */
-  private static IPersistentMap trimProtocol(IPersistentMap protocol, @Nullable Keyword methodKey) {
-    List<Object> implementations = new ArrayList<>();
-    for (Map.Entry<?, ?> entry : sortEntries(protocol.valAt(IMPLEMENTATIONS_KEY))) {
-      implementations.add(entry.getKey());
-      implementations.add(
-          methodKey == null
-              ? PersistentArrayMap.EMPTY
-              : RT.map(methodKey, RT.get(entry.getValue(), methodKey)));
-    }
-    return RT.map(
-        INTERFACE_KEY,
-        protocol.valAt(INTERFACE_KEY),
-        IMPLEMENTATIONS_KEY,
-        new PersistentArrayMap(implementations.toArray()));
-  }
-
-  /** Orders a table whose keys may be classes, which hash by identity. */
-  private static List<Map.Entry<?, ?>> sortEntries(@Nullable Object table) {
-    List<Map.Entry<?, ?>> entries = new ArrayList<>();
-    if (table != null) {
-      entries.addAll(((Map<?, ?>) table).entrySet());
-    }
-    entries.sort(Comparator.comparing(entry -> String.valueOf(entry.getKey())));
-    return entries;
   }
 
   @Override
@@ -293,9 +305,10 @@ final class BundleBuilder implements Reachability.Listener {
     queue.add(
         isClojure ? owner.path : WorkQueue.extendPath(queue.getPath(), step),
         () -> {
-          byte[] value = encodeData(writer -> writer.writeConstant(owner.model, field.name));
-          (isClojure ? clojureConstants : javaConstants)
-              .add(new Bundle.Constant(owner.name, field.name, value));
+          byte[] value =
+              encodeData(
+                  ~constants.size(), writer -> writer.writeConstant(owner.model, field.name));
+          constants.add(new Bundle.Constant(owner.name, field.name, value));
         });
   }
 
@@ -313,10 +326,20 @@ final class BundleBuilder implements Reachability.Listener {
     return first == second;
   }
 
-  private byte[] encodeData(Consumer<DataWriter> content) {
+  /**
+   * {@code unit} is that of {@link ObjectLocation}, or null if nothing may refer to the objects of
+   * {@code content}.
+   */
+  private byte[] encodeData(@Nullable Integer unit, Consumer<DataWriter> content) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_BUNDLE_BYTES)) {
       DataWriter writer = new DataWriter(output);
       content.accept(writer);
+      if (unit != null) {
+        writer
+            .getInstanceNumbers()
+            .forEach(
+                (object, number) -> objectLocations.put(object, new ObjectLocation(unit, number)));
+      }
       handles.addAll(writer.handles);
       unlistedHandles.addAll(writer.unlistedHandles);
       store = store == null ? writer.store : store;
@@ -345,6 +368,25 @@ final class BundleBuilder implements Reachability.Listener {
     }
 
     @Override
+    @Nullable ObjectLocation findLocation(Object value) {
+      return objectLocations.get(value);
+    }
+
+    @Override
+    void onUnencodableValue(Object value, UnencodableValueException refusal) {
+      if (skippedValues == null) {
+        throw refusal;
+      } else if (value instanceof Ref) {
+        skippedValues.add(value);
+        // This decides the result.
+        queue.discardTasks();
+        throw refusal;
+      } else if (skippedValues.add(value) && (value instanceof Atom || value instanceof Volatile)) {
+        writeValue(((IDeref) value).deref());
+      }
+    }
+
+    @Override
     void onBuiltInVar(Var var, Keyword name) {
       // Code that names a setting may set the caller's binding of it.
       if (BuiltIns.SETTINGS.stream().anyMatch(setting -> setting.var() == var)
@@ -365,6 +407,11 @@ final class BundleBuilder implements Reachability.Listener {
     protected void writeComposite(Object value) {
       if (value instanceof Substitute substitute) {
         writeSubstitute(substitute);
+      } else if (value instanceof Class<?> type
+          && !type.isInterface()
+          && ApplicationClasses.isRedefined(type)) {
+        writeDefinition(
+            redefinedClasses.computeIfAbsent(type, unused -> addDefinition(new Object())));
       } else if (value instanceof SpecCapture.Group) {
         writeDefinition(addDefinition(value));
       } else {
@@ -418,24 +465,32 @@ final class BundleBuilder implements Reachability.Listener {
         throw new UnencodableValueException(
             "an interface can ship only primitive and string constants; move the field to a class");
       }
+      assumeUnchanged(field, null);
       Object value = Reflection.getValue(field, null);
-      if (!Modifier.isFinal(field.getModifiers())) {
-        boolean isPrimitive = field.getType().isPrimitive();
-        assumptions.add(
-            () -> {
-              Object current = Reflection.getValue(field, null);
-              return isPrimitive ? Objects.equals(current, value) : isSameObject(current, value);
-            });
-      }
       if (field.isEnumConstant() && value instanceof Enum<?> constant) {
         output.writeHeader(CodeTags.ENUM_CONSTANT, addDefinition(value.getClass()));
         output.writeString(constant.name());
         output.writeVarLong(constant.ordinal());
-        writeFields(constant, ClassLayout.of(value.getClass()));
+        ClassLayout layout = ClassLayout.of(value.getClass());
+        List.of(layout.fields).forEach(member -> assumeUnchanged(member, constant));
+        writeFields(constant, layout);
       } else if (value instanceof Namespace namespace && ToolsLogging.isLoaded()) {
         writeLogger(namespace);
       } else {
         writeValue(value);
+      }
+    }
+
+    /** {@code instance} is null for a static field. */
+    private void assumeUnchanged(Field field, @Nullable Object instance) {
+      if (!Modifier.isFinal(field.getModifiers())) {
+        Object value = Reflection.getValue(field, instance);
+        boolean isPrimitive = field.getType().isPrimitive();
+        assumptions.add(
+            () -> {
+              Object current = Reflection.getValue(field, instance);
+              return isPrimitive ? Objects.equals(current, value) : isSameObject(current, value);
+            });
       }
     }
 
@@ -469,8 +524,9 @@ final class BundleBuilder implements Reachability.Listener {
       writeValue(multimethod.defaultDispatchVal);
       writeValue(multimethod.hierarchy);
       for (IPersistentMap table : List.of(methods, preferences)) {
-        output.writeVarLong(table.count());
-        for (Map.Entry<?, ?> entry : sortEntries(table)) {
+        List<Map.Entry<?, ?>> entries = DispatchTables.sortEntries(table);
+        output.writeVarLong(entries.size());
+        for (Map.Entry<?, ?> entry : entries) {
           writeValue(entry.getKey());
           writeValue(entry.getValue());
         }
@@ -481,7 +537,7 @@ final class BundleBuilder implements Reachability.Listener {
       String methodName = Compiler.munge(cache.methodk.getName());
       reachability.reachCalledName(methodName);
       output.writeByte(CodeTags.PROTOCOL_METHOD);
-      writeValue(trimProtocol(cache.protocol, cache.methodk));
+      writeValue(DispatchTables.trimProtocol(cache.protocol, cache.methodk));
       output.writeString(String.valueOf(cache.protocol.valAt(Keyword.intern("var"))));
       writeValue(cache.sym.withMeta(null));
       writeValue(RT.booleanCast(cache.protocol.valAt(Keyword.intern("extend-via-metadata"))));

@@ -19,12 +19,16 @@ public final class CallCode {
 
   final boolean namesPrintingFunction;
 
+  final List<BundleReference> references;
+
   CallCode(
       List<Object> roots,
       @Nullable CapturedBundle bundle,
       List<Var> boundVars,
       boolean hasSettings,
-      boolean namesPrintingFunction) {
+      boolean namesPrintingFunction,
+      List<BundleReference> references) {
+    this.references = references;
     this.roots = roots;
     this.bundle = bundle;
     this.boundVars = boundVars;

@@ -11,6 +11,7 @@ import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,12 +172,12 @@ public final class CallEncoder {
       writer.marksDeliveredValues = marksDeliveredValues;
       writer.writeCallValues(values);
       if (!writer.hasLargeCollection) {
-        return writer.finishCall(true);
+        return writer.finishCall(values, true);
       }
       roots = List.copyOf(writer.roots);
       if (promotionPolicy.isPromoted(roots)) {
         try {
-          return writer.finishCall(true);
+          return writer.finishCall(values, true);
         } catch (ValueLimitException bundleTooLarge) {
           promotionPolicy.cancelPromotion(roots);
         }
@@ -187,10 +188,11 @@ public final class CallEncoder {
           new PayloadWriter(output, /* promotesCollections= */ false, canSetBindings);
       writer.marksDeliveredValues = marksDeliveredValues;
       writer.writeCallValues(values);
+      CapturedCall call = writer.finishCall(values, true);
       if (writer.areLargeCollectionsPlain) {
         promotionPolicy.recordCall(roots, writer.largeCollectionBytes);
       }
-      return writer.finishCall(true);
+      return call;
     }
   }
 
@@ -219,8 +221,28 @@ public final class CallEncoder {
           new PayloadWriter(output, /* promotesCollections= */ false, isCallerWaiting)
               .extendCall(call);
       CapturedBundle earlier = call.code().bundle;
-      return isCallerWaiting || earlier == null || earlier.areAssumptionsValid() ? extended : null;
+      boolean isUnchanged = isCallerWaiting || earlier == null || earlier.areAssumptionsValid();
+      return isUnchanged && relocateReferences(extended) ? extended : null;
     }
+  }
+
+  /**
+   * Returns false if a changed static field has taken an object that the payload refers to out of
+   * the bundle.
+   */
+  private static boolean relocateReferences(CapturedCall call) {
+    CapturedBundle bundle = call.code().bundle;
+    return bundle == null
+        || call.code().references.stream()
+            .allMatch(reference -> reference.relocate(call.call().payload(), bundle));
+  }
+
+  /**
+   * Returns whether the transaction {@code body}, which cannot be shipped, reaches a local ref, or
+   * else reaches no handle and no client.
+   */
+  public boolean isLocalBody(Object body) {
+    return new BundleBuilder(codeResolver, name -> null).isLocalBody(body);
   }
 
   /** Returns the application class {@code name}, or null if it is absent or cannot be shipped. */
@@ -250,8 +272,9 @@ public final class CallEncoder {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
       PayloadWriter writer =
           new PayloadWriter(output, /* promotesCollections= */ false, /* canSetBindings= */ false);
+
       writer.writeCallValues(values);
-      return writer.finishCall(false);
+      return writer.finishCall(values, false);
     }
   }
 
@@ -307,6 +330,10 @@ public final class CallEncoder {
     /** The bundle of the call that this writer extends. */
     private @Nullable CapturedBundle earlierBundle;
 
+    /** The objects that this writer refers to instead of writing them. */
+    private Map<Object, ObjectLocation> bundleObjects = Collections.emptyMap();
+
+    private final List<BundleReference> references = new ArrayList<>();
     private boolean hasSettings;
     final List<Object> roots = new ArrayList<>();
     private @Nullable IdentityHashMap<Object, Integer> rootIndexes;
@@ -330,8 +357,54 @@ public final class CallEncoder {
       this.promotesCollections = promotesCollections;
     }
 
-    CapturedCall finishCall(boolean includesExtensions) {
-      return finishCall(includesExtensions, classRequests.getInclusion(roots), null);
+    /** Ends the call of {@code values}, which have been written. */
+    CapturedCall finishCall(@Nullable Object[] values, boolean includesExtensions) {
+      boolean isPromoted = promotesCollections;
+      CapturedCall call = finishCall(includesExtensions, classRequests.getInclusion(roots), null);
+      CapturedBundle bundle = call.code().bundle;
+      if (bundle == null || !sharesObjects(bundle)) {
+        return call;
+      }
+      // Only now is it known which of the values the bundle has too, so they are written again.
+      areLargeCollectionsPlain = false;
+      try (ValueOutput repeatedOutput = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+        PayloadWriter writer = new PayloadWriter(repeatedOutput, isPromoted, canSetBindings);
+        writer.marksDeliveredValues = marksDeliveredValues;
+        writer.namesPrintingFunction = namesPrintingFunction;
+        writer.earlierBundle = bundle;
+        writer.bundleObjects = bundle.objectLocations();
+        roots.forEach(writer::getDefinitionIndex);
+        writer.writeCallValues(values);
+        CapturedCall repeated =
+            writer.finishCall(includesExtensions, call.requestedClasses(), null);
+        return relocateReferences(repeated) ? repeated : call;
+      }
+    }
+
+    private boolean sharesObjects(CapturedBundle bundle) {
+      if (!bundle.objectLocations().isEmpty()) {
+        for (Object object : getInstanceNumbers().keySet()) {
+          if (bundle.objectLocations().containsKey(object)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    @Override
+    @Nullable ObjectLocation findLocation(Object value) {
+      return bundleObjects.get(value);
+    }
+
+    @Override
+    void onBundleReference(Object value) {
+      references.add(new BundleReference(output.getSize() - ObjectLocation.BYTES, value));
+    }
+
+    @Override
+    void onBackReference() {
+      areLargeCollectionsPlain &= !hasLargeCollection;
     }
 
     private CapturedCall finishCall(
@@ -363,7 +436,7 @@ public final class CallEncoder {
           bundle == null ? List.of() : bundle.deliveredValues(),
           settableVars,
           inclusion,
-          new CallCode(roots, bundle, boundVars, hasSettings, namesPrintingFunction));
+          new CallCode(roots, bundle, boundVars, hasSettings, namesPrintingFunction, references));
     }
 
     /**
@@ -374,6 +447,7 @@ public final class CallEncoder {
       code.roots.forEach(this::getDefinitionIndex);
       earlierBundle = code.bundle;
       boundVars.addAll(code.boundVars);
+      references.addAll(code.references);
       settableVars.addAll(call.settableVars());
       hasSettings = code.hasSettings;
       namesPrintingFunction = code.namesPrintingFunction;

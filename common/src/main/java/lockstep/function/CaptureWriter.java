@@ -80,18 +80,25 @@ abstract class CaptureWriter extends FunctionWriter {
       writeDefinition(getDefinitionIndex(value));
     } else if ((BuiltIns.isBuiltInClass(type) && !type.isHidden())
         || Refusals.isLocalChannel(value)) {
-      throw Refusals.refuseValue(value);
+      onUnencodableValue(value, Refusals.refuseValue(value));
     } else {
       Optional<String> refusal = REFUSALS.get(type);
       if (refusal.isPresent()) {
-        throw new UnencodableValueException(
-            "cannot encode " + type.getName() + ": " + refusal.get());
+        onUnencodableValue(
+            value,
+            new UnencodableValueException(
+                "cannot encode " + type.getName() + ": " + refusal.get()));
+        return;
       }
       if (type.isHidden()) {
         LambdaClasses.registerLambda(value);
       }
       writeInstance(value, getDefinitionIndex(type));
     }
+  }
+
+  void onUnencodableValue(Object value, UnencodableValueException refusal) {
+    throw refusal;
   }
 
   private static boolean hasIdentity(Object value) {

@@ -2,6 +2,7 @@ package lockstep.function;
 
 import clojure.lang.Var;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import lockstep.protocol.BundleId;
 import lockstep.value.Handle;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An encoded bundle with what a client needs to reuse it. The handle lists and {@code store} are
  * those of {@link CapturedCall}, for the bundle's data.
  *
+ * @param objectLocations the objects with identity in its data, keyed by identity
  * @param roots the value that each of {@code vars} had
  * @param assumptions what else must still hold for the bundle to be current
  * @param namesPrintingFunction whether its code or data names a built-in function that prints
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record CapturedBundle(
     BundleId id,
     byte[] bytes,
+    Map<Object, ObjectLocation> objectLocations,
     Var[] vars,
     Object[] roots,
     BooleanSupplier[] assumptions,

@@ -3,7 +3,9 @@ package lockstep.function;
 import clojure.lang.AFn;
 import clojure.lang.AFunction;
 import clojure.lang.RestFn;
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,8 @@ final class ClassEmitter {
     }
     if (reached.isInstantiated && canAllocate(type)) {
       emitAllocator(visitor);
+    } else if (reached.isInstantiated && type.isRecord()) {
+      emitRestoringConstructor(visitor);
     }
     visitor.visitEnd();
     return writer.toByteArray();
@@ -180,6 +184,32 @@ final class ClassEmitter {
       code.returnValue();
       code.endMethod();
     }
+  }
+
+  /**
+   * Adds a constructor that only assigns the components of a Java record, and has a further {@link
+   * Void} parameter.
+   */
+  private void emitRestoringConstructor(ClassVisitor visitor) {
+    RecordComponent[] components = type.getRecordComponents();
+    Type[] parameters = new Type[components.length + 1];
+    Arrays.setAll(
+        parameters,
+        index ->
+            Type.getType(index < components.length ? components[index].getType() : Void.class));
+    Method constructor = new Method("<init>", Type.VOID_TYPE, parameters);
+    GeneratorAdapter code =
+        new GeneratorAdapter(
+            Opcodes.ACC_PRIVATE | Opcodes.ACC_SYNTHETIC, constructor, null, null, visitor);
+    code.loadThis();
+    code.invokeConstructor(Type.getType(Record.class), new Method("<init>", "()V"));
+    for (int index = 0; index < components.length; index++) {
+      code.loadThis();
+      code.loadArg(index);
+      code.putField(Type.getObjectType(node.name), components[index].getName(), parameters[index]);
+    }
+    code.returnValue();
+    code.endMethod();
   }
 
   private final class BundleNames extends Remapper {

@@ -4,7 +4,7 @@ import lockstep.value.ValueReader;
 
 /** The value tags that only calls and bundles use. The numbers are part of the format. */
 final class CodeTags {
-  static final int DEFINITION = ValueReader.FIRST_EXTENSION_TAG + 3;
+  static final int DEFINITION = ValueReader.FIRST_EXTENSION_TAG + 6;
   static final int INSTANCE = DEFINITION + 1;
   static final int BACK_REFERENCE = DEFINITION + 2;
   static final int BUILT_IN_FUNCTION = DEFINITION + 3;
@@ -35,6 +35,15 @@ final class CodeTags {
   static final int CAPTURED_VALUE = DEFINITION - 1;
 
   static final int SUBSTITUTE = DEFINITION - 2;
+
+  /** Precedes an object that gets a {@link #BACK_REFERENCE} number once it is complete. */
+  static final int NUMBERED_OBJECT = DEFINITION - 4;
+
+  /** An object inside the bundle's data, by its {@link ObjectLocation}. */
+  static final int BUNDLE_OBJECT = DEFINITION - 5;
+
+  /** As {@link #INSTANCE}, but a new object although its class has no fields. */
+  static final int DISTINCT_INSTANCE = DEFINITION - 6;
 
   private CodeTags() {}
 }

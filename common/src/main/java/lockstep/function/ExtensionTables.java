@@ -60,7 +60,10 @@ final class ExtensionTables {
   private static final String DEFTYPE_REASON =
       "methods for a deftype or a Java class are not shipped. Print the value in the client";
 
+  private static final Var HIERARCHY = BuiltIns.getCoreVar("global-hierarchy");
+
   private final Object[] sources = readSources();
+  private final Object hierarchy = HIERARCHY.getRawRoot();
   private final Consumer<Object> checkShippable;
 
   /** The records that an extension of an interface can apply to; null if there is no such one. */
@@ -112,7 +115,8 @@ final class ExtensionTables {
         return false;
       }
     }
-    return recordClasses == null || recordClasses == ApplicationClasses.listRecordClasses();
+    return hierarchy == HIERARCHY.getRawRoot()
+        && (recordClasses == null || recordClasses == ApplicationClasses.listRecordClasses());
   }
 
   /** Returns the table that a call needs, or null. A call of a few built-ins often needs none. */
@@ -130,7 +134,8 @@ final class ExtensionTables {
     IPersistentMap table = PersistentTreeMap.EMPTY;
     for (Var point : ExtensionPoints.MULTIMETHODS) {
       MultiFn multimethod = (MultiFn) point.getRawRoot();
-      for (Object dispatchValue : listExtendedValues((Map<?, ?>) multimethod.getMethodTable())) {
+      for (Object dispatchValue :
+          addDerivedValues(listExtendedValues((Map<?, ?>) multimethod.getMethodTable()))) {
         Object method = findMethod(multimethod, dispatchValue);
         if (method == null) {
           table = addEntry(table, point, dispatchValue, AMBIGUITY_REASON);
@@ -167,25 +172,38 @@ final class ExtensionTables {
     List<@Nullable Object> values = new ArrayList<>();
     methodTable.forEach(
         (dispatchValue, implementation) -> {
-          if (!isApplicationFunction(implementation)) {
-            return;
-          } else if (!(dispatchValue instanceof Class<?> type)) {
-            values.add(dispatchValue);
-          } else if (!Handle.class.isAssignableFrom(type) && !isRedefined(type)) {
-            values.add(type);
-            if (!Modifier.isFinal(type.getModifiers())) {
-              List<Class<?>> records = ApplicationClasses.listRecordClasses();
-              recordClasses = records;
-              records.stream().filter(type::isAssignableFrom).forEach(values::add);
-            }
+          if (isApplicationFunction(implementation)) {
+            addDispatchValue(values, dispatchValue);
           }
         });
     return values;
   }
 
-  private static boolean isRedefined(Class<?> type) {
-    Class<?> latest = ApplicationClasses.findClass(type.getName());
-    return latest != null && latest != type;
+  /**
+   * Adds the tags and classes that {@code derive} has made descendants of {@code dispatchValues}.
+   */
+  private List<@Nullable Object> addDerivedValues(List<@Nullable Object> dispatchValues) {
+    List<@Nullable Object> values = new ArrayList<>(dispatchValues);
+    Object descendants = RT.get(hierarchy, Keyword.intern("descendants"));
+    for (Object parent : dispatchValues) {
+      for (Object child : RT.toArray(RT.get(descendants, parent))) {
+        addDispatchValue(values, child);
+      }
+    }
+    return values;
+  }
+
+  private void addDispatchValue(List<@Nullable Object> values, @Nullable Object dispatchValue) {
+    if (!(dispatchValue instanceof Class<?> type)) {
+      values.add(dispatchValue);
+    } else if (!Handle.class.isAssignableFrom(type) && !ApplicationClasses.isRedefined(type)) {
+      values.add(type);
+      if (!Modifier.isFinal(type.getModifiers())) {
+        List<Class<?>> records = ApplicationClasses.listRecordClasses();
+        recordClasses = records;
+        records.stream().filter(type::isAssignableFrom).forEach(values::add);
+      }
+    }
   }
 
   /** {@code implementation} is a function, or the method map of a protocol. */

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lockstep.value.RecordLayout;
+import lockstep.value.Reflection;
 import lockstep.value.ValueReader;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,37 @@ final class FunctionReader extends ValueReader {
   private @Nullable Associative bindings;
   private List<Var> settableVars = List.of();
   private boolean hasStatefulFunction;
+  private @Nullable Object allocatedObject;
 
   FunctionReader(byte[] bytes, LinkedCode code, boolean isBundleData) {
     super(bytes, code.handleResolver, code);
     this.code = code;
     this.isBundleData = isBundleData;
+    deferredTables = isBundleData ? code.data.deferredTables : null;
+  }
+
+  /**
+   * Reads one unit of a bundle. If that is an enum constant, a multimethod or a protocol method, it
+   * fills {@code allocated}.
+   */
+  @Nullable Object readUnit(@Nullable Object allocated) {
+    allocatedObject = allocated;
+    return readLastValue();
+  }
+
+  /**
+   * Reads the start of a unit that is an enum constant, and returns the constant without its
+   * fields.
+   */
+  Object allocateEnumConstant() {
+    input.readByte();
+    return code.getInstantiator(input.readVarInt())
+        .allocateEnumConstant(readString(), input.readVarInt());
+  }
+
+  /** Returns the objects with identity read so far, by their back reference numbers. */
+  List<Object> getInstances() {
+    return instances;
   }
 
   DecodedCall readCall() {
@@ -103,7 +130,14 @@ final class FunctionReader extends ValueReader {
     hasStatefulFunction |=
         tag == CodeTags.DELAY || tag == CodeTags.COMBINATOR || tag == CodeTags.MEMOIZED_FUNCTION;
     return switch (tag) {
-      case CodeTags.INSTANCE -> readInstance();
+      case CodeTags.INSTANCE, CodeTags.DISTINCT_INSTANCE -> readInstance(tag);
+      case CodeTags.NUMBERED_OBJECT -> {
+        Object object = readPrefixedValue(tag);
+        instances = appendElement(instances, object);
+        yield object;
+      }
+      case CodeTags.BUNDLE_OBJECT ->
+          code.data.getObject(ObjectLocation.fromBytes(input.readBytes()));
       case CodeTags.DEFINITION -> code.getDefinition(input.readVarInt());
       case CodeTags.BACK_REFERENCE -> getElement(instances, input.readVarInt());
       case CodeTags.CAPTURED_VALUE -> getElement(capturedValues, input.readVarInt());
@@ -132,7 +166,10 @@ final class FunctionReader extends ValueReader {
               getElement(BuiltIns.HIERARCHY_VARS, input.readVarInt()), readValue(Var.class));
       case CodeTags.ENUM_CONSTANT -> {
         Instantiator instantiator = code.getInstantiator(input.readVarInt());
-        Object constant = instantiator.allocateEnumConstant(readString(), input.readVarInt());
+        // The name and the ordinal have been read by allocateEnumConstant.
+        readString();
+        input.readVarInt();
+        Object constant = requireType(allocatedObject, Enum.class);
         instantiator.readFields(this, constant);
         yield constant;
       }
@@ -161,7 +198,7 @@ final class FunctionReader extends ValueReader {
   @Override
   protected void onMutableValue(Object value) {
     if (isBundleData) {
-      code.mutableData = code.mutableData.add(value);
+      code.data.mutableValues.add(value);
     } else {
       capturedData = capturedData.add(value);
     }
@@ -194,9 +231,9 @@ final class FunctionReader extends ValueReader {
     }
   }
 
-  private Object readInstance() {
+  private Object readInstance(int tag) {
     Instantiator instantiator = code.getInstantiator(input.readVarInt());
-    if (!instantiator.hasFields()) {
+    if (!instantiator.hasFields() && tag == CodeTags.INSTANCE) {
       return instantiator.getSingleton();
     }
     Object instance = instantiator.allocateInstance();
@@ -212,8 +249,9 @@ final class FunctionReader extends ValueReader {
     if (code.findClass(type.getName()) != type && !isBuiltInProtocol(type)) {
       throw new MalformedDataException(type + " is not the interface of a shipped protocol");
     }
-    return new ProtocolMethod(
-        protocol, type, readString(), readValue(Symbol.class), readValue(Boolean.class));
+    return requireType(allocatedObject, ProtocolMethod.class)
+        .initialize(
+            protocol, type, readString(), readValue(Symbol.class), readValue(Boolean.class));
   }
 
   private static boolean isBuiltInProtocol(Class<?> type) {
@@ -221,15 +259,23 @@ final class FunctionReader extends ValueReader {
   }
 
   private MultiFn readMultimethod() {
-    MultiFn multimethod =
-        new MultiFn(readString(), readValue(IFn.class), readValue(), readValue(Var.class));
+    MultiFn multimethod = requireType(allocatedObject, MultiFn.class);
+    for (String fieldName : List.of("name", "dispatchFn", "defaultDispatchVal")) {
+      Instantiator.setField(
+          Reflection.getField(MultiFn.class, fieldName), multimethod, readValue());
+    }
+    Instantiator.setField(
+        Reflection.getField(MultiFn.class, "hierarchy"), multimethod, readValue(Var.class));
+    // Adding to the tables hashes the dispatch values.
     for (int remaining = input.readLength(); remaining > 0; remaining--) {
-      multimethod.addMethod(readValue(), readValue(IFn.class));
+      Object dispatchValue = readValue();
+      IFn method = readValue(IFn.class);
+      code.data.deferredActions.add(() -> multimethod.addMethod(dispatchValue, method));
     }
     for (int remaining = input.readLength(); remaining > 0; remaining--) {
       Object preferred = readValue();
-      for (ISeq rest = readValue(IPersistentSet.class).seq(); rest != null; rest = rest.next()) {
-        multimethod.preferMethod(preferred, rest.first());
+      for (Object other : RT.toArray(readValue(IPersistentSet.class))) {
+        code.data.deferredActions.add(() -> multimethod.preferMethod(preferred, other));
       }
     }
     return multimethod;

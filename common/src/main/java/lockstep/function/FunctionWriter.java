@@ -3,7 +3,6 @@ package lockstep.function;
 import clojure.lang.AFunction;
 import clojure.lang.Delay;
 import clojure.lang.IObj;
-import clojure.lang.IPersistentMap;
 import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.Var;
@@ -11,8 +10,10 @@ import java.lang.reflect.Field;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import lockstep.value.CodeResolver;
 import lockstep.value.Reflection;
 import lockstep.value.StoreMarker;
@@ -34,9 +35,10 @@ abstract class FunctionWriter extends ValueWriter {
     WRAPPED_FUNCTION = Reflection.getField(METADATA_WRAPPER, "this$0");
   }
 
-  /** The instances with fields written so far, with their back reference numbers. */
+  /** The objects with identity written so far, with their back reference numbers. */
   private @Nullable IdentityHashMap<Object, Integer> instanceNumbers;
 
+  private int instanceCount;
   private int instanceDepth;
 
   FunctionWriter(ValueOutput output, CodeResolver codeResolver) {
@@ -59,13 +61,66 @@ abstract class FunctionWriter extends ValueWriter {
     return instanceDepth > 0;
   }
 
+  /** Returns where the bundle has {@code value}, or null if it must be written here. */
+  abstract @Nullable ObjectLocation findLocation(Object value);
+
+  /** Is called after a reference to {@code value}, which the bundle has, is written. */
+  void onBundleReference(Object value) {}
+
+  /** Is called for each further occurrence of an object with identity. */
+  void onBackReference() {}
+
+  /** Returns the objects with identity written so far, with their back reference numbers. */
+  final Map<Object, Integer> getInstanceNumbers() {
+    return instanceNumbers == null ? Collections.emptyMap() : instanceNumbers;
+  }
+
+  /** Returns false, having written nothing, unless the bundle or this output has {@code value}. */
+  private boolean writeReference(Object value) {
+    Integer number = getInstanceNumbers().get(value);
+    if (number != null) {
+      output.writeHeader(CodeTags.BACK_REFERENCE, number);
+      onBackReference();
+      return true;
+    }
+    ObjectLocation location = findLocation(value);
+    if (location != null) {
+      output.writeByte(CodeTags.BUNDLE_OBJECT);
+      output.writeBytes(location.toBytes());
+      onBundleReference(value);
+    }
+    return location != null;
+  }
+
+  private void assignNumber(Object value) {
+    if (instanceNumbers == null) {
+      instanceNumbers = new IdentityHashMap<>(4);
+    }
+    instanceNumbers.put(value, instanceCount++);
+  }
+
+  private void writeNumberedObject(Object value, Runnable contentWriter) {
+    if (!writeReference(value)) {
+      output.writeByte(CodeTags.NUMBERED_OBJECT);
+      contentWriter.run();
+      assignNumber(value);
+    }
+  }
+
+  @Override
+  protected void writeComposite(Object value) {
+    if (hasStateIdentity(value)) {
+      writeNumberedObject(value, () -> super.writeComposite(value));
+    } else {
+      super.writeComposite(value);
+    }
+  }
+
   @Override
   protected final void writeExtension(Object value) {
     onExtension();
     if (value.getClass() == METADATA_WRAPPER) {
-      IPersistentMap metadata = ((IObj) value).meta();
-      writeMetadata(metadata);
-      writeExtension(Reflection.getRequiredValue(WRAPPED_FUNCTION, value));
+      writeNumberedObject(value, () -> writeWrapper((IObj) value));
     } else if (value instanceof AFunction) {
       writeFunction(value);
     } else if (value instanceof Var) {
@@ -74,15 +129,24 @@ abstract class FunctionWriter extends ValueWriter {
       onStore(store);
       output.writeByte(CodeTags.STORE);
     } else if (value instanceof Delay delay) {
-      output.writeByte(CodeTags.DELAY);
-      writeValue(delay.deref());
+      writeNumberedObject(value, () -> writeTaggedValue(CodeTags.DELAY, delay.deref()));
     } else if (value instanceof DateTimeFormatter formatter) {
-      writeSubstitute(Formatters.getSubstitute(formatter));
+      writeNumberedObject(value, () -> writeSubstitute(Formatters.getSubstitute(formatter)));
     } else if (value instanceof Clock clock) {
       writeClock(clock);
     } else {
       writeCode(value);
     }
+  }
+
+  private void writeWrapper(IObj wrapper) {
+    writeMetadata(wrapper.meta());
+    writeExtension(Reflection.getRequiredValue(WRAPPED_FUNCTION, wrapper));
+  }
+
+  private void writeTaggedValue(int tag, @Nullable Object value) {
+    output.writeByte(tag);
+    writeValue(value);
   }
 
   private void writeClock(Clock clock) {
@@ -112,8 +176,7 @@ abstract class FunctionWriter extends ValueWriter {
     if (wrapped == null) {
       writeCode(function);
     } else {
-      output.writeByte(CodeTags.MEMOIZED_FUNCTION);
-      writeValue(wrapped);
+      writeNumberedObject(function, () -> writeTaggedValue(CodeTags.MEMOIZED_FUNCTION, wrapped));
     }
   }
 
@@ -139,17 +202,16 @@ abstract class FunctionWriter extends ValueWriter {
   /** Writes an instance of the class that is definition number {@code classIndex}. */
   final void writeInstance(Object instance, int classIndex) {
     ClassLayout layout = ClassLayout.of(instance.getClass());
-    if (layout.fields.length > 0) {
-      if (instanceNumbers == null) {
-        instanceNumbers = new IdentityHashMap<>(4);
-      }
-      Integer number = instanceNumbers.putIfAbsent(instance, instanceNumbers.size());
-      if (number != null) {
-        output.writeHeader(CodeTags.BACK_REFERENCE, number);
+    // A function that captures nothing decodes as the one instance of its class.
+    boolean isDistinct =
+        layout.fields.length == 0 && !layout.isClosure && !instance.getClass().isHidden();
+    if (layout.fields.length > 0 || isDistinct) {
+      if (writeReference(instance)) {
         return;
       }
+      assignNumber(instance);
     }
-    output.writeHeader(CodeTags.INSTANCE, classIndex);
+    output.writeHeader(isDistinct ? CodeTags.DISTINCT_INSTANCE : CodeTags.INSTANCE, classIndex);
     writeFields(instance, layout);
   }
 

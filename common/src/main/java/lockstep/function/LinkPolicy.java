@@ -4,6 +4,7 @@ import clojure.lang.Var;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Decides which built-in code a bundle or a call may name. A method refuses by throwing an
@@ -27,6 +28,9 @@ public interface LinkPolicy {
   default void emitOutput(List<?> output) {
     CallerOutputs.emitOutput(output);
   }
+
+  /** Receives the mutable constants of a bundle whose code is about to run, as an identity set. */
+  default void protectData(Set<Object> objects) {}
 
   /** Returns the error with which running code is refused. */
   default Error refuseCall(String message) {

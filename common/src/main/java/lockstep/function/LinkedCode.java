@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,17 +33,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The classes and definitions of a linked bundle. Thread-safe once {@link #linkData} returns. */
 final class LinkedCode implements CodeResolver {
-  private static final int MAX_LINK_DEPTH = 32;
+
   private static final Constructor<Namespace> NEW_NAMESPACE =
       Reflection.getConstructor(Namespace.class, Symbol.class);
   private static final Constructor<Var> NEW_VAR =
       Reflection.getConstructor(Var.class, Namespace.class, Symbol.class);
 
-  private record FieldName(String className, String fieldName) {}
-
   final LinkPolicy policy;
   final HandleResolver handleResolver;
   final int collectionBytes;
+  final DataLinker data;
   MutableData mutableData = MutableData.NONE;
 
   /** The layouts of the generic records in this bundle's data, by class name. */
@@ -56,13 +54,12 @@ final class LinkedCode implements CodeResolver {
   private final @Nullable Instantiator[] instantiators;
   private final IdentityHashMap<Object, Integer> definitionIndexes = new IdentityHashMap<>();
   private final Map<String, Class<?>> classes = new HashMap<>();
-  private final Map<FieldName, byte[]> pendingConstants = new LinkedHashMap<>();
+
   private final Map<Keyword, Var> builtInVars = new ConcurrentHashMap<>();
   private final Set<String> requestedClassNames = new HashSet<>();
   private final Map<String, byte[]> encodedLayouts = new HashMap<>();
   private final Map<String, RecordLayout> recordLayouts = new ConcurrentHashMap<>();
   private volatile byte @Nullable [] embeddedBundle;
-  private int linkDepth;
 
   LinkedCode(
       byte @Nullable [] encodedBundle,
@@ -85,10 +82,7 @@ final class LinkedCode implements CodeResolver {
         table.layouts().forEach(entry -> encodedLayouts.put(entry.className(), entry.layout()));
       }
     }
-    for (Bundle.Constant constant : bundle.constants()) {
-      pendingConstants.put(
-          new FieldName(constant.className(), constant.fieldName()), constant.value());
-    }
+    data = new DataLinker(this, bundle);
   }
 
   private static Class<?> loadClass(Bundle.ShippedClass shipped, ClassLoader loader) {
@@ -103,36 +97,21 @@ final class LinkedCode implements CodeResolver {
     }
   }
 
-  /** Assigns the static fields first, because decoding the other data can run shipped methods. */
   void linkData() {
-    List.copyOf(pendingConstants.keySet()).forEach(this::linkConstant);
+    mutableData = data.linkData();
     for (int index = 0; index < objects.length; index++) {
-      Object object = getDefinition(index);
-      definitionIndexes.put(object, index);
-      if (definitions.get(index) instanceof Bundle.VarDefinition definition) {
-        byte[] root = definition.root();
-        if (root != null) {
-          ((Var) object).bindRoot(decodeData(root));
-        }
+      // The definition of a redefined class is an alias of that of the class itself.
+      if (!(objects[index] instanceof Class)
+          || definitions.get(index) instanceof Bundle.ClassDefinition) {
+        definitionIndexes.put(objects[index], index);
       }
     }
   }
 
-  private void linkConstant(FieldName name) {
-    byte[] value = pendingConstants.remove(name);
-    if (value != null) {
-      Field field = findStaticField(name);
-      if (field == null) {
-        throw new MalformedDataException("the bundle has no static field " + name);
-      }
-      Instantiator.setField(field, null, decodeData(value));
-    }
-  }
-
-  private @Nullable Field findStaticField(FieldName name) {
-    Class<?> type = classes.get(name.className());
+  @Nullable Field findStaticField(String className, String fieldName) {
+    Class<?> type = classes.get(className);
     try {
-      Field field = type == null ? null : type.getDeclaredField(name.fieldName());
+      Field field = type == null ? null : type.getDeclaredField(fieldName);
       return field != null && Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()
           ? field
           : null;
@@ -141,25 +120,13 @@ final class LinkedCode implements CodeResolver {
     }
   }
 
-  private @Nullable Object decodeData(byte[] bytes) {
-    if (++linkDepth > MAX_LINK_DEPTH) {
-      throw new MalformedDataException(
-          "a multimethod or protocol method captures itself; refer to it through its Var");
-    }
-    FunctionReader reader = new FunctionReader(bytes, this, true);
-    Object value = reader.readLastValue();
-    genericLayouts.putAll(reader.getGenericLayouts());
-    linkDepth--;
-    return value;
-  }
-
   Object getDefinition(int index) {
     if (index < 0 || index >= objects.length) {
       throw new MalformedDataException("the bundle has no definition " + index);
     }
     Object object = objects[index];
     if (object == null) {
-      object = createDefinition(definitions.get(index));
+      object = createDefinition(index);
       if (object == null) {
         throw new MalformedDataException("the definition " + index + " has no value");
       }
@@ -168,18 +135,19 @@ final class LinkedCode implements CodeResolver {
     return object;
   }
 
-  private @Nullable Object createDefinition(Bundle.Definition definition) {
+  private @Nullable Object createDefinition(int index) {
+    Bundle.Definition definition = definitions.get(index);
     if (definition instanceof Bundle.ClassDefinition type) {
       return classes.get(type.name());
     } else if (definition instanceof Bundle.VarDefinition var) {
       return createVar(var.name()).setDynamic(var.isDynamic());
     } else if (definition instanceof Bundle.CollectionDefinition collection) {
-      return decodeData(collection.value());
+      return data.createObject(index, collection.value());
     } else if (definition instanceof Bundle.RequestedClassDefinition
         || definition instanceof Bundle.RecordLayoutsDefinition) {
       return definition;
     }
-    return decodeData(((Bundle.ObjectDefinition) definition).value());
+    return data.createObject(index, ((Bundle.ObjectDefinition) definition).value());
   }
 
   /** Returns a Var that prints as {@code name} and is in no namespace's mappings. */
@@ -250,11 +218,7 @@ final class LinkedCode implements CodeResolver {
 
   @Override
   public @Nullable Object findEnumConstant(String typeName, String name) {
-    FieldName fieldName = new FieldName(typeName, name);
-    if (!pendingConstants.isEmpty()) {
-      linkConstant(fieldName);
-    }
-    Field field = findStaticField(fieldName);
+    Field field = findStaticField(typeName, name);
     return field != null && field.isEnumConstant() ? Reflection.getValue(field, null) : null;
   }
 
@@ -301,6 +265,13 @@ final class LinkedCode implements CodeResolver {
 
     LinkedWriter(ValueOutput output) {
       super(output, LinkedCode.this);
+    }
+
+    @Override
+    @Nullable ObjectLocation findLocation(Object value) {
+      ObjectLocation location = data.findLocation(value);
+      usesBundle |= location != null;
+      return location;
     }
 
     @Override

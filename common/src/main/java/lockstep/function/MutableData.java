@@ -1,5 +1,8 @@
 package lockstep.function;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable list of decoded arrays, dates and Java collections, which detects their changes. */
@@ -25,6 +28,14 @@ public final class MutableData {
       result = new MutableData(node.snapshot, result);
     }
     return result;
+  }
+
+  Set<Object> toIdentitySet() {
+    Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (MutableData node = this; node != null && node.snapshot != null; node = node.rest) {
+      objects.add(node.snapshot.value);
+    }
+    return objects;
   }
 
   public boolean isModified() {

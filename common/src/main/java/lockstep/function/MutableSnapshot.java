@@ -10,7 +10,7 @@ import java.util.Objects;
 
 /** A shallow copy of an array, a date or a Java collection, which detects a later change. */
 final class MutableSnapshot {
-  private final Object value;
+  final Object value;
   private final Object content;
 
   MutableSnapshot(Object value) {

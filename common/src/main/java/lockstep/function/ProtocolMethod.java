@@ -19,19 +19,24 @@ import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** A shipped protocol method. It tries the interface, then metadata, then the extensions. */
+@SuppressWarnings("NullAway.Init")
 final class ProtocolMethod extends RestFn {
   private static final long serialVersionUID = 1;
   private static final int MAX_CACHED_CLASS_COUNT = 256;
 
-  private final transient IPersistentMap protocol;
-  private final String protocolName;
-  private final Symbol name;
-  private final boolean isExtensibleByMetadata;
-  private final Class<?> protocolInterface;
-  private final transient Method[] interfaceMethods;
+  private transient IPersistentMap protocol;
+  private String protocolName;
+  private Symbol name;
+  private boolean isExtensibleByMetadata;
+  private Class<?> protocolInterface;
+  private transient Method[] interfaceMethods;
   private final transient Map<Class<?>, IFn> extensions = new ConcurrentHashMap<>();
 
-  ProtocolMethod(
+  /**
+   * Runs once, while the bundle is linked. An extension in {@code protocol} may already refer to
+   * this method.
+   */
+  ProtocolMethod initialize(
       IPersistentMap protocol,
       Class<?> protocolInterface,
       String protocolName,
@@ -50,6 +55,7 @@ final class ProtocolMethod extends RestFn {
         Arrays.stream(protocolInterface.getDeclaredMethods())
             .filter(method -> method.getName().equals(methodName))
             .toArray(Method[]::new);
+    return this;
   }
 
   @Override

@@ -100,6 +100,10 @@ final class Reachability {
     return reached;
   }
 
+  boolean hasOtherDefinition(Class<?> type) {
+    return usedNames.contains(type.getName()) && !classes.containsKey(type);
+  }
+
   private static String describeClass(Class<?> type, String name) {
     return ClassLayout.isClosure(type)
         ? Compiler.demunge(name.replaceFirst("^shipped\\.", ""))

@@ -41,6 +41,23 @@ final class WorkQueue {
     tasks.add(new Task(taskPath, location, action));
   }
 
+  void discardTasks() {
+    tasks.clear();
+  }
+
+  /** Returns whether no step threw. */
+  boolean runAllDespiteFailures() {
+    boolean hasFailed = false;
+    while (!tasks.isEmpty()) {
+      try {
+        runAll();
+      } catch (RuntimeException e) {
+        hasFailed = true;
+      }
+    }
+    return !hasFailed;
+  }
+
   void runAll() {
     for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
       path = task.path();

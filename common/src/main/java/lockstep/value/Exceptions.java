@@ -170,7 +170,8 @@ final class Exceptions {
           !(content.data() instanceof IPersistentMap)
               || ((IExceptionInfo) exception).getData() != null;
       return hasData
-              && Objects.equals(exception.getMessage(), content.message())
+              && (reader.deferredTables != null
+                  || Objects.equals(exception.getMessage(), content.message()))
               && (cause == null || exception.getCause() != null)
           ? exception
           : null;

@@ -56,7 +56,8 @@ final class HashMapBuilder {
   private HashMapBuilder() {}
 
   /** Returns the set that iterates as {@code elements}. */
-  static PersistentHashSet buildSet(@Nullable Object[] elements) {
+  static PersistentHashSet buildSet(
+      @Nullable Object[] elements, @Nullable DeferredTables deferredTables) {
     if (elements.length == 0) {
       return PersistentHashSet.EMPTY;
     }
@@ -65,17 +66,23 @@ final class HashMapBuilder {
       entries[index] = elements[index / 2];
     }
     try {
-      return (PersistentHashSet) NEW_SET.invokeExact(buildMap(entries));
+      return (PersistentHashSet) NEW_SET.invokeExact(buildMap(entries, deferredTables));
     } catch (Throwable e) {
       throw Util.sneakyThrow(e);
     }
   }
 
-  /** Returns the map that iterates as {@code entries}, which alternates keys and values. */
-  static IPersistentMap buildMap(@Nullable Object[] entries) {
+  /**
+   * Returns the map that iterates as {@code entries}, which alternates keys and values. Unless
+   * {@code deferredTables} is null, that hashes the keys later.
+   */
+  static IPersistentMap buildMap(
+      @Nullable Object[] entries, @Nullable DeferredTables deferredTables) {
     int count = entries.length / 2;
     if (count == 0) {
       return PersistentHashMap.EMPTY;
+    } else if (deferredTables != null) {
+      return deferredTables.addPersistentTable(StoredOrderMap.createUnhashedMap(entries));
     }
     int[] hashes = new int[count];
     for (int index = 0; index < count; index++) {

@@ -159,20 +159,44 @@ final class JavaCollections {
     boolean isSorted = kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET;
     Comparator<Object> comparator = isSorted ? reader.readComparator() : null;
     Object constant = kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP ? reader.readValue() : null;
-    List<Object> values = Arrays.asList(reader.readValues(reader.readCount(kind.isMap() ? 2 : 1)));
+    int previousShippedCount = reader.shippedValueCount;
+    @Nullable Object[] content = reader.readValues(reader.readCount(kind.isMap() ? 2 : 1));
+    List<Object> values = Arrays.asList(content);
     boolean hasSubstitutes = reader.substituteCount != previousSubstituteCount;
     try {
-      if (isSorted && (comparator != null || hasSubstitutes)) {
+      if (isSorted && (comparator != null || hasSubstitutes || reader.deferredTables != null)) {
         return kind.isMap() ? buildTreeMap(comparator, values) : buildTreeSet(comparator, values);
       }
       if (kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
         return createEnumCollection(reader, kind, constant, values);
+      }
+      DeferredTables deferral = reader.findDeferral(content, kind.isMap(), previousShippedCount);
+      if (deferral != null && (kind.isMap() || kind == Kind.SET)) {
+        return createDeferredTable(kind, values, deferral);
       }
       return reader.requireAllKeys(
           createCollection(kind, values), values.size() / (kind.isMap() ? 2 : 1));
     } catch (RuntimeException e) {
       throw new MalformedDataException("invalid element in a Java collection of kind " + kind, e);
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Object createDeferredTable(
+      Kind kind, List<Object> values, DeferredTables deferral) {
+    Object table = createCollection(kind, List.of());
+    Set<Object> keys = kind.isMap() ? ((Map<Object, Object>) table).keySet() : (Set<Object>) table;
+    int keyCount = values.size() / (kind.isMap() ? 2 : 1);
+    deferral.addJavaTable(
+        () -> {
+          keys.clear();
+          var unused =
+              kind.isMap()
+                  ? putEntries((Map<Object, Object>) table, values)
+                  : addElements(keys, values);
+        },
+        () -> keys.size() == keyCount && keys.stream().allMatch(keys::contains));
+    return table;
   }
 
   private static Object createCollection(Kind kind, List<Object> values) {

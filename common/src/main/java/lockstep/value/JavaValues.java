@@ -98,7 +98,7 @@ final class JavaValues {
     int length = Array.getLength(array);
     writer.output.writeVarLong(length);
     for (int index = 0; index < length; index++) {
-      Object element = Array.get(array, index);
+      Object element = Reflection.getElement(array, index);
       if (element != null && element.getClass() == elementType && !keepsClass(element)) {
         throw new UnencodableValueException(
             "cannot encode an array of "

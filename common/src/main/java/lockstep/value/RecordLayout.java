@@ -52,7 +52,7 @@ public final class RecordLayout {
   }
 
   private static @Nullable Object getDefaultValue(Class<?> type) {
-    return Array.get(Array.newInstance(type, 1), 0);
+    return Reflection.getElement(Array.newInstance(type, 1), 0);
   }
 
   private static Class<?> getUnboxedType(@Nullable Object value) {
@@ -129,7 +129,7 @@ public final class RecordLayout {
         return null;
       }
       entries[2 * index] = keys[index];
-      entries[2 * index + 1] = Array.get(slot, 0);
+      entries[2 * index + 1] = Reflection.getElement(slot, 0);
     }
     return new PersistentArrayMap(entries);
   }

@@ -71,6 +71,12 @@ final class RecordType {
   private final Keyword[] keys;
   private final Constructor<?> constructor;
 
+  /**
+   * Only a shipped Java record has one. It runs no application code, and its last parameter is
+   * unused.
+   */
+  private final @Nullable Constructor<?> restoringConstructor;
+
   /** The components of a Java record, or only the extension map of a Clojure record. */
   private final Field[] fields;
 
@@ -99,8 +105,22 @@ final class RecordType {
               .orElseThrow(NoSuchMethodException::new);
     }
     constructor.setAccessible(true);
+    restoringConstructor = isJavaRecord ? findRestoringConstructor(type, keys.length) : null;
     Field.setAccessible(fields, true);
     layout = RecordLayout.fromTypes(createDescriptor(type), keys, constructor.getParameterTypes());
+  }
+
+  private static @Nullable Constructor<?> findRestoringConstructor(
+      Class<?> type, int componentCount) {
+    return Arrays.stream(type.getDeclaredConstructors())
+        .filter(
+            candidate ->
+                candidate.isSynthetic()
+                    && candidate.getParameterCount() == componentCount + 1
+                    && candidate.getParameterTypes()[componentCount] == Void.class
+                    && candidate.trySetAccessible())
+        .findFirst()
+        .orElse(null);
   }
 
   static RecordLayout getLayout(Class<?> type) {
@@ -175,7 +195,9 @@ final class RecordType {
     for (int index = 0; index < keys.length; index++) {
       writer.writeEntry(
           keys[index],
-          isJavaRecord ? fields[index].get(record) : ((ILookup) record).valAt(keys[index]));
+          isJavaRecord
+              ? Reflection.getValue(fields[index], record)
+              : ((ILookup) record).valAt(keys[index]));
     }
     writer.writeValue(isJavaRecord ? null : fields[0].get(record));
   }
@@ -231,7 +253,7 @@ final class RecordType {
     IPersistentMap extensions = reader.readOptional(IPersistentMap.class);
     RecordType type = resolved.type();
     Object record =
-        type == null ? null : type.createRecord(resolved.descriptor(), entries, extensions);
+        type == null ? null : type.createRecord(reader, resolved.descriptor(), entries, extensions);
     if (record != null) {
       return record;
     }
@@ -266,7 +288,10 @@ final class RecordType {
 
   /** Returns null if this version of the class cannot hold the entries. */
   private @Nullable Object createRecord(
-      RecordDescriptor stored, @Nullable Object[] entries, @Nullable IPersistentMap extensions) {
+      ValueReader reader,
+      RecordDescriptor stored,
+      @Nullable Object[] entries,
+      @Nullable IPersistentMap extensions) {
     @Nullable Object[] arguments = new Object[constructor.getParameterCount()];
     if (layout.hasSameKeys(entries)) {
       for (int index = 0; index < keys.length; index++) {
@@ -283,6 +308,12 @@ final class RecordType {
       return null;
     }
     try {
+      // The caller's own record has passed its constructor. A stored one may be of another version.
+      if (restoringConstructor != null && reader.holdsCode()) {
+        return restoringConstructor.newInstance(Arrays.copyOf(arguments, arguments.length + 1));
+      } else if (isJavaRecord && reader.deferredTables != null) {
+        reader.deferredTables.fillTables();
+      }
       return constructor.newInstance(arguments);
     } catch (IllegalArgumentException e) {
       return null;

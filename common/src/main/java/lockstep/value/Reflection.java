@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.Objects;
@@ -32,10 +33,17 @@ public final class Reflection {
   /** Reads an accessible {@code field} of {@code instance}, which is null for a static field. */
   public static @Nullable Object getValue(Field field, @Nullable Object instance) {
     try {
-      return field.get(instance);
+      return field.getType() == boolean.class
+          ? (Object) field.getBoolean(instance)
+          : field.get(instance);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot read " + field, e);
     }
+  }
+
+  /** As {@link Array#get}, whose new Boolean objects Clojure would all treat as true. */
+  static @Nullable Object getElement(Object array, int index) {
+    return array instanceof boolean[] flags ? (Object) flags[index] : Array.get(array, index);
   }
 
   static void setValue(Field field, Object instance, @Nullable Object value) {

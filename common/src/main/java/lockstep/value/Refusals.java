@@ -30,10 +30,9 @@ public final class Refusals {
   public static UnencodableValueException refuseValue(Object value) {
     if (value instanceof IAtom || value instanceof Ref) {
       return createException(
-              value,
-              "a local atom or ref exists only in this process; pass its value, or use a Lockstep atom"
-                  + " or ref")
-          .setLocalRef(value instanceof Ref);
+          value,
+          "a local atom or ref exists only in this process; pass its value, or use a Lockstep atom"
+              + " or ref");
     } else if (isLocalChannel(value)) {
       return createException(
           value,

@@ -1,12 +1,15 @@
 package lockstep.value;
 
 import clojure.lang.IFn;
+import clojure.lang.IMapEntry;
 import clojure.lang.IPersistentMap;
 import clojure.lang.ISeq;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.PersistentHashMap;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +22,42 @@ final class StoredOrderMap extends PersistentHashMap {
 
   private final PersistentArrayMap entries;
 
+  /** This map and its copies with other metadata, while they have no root; else null. */
+  private transient @Nullable List<StoredOrderMap> unhashedCopies;
+
   private StoredOrderMap(
-      PersistentHashMap map, PersistentArrayMap entries, @Nullable IPersistentMap metadata) {
-    // The type of the root is package-private, so it cannot be passed to the constructor.
-    super(metadata, map.count(), null, map.containsKey(null), map.valAt(null));
-    Reflection.setValue(ROOT, this, Reflection.getValue(ROOT, map));
+      PersistentArrayMap entries,
+      boolean hasNull,
+      @Nullable Object nullValue,
+      @Nullable IPersistentMap metadata) {
+    super(metadata, entries.count(), null, hasNull, nullValue);
     this.entries = entries;
+  }
+
+  /** The type of the root is package-private, so it cannot be passed to the constructor. */
+  private StoredOrderMap copyRoot(PersistentHashMap source) {
+    Reflection.setValue(ROOT, this, Reflection.getValue(ROOT, source));
+    unhashedCopies = null;
+    return this;
+  }
+
+  /**
+   * Returns a map whose {@link #hashKeys} must run before it is updated or other threads get it.
+   */
+  static StoredOrderMap createUnhashedMap(@Nullable Object[] entries) {
+    PersistentArrayMap ordered = new PersistentArrayMap(entries);
+    StoredOrderMap map =
+        new StoredOrderMap(ordered, ordered.containsKey(null), ordered.valAt(null), null);
+    map.unhashedCopies = new ArrayList<>(List.of(map));
+    return map;
+  }
+
+  void hashKeys() {
+    List<StoredOrderMap> copies = unhashedCopies;
+    if (copies != null) {
+      PersistentHashMap hashed = (PersistentHashMap) PersistentHashMap.create(entries);
+      copies.forEach(copy -> copy.copyRoot(hashed));
+    }
   }
 
   /** Returns the hash map that iterates as {@code entries}, which alternates keys and values. */
@@ -34,7 +67,7 @@ final class StoredOrderMap extends PersistentHashMap {
       Iterator<?> keys = map.keyIterator();
       for (int index = 0; index < entries.length; index += 2) {
         if (keys.next() != entries[index]) {
-          return new StoredOrderMap(map, new PersistentArrayMap(entries), null);
+          return createUnhashedMap(entries).copyRoot(map);
         }
       }
     }
@@ -43,7 +76,32 @@ final class StoredOrderMap extends PersistentHashMap {
 
   @Override
   public PersistentHashMap withMeta(IPersistentMap metadata) {
-    return new StoredOrderMap(this, entries, metadata);
+    StoredOrderMap copy =
+        new StoredOrderMap(entries, super.containsKey(null), super.valAt(null, null), metadata);
+    if (unhashedCopies == null) {
+      return copy.copyRoot(this);
+    }
+    unhashedCopies.add(copy);
+    copy.unhashedCopies = unhashedCopies;
+    return copy;
+  }
+
+  @Override
+  public boolean containsKey(Object key) {
+    hashKeys();
+    return super.containsKey(key);
+  }
+
+  @Override
+  public IMapEntry entryAt(Object key) {
+    hashKeys();
+    return super.entryAt(key);
+  }
+
+  @Override
+  public Object valAt(Object key, Object notFound) {
+    hashKeys();
+    return super.valAt(key, notFound);
   }
 
   @Override

@@ -47,11 +47,20 @@ final class Tags {
   static final int SEQ_TAIL = 37;
   static final int LIST_TAIL = 38;
 
+  /** A Boolean other than the two constants, which Clojure treats as true whatever its value. */
+  static final int BOXED_BOOLEAN = 39;
+
+  /**
+   * Dates have their own indexes, because format version 2 gave them no {@link #SHARED_OBJECT}
+   * index.
+   */
+  static final int SHARED_DATE = 40;
+
   /** Set in the kind byte of a {@link #HANDLE}. */
   static final int AUTO_ACK_FLAG = 0x40;
 
   /** The tags from here to {@link #SHORT_KEYWORD} occur only in calls and bundles. */
-  static final int FIRST_EXTENSION = 45;
+  static final int FIRST_EXTENSION = 42;
 
   // Each of these starts a range of 64 tags, whose low bits are a length or the value itself.
   static final int SHORT_KEYWORD = 64;

@@ -7,7 +7,6 @@ public final class UnencodableValueException extends RuntimeException {
 
   private String path = "";
   private String suffix = "";
-  private boolean isLocalRef;
 
   public UnencodableValueException(String reason) {
     super(reason);
@@ -15,16 +14,6 @@ public final class UnencodableValueException extends RuntimeException {
 
   public UnencodableValueException(String reason, Throwable cause) {
     super(reason, cause);
-  }
-
-  /** Returns whether the value is a {@code clojure.core/ref}. */
-  public boolean isLocalRef() {
-    return isLocalRef;
-  }
-
-  UnencodableValueException setLocalRef(boolean isRef) {
-    isLocalRef = isRef;
-    return this;
   }
 
   /** Adds {@code step} to the start of the path, and returns this exception. */

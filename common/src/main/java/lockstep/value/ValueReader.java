@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * allocating memory at most proportional to its size. Not thread-safe.
  */
 public class ValueReader {
-  /** The first of the 17 tags that {@link #readExtension} receives. */
+  /** The first of the tags that {@link #readExtension} receives. */
   public static final int FIRST_EXTENSION_TAG = Tags.FIRST_EXTENSION;
 
   private static final ObjectKind[] OBJECT_KINDS = ObjectKind.values();
@@ -59,6 +59,14 @@ public class ValueReader {
 
   /** The objects that {@link Tags#SHARED_OBJECT} can refer to, in order of completion. */
   private @Nullable List<Object> sharedObjects;
+
+  private @Nullable List<Object> sharedDates;
+
+  /** Not null while a bundle is linked, when no shipped code may run yet. */
+  protected @Nullable DeferredTables deferredTables;
+
+  /** How many of the values read so far may be instances of shipped classes, or hold some. */
+  int shippedValueCount;
 
   private int depth;
   private int largeObjectCount;
@@ -90,6 +98,18 @@ public class ValueReader {
 
   public final @Nullable Object readValue() {
     return readTagged(input.readByte());
+  }
+
+  /** Reads the value after the extension tag {@code prefixTag}, which adds no nesting level. */
+  protected final Object readPrefixedValue(int prefixTag) {
+    int tag = input.readByte();
+    if (tag == prefixTag) {
+      throw new MalformedDataException("the prefix " + tag + " is repeated");
+    }
+    depth--;
+    Object value = requireType(readTagged(tag), Object.class);
+    depth++;
+    return value;
   }
 
   /** Reads a value that must be an instance of {@code type}. */
@@ -237,6 +257,7 @@ public class ValueReader {
       case Tags.NIL -> null;
       case Tags.FALSE -> false;
       case Tags.TRUE -> true;
+      case Tags.BOXED_BOOLEAN -> readBoxedBoolean();
       case Tags.DOUBLE -> input.readDouble();
       case Tags.LATIN1_STRING -> readLatin1(input.readLength());
       case Tags.UTF8_STRING -> readUtf8();
@@ -255,6 +276,9 @@ public class ValueReader {
 
   private @Nullable Object readComposite(int tag) {
     isPlain &= tag < Tags.UNDESCRIBED_RECORD || tag >= Tags.FIRST_EXTENSION;
+    if (tag == Tags.RECORD || tag == Tags.SHARED_OBJECT || tag >= Tags.FIRST_EXTENSION) {
+      shippedValueCount++;
+    }
     return switch (tag) {
       case Tags.ARRAY_MAP -> new PersistentArrayMap(readValues(readCount(2)));
       case Tags.HASH_MAP -> readHashMap();
@@ -267,7 +291,7 @@ public class ValueReader {
           countLargeObject();
           addSharedObject(scalar);
         }
-        yield scalar instanceof Date ? reportMutable(scalar) : scalar;
+        yield scalar instanceof Date ? addSharedDate(reportMutable(scalar)) : scalar;
       }
       case Tags.BYTES -> addSharedObject(reportMutable(input.readBytes()));
       case Tags.HASH_SET -> readHashSet();
@@ -287,7 +311,8 @@ public class ValueReader {
                 ? Exceptions.readException(this)
                 : Exceptions.readFramelessException(this));
       }
-      case Tags.SHARED_OBJECT -> readSharedObject();
+      case Tags.SHARED_OBJECT -> readSharedObject(sharedObjects);
+      case Tags.SHARED_DATE -> readSharedObject(sharedDates);
       case Tags.ARRAY -> addSharedObject(reportMutable(JavaValues.readArray(this)));
       case Tags.ENUM -> JavaValues.readEnum(this);
       case Tags.JAVA_COLLECTION ->
@@ -305,12 +330,25 @@ public class ValueReader {
     return value;
   }
 
-  private Object readSharedObject() {
+  private Object addSharedDate(Object date) {
+    if (sharedDates == null) {
+      sharedDates = new ArrayList<>(2);
+    }
+    sharedDates.add(date);
+    return date;
+  }
+
+  private Object readSharedObject(@Nullable List<Object> objects) {
     int index = input.readVarInt();
-    if (sharedObjects == null || index < 0 || index >= sharedObjects.size()) {
+    if (objects == null || index < 0 || index >= objects.size()) {
       throw new MalformedDataException("the value has no shared object " + index);
     }
-    return sharedObjects.get(index);
+    return objects.get(index);
+  }
+
+  @SuppressWarnings({"removal", "deprecation", "BoxedPrimitiveConstructor"})
+  private Object readBoxedBoolean() {
+    return new Boolean(input.readByte() != 0);
   }
 
   private void countLargeObject() {
@@ -401,19 +439,44 @@ public class ValueReader {
     return header == kind ? handle : handle.withAutoAck();
   }
 
+  /**
+   * Returns null if the keys among {@code values} can be hashed now.
+   *
+   * @param previousCount {@link #shippedValueCount} before they were read
+   */
+  final @Nullable DeferredTables findDeferral(
+      @Nullable Object[] values, boolean isMap, int previousCount) {
+    if (deferredTables != null && shippedValueCount != previousCount) {
+      for (int index = 0; index < values.length; index += isMap ? 2 : 1) {
+        Object key = values[index];
+        if (!(key instanceof Keyword || key instanceof String || key instanceof Number)) {
+          return deferredTables;
+        }
+      }
+    }
+    return null;
+  }
+
   private Object readHashMap() {
+    int previousCount = shippedValueCount;
     @Nullable Object[] entries = readValues(readCount(2));
     try {
-      return requireAllKeys(HashMapBuilder.buildMap(entries), entries.length / 2);
+      return requireAllKeys(
+          HashMapBuilder.buildMap(entries, findDeferral(entries, /* isMap= */ true, previousCount)),
+          entries.length / 2);
     } catch (ArithmeticException | ClassCastException e) {
       throw new MalformedDataException("a map key cannot be hashed", e);
     }
   }
 
   private Object readHashSet() {
+    int previousCount = shippedValueCount;
     @Nullable Object[] elements = readElements();
     try {
-      return requireAllKeys(HashMapBuilder.buildSet(elements), elements.length);
+      return requireAllKeys(
+          HashMapBuilder.buildSet(
+              elements, findDeferral(elements, /* isMap= */ false, previousCount)),
+          elements.length);
     } catch (ArithmeticException | ClassCastException e) {
       throw new MalformedDataException("a set element cannot be hashed", e);
     }
@@ -427,7 +490,8 @@ public class ValueReader {
     int previousSubstituteCount = substituteCount;
     @Nullable Object[] values = readValues(count);
     // A class may have changed its natural order. Comparing anything else would need absent code.
-    boolean isOrderTrusted = custom != null || substituteCount != previousSubstituteCount;
+    boolean isOrderTrusted =
+        custom != null || deferredTables != null || substituteCount != previousSubstituteCount;
     try {
       if (isOrderTrusted || SortedCollectionBuilder.isAscending(comparator, values, isMap)) {
         return SortedCollectionBuilder.buildCollection(comparator, values, isMap);

@@ -49,6 +49,7 @@ public class ValueWriter {
   private @Nullable List<RecordDescriptor> recordDescriptors;
   private @Nullable Map<StackTraceElement, Integer> frameIndexes;
   private @Nullable SharedObjects sharedObjects;
+  private @Nullable SharedObjects sharedDates;
 
   private final AFn entryWriter =
       new AFn() {
@@ -74,7 +75,7 @@ public class ValueWriter {
     } else if (value == null) {
       output.writeByte(Tags.NIL);
     } else if (value instanceof Boolean flag) {
-      output.writeByte(flag ? Tags.TRUE : Tags.FALSE);
+      writeBoolean(flag);
     } else if (value instanceof Double number) {
       output.writeByte(Tags.DOUBLE);
       output.writeFixedLong(Double.doubleToRawLongBits(number));
@@ -135,6 +136,19 @@ public class ValueWriter {
         && value.getClass().getName().startsWith("java.util.ImmutableCollections$");
   }
 
+  /**
+   * Returns whether {@code value} has an encoding as state, and code may well compare it by
+   * identity.
+   */
+  protected static boolean hasStateIdentity(Object value) {
+    return switch (ValueKind.of(value.getClass())) {
+      case RECORD, PATTERN, BYTES, ARRAY, EXCEPTION -> true;
+      case JAVA_COLLECTION -> JavaCollections.isMutable(value);
+      case SCALAR -> value instanceof Date;
+      default -> false;
+    };
+  }
+
   /** Writes the message, the data or a field of an exception. */
   void writeExceptionPart(@Nullable Object part) {
     writeValue(part);
@@ -179,9 +193,10 @@ public class ValueWriter {
       case HANDLE -> writeHandle((Handle) value);
       case SCALAR -> {
         if (value instanceof Date) {
-          onMutableValue(value);
+          writeDate(value);
+        } else {
+          ScalarType.writeScalar(output, value);
         }
-        ScalarType.writeScalar(output, value);
       }
       case PATTERN, BYTES, ARRAY, EXCEPTION, JAVA_COLLECTION -> writeSharedObject(kind, value);
       case SYMBOL -> {
@@ -256,6 +271,29 @@ public class ValueWriter {
       output.writeString(primitiveVector.tail.getClass().getComponentType().getName());
     } else {
       writeCollection(Tags.VECTOR, vector);
+    }
+  }
+
+  @SuppressWarnings({"BoxedPrimitiveEquality", "ReferenceEquality"})
+  private void writeBoolean(Boolean flag) {
+    if (flag == Boolean.TRUE || flag == Boolean.FALSE) {
+      output.writeByte(flag ? Tags.TRUE : Tags.FALSE);
+    } else {
+      output.writeHeader(Tags.BOXED_BOOLEAN, flag ? 1 : 0);
+    }
+  }
+
+  private void writeDate(Object date) {
+    if (sharedDates == null) {
+      sharedDates = new SharedObjects();
+    }
+    int index = sharedDates.findIndex(date);
+    if (index >= 0) {
+      output.writeHeader(Tags.SHARED_DATE, index);
+    } else {
+      onMutableValue(date);
+      ScalarType.writeScalar(output, date);
+      sharedDates.addObject(date);
     }
   }
 

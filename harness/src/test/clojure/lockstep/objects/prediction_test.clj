@@ -78,3 +78,13 @@
                                    (do (lsa/put! conditional 2) (lsa/ack! input task))
                                    (lsa/ack! input task)))
                         [:puts :acks])))))
+
+(deftest only-the-locals-of-a-pattern-shadow-macros
+  (let [local-depots depots
+        index 0
+        order {:for [1 2] 'for [1 2]}]
+    (doseq [{:keys [body]} [(predict (let [{indexes :for} order] (for [index indexes] (local-depots index))))
+                            (predict (let [{indexes 'for} order] (for [index indexes] (local-depots index))))
+                            (predict (let [{:keys [indexes] :or {indexes (for [n [1 2]] n)}} order]
+                                       (for [index indexes] (local-depots index))))]]
+      (is (= [(depots 1) (depots 2)] (body))))))

@@ -10,9 +10,9 @@
 
 (defn- define-parcel
   "Defines another version of the record Parcel, and returns a function that creates one from a map."
-  [fields]
+  [fields & methods]
   (binding [*ns* (the-ns 'lockstep.objects.record-version-test)]
-    (eval (list 'do (list 'defrecord 'Parcel fields) 'map->Parcel))))
+    (eval (list 'do (list* 'defrecord 'Parcel fields methods) 'map->Parcel))))
 
 (deftest functions-see-the-version-of-their-caller
   (doseq [[old-fields new-fields] '[[[id] [id weight]]
@@ -69,3 +69,11 @@
   (let [route (create-atom (sorted-set-by #(compare (zone-ranks %1) (zone-ranks %2)) (->Zone "north")))]
     (is (= ["north" "west"] (map :id (swap! route #(conj % (->Zone "west"))))))
     (is (= ["north" "south" "west"] (map :id (conj @route (->Zone "south")))))))
+
+(deftest stored-records-get-the-methods-and-defaults-of-a-newer-version
+  (let [parcels (create-atom (mapv (define-parcel '[id]) [{:id 2} {:id 1}]))]
+    (define-parcel '[id ^boolean fragile]
+      'Object '(toString [_] (str "P-" id))
+      'Comparable '(compareTo [_ other] (compare id (:id other))))
+    (is (= [] (ls/dosync (filterv :fragile @parcels))))
+    (is (= ["P-1" "P-2"] (swap! parcels #(mapv str (sort %)))))))

@@ -38,10 +38,13 @@
 (doseq [other [clojure.lang.IRecord clojure.lang.IPersistentMap java.util.Map]]
   (prefer-method print-method (:on-interface Secret) other))
 
+(derive ::derived-tag ::tagged)
+
 (deftest print-methods-travel
   (doseq [[dispatch-value value] [[Point (->Point 1 2)]
                                   [LocalDate (LocalDate/of 2020 1 2)]
                                   [::tagged ^{:type ::tagged} [1]]
+                                  [::tagged ^{:type ::derived-tag} [1]]
                                   [(:on-interface Secret) (->Password "text")]]]
     (with-print-method dispatch-value (print-as "custom")
       (are [f] (= "[custom]" (f [value]) (swap! (create-atom [value]) f))

@@ -15,4 +15,14 @@ class ShippingDifferentialTest {
   void recordVersions() {
     runNamespace("lockstep.objects.record-version-test");
   }
+
+  @Test
+  void definitions() {
+    runNamespace("lockstep.objects.shipped-definition-test");
+  }
+
+  @Test
+  void constants() {
+    runNamespace("lockstep.objects.shipped-constant-test");
+  }
 }

@@ -36,6 +36,7 @@ public final class GuardTable {
             CollectionGuards.class,
             IdentityGuards.class,
             NumberGuards.class,
+            SharedDataGuards.class,
             StringGuards.class,
             VarGuards.class)) {
       for (Method guard : guards.getMethods()) {
@@ -53,7 +54,11 @@ public final class GuardTable {
       }
     }
     for (Class<?> replacements :
-        List.of(RepeatableIdentity.class, RepeatableRandom.class, RepeatableTime.class)) {
+        List.of(
+            RepeatableIdentity.class,
+            RepeatableRandom.class,
+            RepeatableTime.class,
+            StringGuards.class)) {
       for (Method method : replacements.getMethods()) {
         Replacement replacement = method.getAnnotation(Replacement.class);
         if (replacement != null) {

@@ -1,7 +1,9 @@
 package lockstep.sandbox.guard;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import lockstep.protocol.CallSeeds;
@@ -35,6 +37,9 @@ public final class RunEnvironment {
   private @Nullable String unrepeatableOperation;
   private @Nullable Set<Object> localVars;
 
+  /** An identity set for each bundle of the run that has mutable constants. */
+  private final List<Set<Object>> sharedData = new ArrayList<>();
+
   RunEnvironment() {}
 
   public static RunEnvironment getCurrent() {
@@ -48,6 +53,7 @@ public final class RunEnvironment {
     clockReadingCount = 0;
     unrepeatableOperation = null;
     localVars = null;
+    sharedData.clear();
     setClientSeed(null);
   }
 
@@ -81,6 +87,26 @@ public final class RunEnvironment {
       localVars = Collections.newSetFromMap(new IdentityHashMap<>());
     }
     localVars.add(variable);
+  }
+
+  /**
+   * Makes {@link SharedDataGuards} refuse this run's writes to the elements of the identity set
+   * {@code objects}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public void addSharedData(Set<Object> objects) {
+    if (!objects.isEmpty() && sharedData.stream().noneMatch(known -> known == objects)) {
+      sharedData.add(objects);
+    }
+  }
+
+  boolean isSharedData(@Nullable Object object) {
+    for (int index = 0; index < sharedData.size(); index++) {
+      if (sharedData.get(index).contains(object)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isLocalVar(Object object) {

@@ -4,6 +4,7 @@ import java.io.StringWriter;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -72,19 +73,21 @@ public final class StringGuards {
     Guard.checkStringLength((long) text.length() * count);
   }
 
-  @Precheck(owners = STRING, methods = "join")
-  public static void checkJoin(CharSequence separator, CharSequence[] elements) {
-    checkJoin(separator, Arrays.asList(elements));
+  @Replacement(owners = STRING, method = "join")
+  public static String joinElements(CharSequence separator, CharSequence[] elements) {
+    return joinElements(separator, Arrays.asList(elements));
   }
 
-  @Precheck(owners = STRING, methods = "join")
-  public static void checkJoin(CharSequence separator, Iterable<?> elements) {
-    long length = 0;
-    for (Object element : elements) {
+  /** Checks as it joins, because {@code elements} may allow only one iteration. */
+  @Replacement(owners = STRING, method = "join")
+  public static String joinElements(
+      CharSequence separator, Iterable<? extends CharSequence> elements) {
+    StringJoiner joiner = new StringJoiner(separator);
+    for (CharSequence element : elements) {
       Guard.step();
-      length += separator.length() + (element instanceof CharSequence text ? text.length() : 0L);
-      Guard.checkStringLength(length);
+      Guard.checkStringLength(joiner.add(element).length());
     }
+    return joiner.toString();
   }
 
   @Precheck(owners = STRING, methods = "replace")

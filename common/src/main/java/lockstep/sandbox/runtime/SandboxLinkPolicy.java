@@ -3,10 +3,12 @@ package lockstep.sandbox.runtime;
 import clojure.lang.Var;
 import java.time.Clock;
 import java.time.ZoneId;
+import java.util.Set;
 import lockstep.function.LinkPolicy;
 import lockstep.function.verifier.VerificationException;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.RepeatableTime;
+import lockstep.sandbox.guard.RunEnvironment;
 
 /** Resolves the built-in code that a bundle names to the isolated copy of it. */
 abstract class SandboxLinkPolicy implements LinkPolicy {
@@ -40,5 +42,10 @@ abstract class SandboxLinkPolicy implements LinkPolicy {
   @Override
   public Error refuseCall(String message) {
     return Guard.refuse(message);
+  }
+
+  @Override
+  public void protectData(Set<Object> objects) {
+    RunEnvironment.getCurrent().addSharedData(objects);
   }
 }

@@ -3,6 +3,7 @@ package lockstep.sandbox.runtime;
 import java.util.HashSet;
 import java.util.Set;
 import lockstep.function.Bundle;
+import lockstep.sandbox.guard.SharedDataGuards;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -10,23 +11,31 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Inserts the calls of {@link ValueGuards} into the classes of one bundle, without branches. */
+/**
+ * Inserts the calls of {@link ValueGuards} and {@link SharedDataGuards} into the classes of one
+ * bundle, without branches.
+ */
 final class ValueGuardInserter {
-  private static final String GUARDS = Type.getInternalName(ValueGuards.class);
 
   /** The internal names of the bundle's Java records. */
   private final Set<String> recordNames = new HashSet<>();
+
+  private final Set<String> enumNames = new HashSet<>();
 
   ValueGuardInserter(Bundle bundle) {
     for (Bundle.ShippedClass shipped : bundle.classes()) {
       ClassReader reader = new ClassReader(shipped.bytes());
       if ("java/lang/Record".equals(reader.getSuperName())) {
         recordNames.add(reader.getClassName());
+      } else if ((reader.getAccess() & Opcodes.ACC_ENUM) != 0) {
+        enumNames.add(reader.getClassName());
       }
     }
   }
 
   byte[] insertGuards(byte[] classFile) {
+    ClassReader reader = new ClassReader(classFile);
+    boolean isClojureCode = reader.getSuperName().startsWith("clojure/lang/");
     ClassWriter writer = new ClassWriter(0);
     ClassVisitor visitor =
         new ClassVisitor(Opcodes.ASM9, writer) {
@@ -34,16 +43,22 @@ final class ValueGuardInserter {
           public MethodVisitor visitMethod(
               int access, String name, String descriptor, String signature, String[] exceptions) {
             return new MethodInserter(
-                super.visitMethod(access, name, descriptor, signature, exceptions));
+                super.visitMethod(access, name, descriptor, signature, exceptions), isClojureCode);
           }
         };
-    new ClassReader(classFile).accept(visitor, 0);
+    reader.accept(visitor, 0);
     return writer.toByteArray();
   }
 
   private final class MethodInserter extends MethodVisitor {
-    MethodInserter(MethodVisitor next) {
+    /**
+     * Clojure's compiler stores only into new arrays, so often that checks could overflow a method.
+     */
+    private final boolean isClojureCode;
+
+    MethodInserter(MethodVisitor next, boolean isClojureCode) {
       super(Opcodes.ASM9, next);
+      this.isClojureCode = isClojureCode;
     }
 
     @Override
@@ -52,13 +67,43 @@ final class ValueGuardInserter {
           && recordNames.contains(type)) {
         super.visitInsn(Opcodes.DUP);
         super.visitLdcInsn(type.replace('/', '.'));
-        callGuard("checkRecordVersion", "(Ljava/lang/Object;Ljava/lang/String;)V");
+        callGuard(
+            ValueGuards.class, "checkRecordVersion", "(Ljava/lang/Object;Ljava/lang/String;)V");
       }
       super.visitTypeInsn(opcode, type);
     }
 
-    private void callGuard(String name, String descriptor) {
-      super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARDS, name, descriptor, false);
+    @Override
+    public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
+      if (opcode == Opcodes.PUTFIELD && enumNames.contains(owner)) {
+        super.visitLdcInsn(owner.replace('/', '.') + "/" + name);
+        callGuard(SharedDataGuards.class, "refuseEnumWrite", "(Ljava/lang/String;)V");
+      }
+      super.visitFieldInsn(opcode, owner, name, descriptor);
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+      if (!isClojureCode && opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE) {
+        copyStoredArray(opcode == Opcodes.LASTORE || opcode == Opcodes.DASTORE);
+        callGuard(SharedDataGuards.class, "checkWrite", "(Ljava/lang/Object;)V");
+      }
+      super.visitInsn(opcode);
+    }
+
+    /** Pushes the array that is below an index and a value on the stack. */
+    private void copyStoredArray(boolean isWideValue) {
+      super.visitInsn(isWideValue ? Opcodes.DUP2_X2 : Opcodes.DUP2_X1);
+      super.visitInsn(Opcodes.POP2);
+      super.visitInsn(isWideValue ? Opcodes.DUP2_X2 : Opcodes.DUP_X2);
+      if (isWideValue) {
+        super.visitInsn(Opcodes.POP);
+      }
+    }
+
+    private void callGuard(Class<?> owner, String name, String descriptor) {
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
     }
 
     @Override

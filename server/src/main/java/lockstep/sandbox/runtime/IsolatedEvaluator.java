@@ -28,6 +28,7 @@ import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.Meter;
 import lockstep.sandbox.guard.SandboxError;
+import lockstep.sandbox.guard.SharedDataGuards;
 import lockstep.sandbox.guard.StallListener;
 import lockstep.sandbox.transaction.BundleNotLoadedException;
 import lockstep.sandbox.transaction.CallRuntime;
@@ -191,10 +192,7 @@ public final class IsolatedEvaluator implements Evaluator {
       thrown = evaluation == null ? thrown : null;
     }
     if (run.unloadModifiedBundles()) {
-      return createFailure(
-          FailureKind.FUNCTION_REJECTED,
-          "Modifying an array or other object that a Var holds is refused because other"
-              + " calls share it. Modify a copy, such as the result of aclone.");
+      return createFailure(FailureKind.FUNCTION_REJECTED, SharedDataGuards.REFUSAL);
     }
     if (thrown != null) {
       return new Evaluation.Failed(Failures.describeUnexpected("Reporting the outcome", thrown));

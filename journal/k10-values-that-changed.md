@@ -1,0 +1,16 @@
+# Values that changed silently when stored
+
+**Found** in an earlier review, and left as a documented difference.
+
+**Symptom and cause.** `(Boolean. false)`, which Clojure treats as true, decoded as `false`. A `Date` that occurred twice decoded as two objects.
+A view of a Java collection decodes as a mutable copy.
+
+**Fix.** Tags 39 and 40 keep the first two. Dates have indexes of their own, so stored values keep theirs.
+
+**Open: views.** The released manual promises a mutable copy, and programs rely on it: `create(List.of())` followed by an update that adds to
+the list. Refusing views, or keeping them unmodifiable, would break those. Restoring the link needs the private fields of some thirty JDK classes,
+many of which are not serializable and so cannot be read from JDK 24 on without a warning.
+
+**Tests.** `values-keep-their-identity-where-it-shows` failed without the fix. `JavaConstantsTest.storedViewFollowsItsCollection` is expected to fail.
+
+**Cost.** An identity table for a value with several dates.
