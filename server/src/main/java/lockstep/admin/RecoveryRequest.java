@@ -49,11 +49,17 @@ public sealed interface RecoveryRequest {
    *
    * @param epoch above every epoch that the cluster has used
    * @param source one of the node's survivors, or null for an empty shard
+   * @param unixSeconds the time of the command, which orders two recoveries with one epoch
    */
   @Tag(6)
-  record Force(int shard, int epoch, @Nullable Survivor source) implements RecoveryRequest {}
+  record Force(int shard, int epoch, @Nullable Survivor source, long unixSeconds)
+      implements RecoveryRequest {}
 
-  /** Makes the node's restarted replicas of {@code shards} continue without their absent voters. */
+  /**
+   * Makes the node's restarted replicas of {@code shards} continue without their absent voters.
+   *
+   * @param epoch above every epoch that the cluster has used; their links restart in it
+   */
   @Tag(7)
-  record SkipAbsentVoters(List<Integer> shards) implements RecoveryRequest {}
+  record SkipAbsentVoters(List<Integer> shards, int epoch) implements RecoveryRequest {}
 }

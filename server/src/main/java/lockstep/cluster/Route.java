@@ -3,6 +3,7 @@ package lockstep.cluster;
 import lockstep.protocol.ShardRoute;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
+import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public record Route(
     int shard, long term, long version, @Nullable Integer leader, Membership membership) {
   public boolean isNewerThan(Route other) {
+    long recoveryId = Epochs.getRecoveryId(membership.nextReplicaId());
+    long otherRecoveryId = Epochs.getRecoveryId(other.membership.nextReplicaId());
+    if (recoveryId != otherRecoveryId) {
+      return recoveryId > otherRecoveryId;
+    }
     return term > other.term || (term == other.term && version > other.version);
   }
 

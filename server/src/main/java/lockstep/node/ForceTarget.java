@@ -85,13 +85,17 @@ final class ForceTarget {
     return List.copyOf(quarantinedReplicas.keySet());
   }
 
-  CompletableFuture<AdminReply> skipAbsentVoters(List<Integer> shards) {
+  CompletableFuture<AdminReply> skipAbsentVoters(List<Integer> shards, int epoch) {
+    if (epoch < 1 || epoch > Epochs.MAX_EPOCH) {
+      return RecoverySession.refuse("epoch " + epoch + " is not in 1.." + Epochs.MAX_EPOCH);
+    }
     LOGGER.warn("shards {}: continuing without their absent voters", shards);
     List<CompletableFuture<?>> steps = new ArrayList<>();
     for (int shard : shards) {
       ShardLoop owner = cluster.getOwner(shard);
       steps.add(
-          CompletableFuture.runAsync(cluster.getHost(shard)::skipAbsentVoters, owner::execute));
+          CompletableFuture.runAsync(
+              () -> cluster.getHost(shard).skipAbsentVoters(epoch), owner::execute));
     }
     return RecoverySession.awaitAll(steps);
   }
@@ -107,7 +111,9 @@ final class ForceTarget {
                 return RecoverySession.refuse(refusal);
               }
               LOGGER.warn("shard {}: carrying out {}", shard, request);
-              return cluster.getHost(shard).startEpoch(request.epoch(), state.orElse(null));
+              return cluster
+                  .getHost(shard)
+                  .startEpoch(request.epoch(), request.unixSeconds(), state.orElse(null));
             },
             owner::execute)
         .thenApply(unused -> new AdminReply.Done());

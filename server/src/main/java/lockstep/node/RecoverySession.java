@@ -107,7 +107,7 @@ final class RecoverySession {
     } else if (request instanceof RecoveryRequest.Force forced) {
       return force.forceShard(forced);
     } else if (request instanceof RecoveryRequest.SkipAbsentVoters skip) {
-      return force.skipAbsentVoters(skip.shards());
+      return force.skipAbsentVoters(skip.shards(), skip.epoch());
     }
     return force.findSurvivors();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -36,7 +37,9 @@ public final class ForcedRecovery implements Closeable {
 
   /** Raft's order of logs. A running replica is preferred to an equal quarantined one. */
   private static final Comparator<Survivor> BY_RECENCY =
-      Comparator.comparingLong(Survivor::lastTerm)
+      Comparator.<Survivor>comparingLong(
+              copy -> Epochs.getRecoveryId(copy.membership().nextReplicaId()))
+          .thenComparingLong(Survivor::lastTerm)
           .thenComparingLong(Survivor::lastIndex)
           .thenComparing(Survivor::condition);
 
@@ -177,7 +180,10 @@ public final class ForcedRecovery implements Closeable {
     List<Integer> shardIds = waitingShards.stream().map(ClusterStatus.Shard::id).toList();
     if (!shardIds.isEmpty()) {
       for (AdminConnection connection : connections.values()) {
-        connection.startStep(new RecoveryRequest.SkipAbsentVoters(shardIds), STEP_TIMEOUT).await();
+        connection
+            .startStep(
+                new RecoveryRequest.SkipAbsentVoters(shardIds, highestEpoch + 1), STEP_TIMEOUT)
+            .await();
       }
     }
     Progress progress = new Progress("Forced", steps.size());
@@ -185,7 +191,8 @@ public final class ForcedRecovery implements Closeable {
       Step step = steps.get(index);
       requireNonNull(connections.get(step.nodeId()))
           .startStep(
-              new RecoveryRequest.Force(step.shard(), highestEpoch + 1, step.source()),
+              new RecoveryRequest.Force(
+                  step.shard(), highestEpoch + 1, step.source(), Instant.now().getEpochSecond()),
               STEP_TIMEOUT)
           .await();
       progress.countShard();

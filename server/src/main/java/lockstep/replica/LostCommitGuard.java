@@ -63,10 +63,10 @@ final class LostCommitGuard {
     }
   }
 
-  void acceptLoss() {
+  void acceptLoss(int linkEpoch) {
     if (lostEntry != null) {
       raft.abstainThrough(
-          Math.max(raft.getTerm(), lostEntry.term()) + RecoveryGate.SKIPPED_TERM_COUNT);
+          RecoveryGate.skipTerms(Math.max(raft.getTerm(), lostEntry.term()), linkEpoch));
       lostEntry = null;
     }
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryGate {
   /** Terms that an absent voter may have used. Reusing one would hide a conflict with its log. */
-  static final long SKIPPED_TERM_COUNT = 1 << 16;
+  private static final long SKIPPED_TERM_COUNT = 1 << 16;
 
   /**
    * The first election after a restart skips a random number of terms below this. If all disks were
@@ -66,6 +67,11 @@ final class RecoveryGate {
     directory = context.getServices().directory();
     startNanos = context.nanoTime();
     nextQueryNanos = startNanos;
+  }
+
+  /** Returns the term after which a shard continues once an operator has accepted a loss. */
+  static long skipTerms(long term, int linkEpoch) {
+    return Epochs.raiseLinkEpoch(term + SKIPPED_TERM_COUNT, linkEpoch);
   }
 
   /** Returns whether an operator has accepted a loss of data between the two terms. */
@@ -140,7 +146,7 @@ final class RecoveryGate {
     if (isVerified) {
       return;
     }
-    evaluateReports(false);
+    evaluateReports(OptionalInt.empty());
     if (context.nanoTime() - nextQueryNanos >= 0) {
       nextQueryNanos = context.nanoTime() + context.getServices().timeouts().failureNanos() / 2;
       // This replica's membership may be outdated, so any node may be a voter.
@@ -149,24 +155,26 @@ final class RecoveryGate {
   }
 
   /** Stops waiting for absent voters if a majority has reported, at an operator's risk. */
-  void skipAbsentVoters() {
+  void skipAbsentVoters(int linkEpoch) {
     if (!awaitedNodeIds.isEmpty() || isBehindQuarantine) {
-      evaluateReports(true);
+      evaluateReports(OptionalInt.of(linkEpoch));
     }
   }
 
-  private void evaluateReports(boolean isRiskAccepted) {
+  /** {@code linkEpoch} is present if an operator accepts the risk of a loss. */
+  private void evaluateReports(OptionalInt linkEpoch) {
     // A live peer has also compared this node's disk with what it witnessed.
     reportsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
     List<ReplicaSummary> summaries = new ArrayList<>(List.of(createSummary()));
     for (LogReport report : reportsByNode.values()) {
-      if (report.summary() != null) {
+      if (report.summary() != null && !isFromSupersededRecovery(report.summary())) {
         summaries.add(report.summary());
       }
     }
     LogPrefix latestLog = summaries.stream().map(ReplicaSummary::log).max(BY_RECENCY).orElseThrow();
     long highestTerm = summaries.stream().mapToLong(ReplicaSummary::term).max().orElseThrow();
-    if (Epochs.getEpoch(highestTerm) > Epochs.getEpoch(raft.getReplicaId())) {
+    if (Epochs.getEpoch(highestTerm) > Epochs.getEpoch(raft.getReplicaId())
+        || summaries.stream().anyMatch(summary -> compareRecovery(summary) > 0)) {
       // A forced recovery has replaced this replica, and the shard's route will delete it.
       return;
     }
@@ -190,8 +198,8 @@ final class RecoveryGate {
     isBehindQuarantine = hasEnoughReports && !isOpen() && hasQuarantinedCommitAfter(latestLog);
     if ((hasEnoughReports && !isBehindQuarantine) || hasVerifiedMajority(membership, highestTerm)) {
       open(latestLog, highestTerm);
-    } else if (isRiskAccepted && hasMajority) {
-      raft.abstainThrough(highestTerm + SKIPPED_TERM_COUNT);
+    } else if (linkEpoch.isPresent() && hasMajority) {
+      raft.abstainThrough(skipTerms(highestTerm, linkEpoch.getAsInt()));
       open(latestLog, highestTerm);
     } else {
       awaitedNodeIds = isVouchedFor ? List.of() : absentNodeIds;
@@ -201,6 +209,18 @@ final class RecoveryGate {
       awaitedNodeIds = List.of();
       reportsByNode.clear();
     }
+  }
+
+  /** Such a group has the same epoch, so its terms cannot be compared with this one's. */
+  private boolean isFromSupersededRecovery(ReplicaSummary summary) {
+    return compareRecovery(summary) < 0
+        && Epochs.getEpoch(summary.log().term()) == Epochs.getEpoch(raft.getReplicaId());
+  }
+
+  private int compareRecovery(ReplicaSummary summary) {
+    return Long.compare(
+        Epochs.getRecoveryId(summary.log().membership().nextReplicaId()),
+        Epochs.getRecoveryId(raft.getReplicaId()));
   }
 
   /** A sole voter adds members alone, so any node that has not reported may be one. */

@@ -80,10 +80,10 @@ public final class ShardHost {
   }
 
   /** Lets a restarted replica continue with a majority, although absent voters may have more. */
-  public void skipAbsentVoters() {
+  public void skipAbsentVoters(int linkEpoch) {
     if (replica != null) {
-      replica.getGate().skipAbsentVoters();
-      replica.getLostCommitGuard().acceptLoss();
+      replica.getGate().skipAbsentVoters(linkEpoch);
+      replica.getLostCommitGuard().acceptLoss(linkEpoch);
     }
   }
 
@@ -247,7 +247,9 @@ public final class ShardHost {
   /** Returns the highest epoch that this host has seen, in its own shard or on a link. */
   public int findHighestEpoch() {
     StateMachine machine = findMachine();
-    return Math.max(getEpoch(), machine == null ? 0 : machine.findHighestEpoch());
+    ReplicaStatus status = getStatus();
+    int ownEpoch = Math.max(getEpoch(), status == null ? 0 : Epochs.getLinkEpoch(status.term()));
+    return Math.max(ownEpoch, machine == null ? 0 : machine.findHighestEpoch());
   }
 
   public boolean canStartEpoch() {
@@ -262,7 +264,8 @@ public final class ShardHost {
    *
    * @param state the state to continue from, or null for that of the node's replica
    */
-  public CompletableFuture<?> startEpoch(int epoch, @Nullable StateMachine state) {
+  public CompletableFuture<?> startEpoch(
+      int epoch, long unixSeconds, @Nullable StateMachine state) {
     StateMachine machine =
         state != null ? state : Objects.requireNonNull(replica).applyAllEntries();
     if (replica != null) {
@@ -271,7 +274,7 @@ public final class ShardHost {
     }
     isStartingEpoch = true;
     hasStaleSnapshot = false;
-    long replicaId = Epochs.getBase(epoch);
+    long replicaId = Epochs.createFirstReplicaId(epoch, unixSeconds);
     Member member =
         new Member(replicaId, directory.getOwnNodeId(), directory.getOwnIncarnation(), true);
     Membership membership = new Membership(List.of(member), replicaId + 1);
@@ -390,7 +393,8 @@ public final class ShardHost {
     if (replica != null) {
       if (committed.hasRemoved(replica.getReplicaId())
           && !replica.getCheckpointer().isPublishing()
-          && (getEpoch() > Epochs.getEpoch(replica.getReplicaId())
+          && (Epochs.getRecoveryId(committed.nextReplicaId())
+                  > Epochs.getRecoveryId(replica.getReplicaId())
               || replica.checkRemoval(getRoute()))) {
         LOGGER.info(
             "shard {}: deleting replica {}, which was removed", shard, replica.getReplicaId());

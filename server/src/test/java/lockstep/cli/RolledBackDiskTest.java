@@ -32,7 +32,7 @@ class RolledBackDiskTest {
     }
   }
 
-  private static void awaitStatusText(TestCluster cluster, String text) throws IOException {
+  static void awaitStatusText(TestCluster cluster, String text) throws IOException {
     Polling.waitUntil(
         "the status to contain " + text,
         Duration.ofSeconds(60),
@@ -48,7 +48,7 @@ class RolledBackDiskTest {
         .requireOutput();
   }
 
-  private static void forceLeader(TestCluster cluster) throws IOException {
+  static void forceLeader(TestCluster cluster) throws IOException {
     Polling.waitUntil(
         "a leader",
         Duration.ofSeconds(60),

@@ -159,4 +159,43 @@ class RecoveredTransactionTest {
     assertThat(fixture.shards.get(1).leader.findStuckKeys(10)).containsExactly(remoteKey);
     assertThat(restoreBackup().readValue(remoteKey)).isEqualTo("y");
   }
+
+  @Test
+  void shardThatContinuesFromAnOlderLogRestartsItsLinks() {
+    TestShard shard = fixture.shards.get(0);
+    TestClient remoteClient = fixture.connect(1);
+    StateMachine olderState = shard.copyCommittedState();
+    String expected = "";
+    // The second rollback also loses the restart after the first.
+    for (int epoch = 0; epoch <= 2; epoch++) {
+      shard.replaceState(olderState);
+      shard.term = Epochs.raiseLinkEpoch(1, epoch);
+      fixture.failOver(0);
+      fixture.connect(0).append("a", localKey, remoteKey);
+      fixture.advanceTime(Duration.ofSeconds(1));
+      remoteClient.append("b", remoteKey, localKey);
+      fixture.advanceTime(Duration.ofSeconds(1));
+      expected += "ab";
+      assertThat(fixture.readValue(remoteKey)).isEqualTo(expected);
+      assertThat(fixture.readValue(localKey)).isEqualTo("ab");
+    }
+    fixture.checkQuiescence();
+  }
+
+  @Test
+  void manyForcedShardsRestartFirstTheLinksThatAreNeeded() {
+    ShardFixture large = new ShardFixture(128);
+    for (TestShard shard : large.shards) {
+      shard.forceState(shard.copyCommittedState(), 1);
+      shard.failOver();
+    }
+    TestClient sender = large.connect(0);
+    long sequence = sender.append("a", large.createName("a", 0), large.createName("b", 64));
+    large.advanceTime(Duration.ofMillis(300));
+    assertThat(sender.getReturned(sequence)).isEqualTo("a");
+    assertThat(large.sentMessages.size()).as("messages").isLessThan(128 * 127 / 4);
+
+    large.advanceTime(Duration.ofSeconds(20));
+    large.checkQuiescence();
+  }
 }

@@ -46,6 +46,7 @@ public final class SimulatedCluster {
   private final AdminClient admin;
   private final ReplicaComparator comparator = new ReplicaComparator();
   private long lastNodeVersion;
+  private int lastEpoch;
 
   /** Creates stopped servers. Each wait of this class fails after {@code progressTimeout}. */
   public SimulatedCluster(
@@ -199,7 +200,7 @@ public final class SimulatedCluster {
     AdminRequest request =
         new AdminRequest.Recover(
             new RecoveryRequest.SkipAbsentVoters(
-                IntStream.range(0, profile.shardCount()).boxed().toList()));
+                IntStream.range(0, profile.shardCount()).boxed().toList(), ++lastEpoch));
     addresses.forEach(address -> admin.sendRequest(address, request, reply -> {}));
   }
 

@@ -212,6 +212,7 @@ class RecoveryGateTest {
         .forEach(server -> server.startOutage(true));
     if (isRolledBack) {
       voters.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
+      nodes.cluster.forgetCommittedLogs();
     }
     nodes.getPeers(holder).forEach(SimulatedServer::endOutage);
     nodes.scheduler.runFor(3 * SECOND);
@@ -220,6 +221,9 @@ class RecoveryGateTest {
     assertThat(nodes.getReplicaStatus(nodes.getLeader(0), 0).members())
         .noneMatch(member -> member.nodeId() == holder.getOptions().nodeId());
 
+    if (isRolledBack) {
+      nodes.cluster.forgetCommittedLogs();
+    }
     holder.endOutage();
     nodes.scheduler.runFor(2 * SECOND);
     assertThat(nodes.getStatus(holder).replicas())

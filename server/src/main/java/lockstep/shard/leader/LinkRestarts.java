@@ -2,6 +2,7 @@ package lockstep.shard.leader;
 
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Epochs;
+import lockstep.shard.link.Link;
 import lockstep.shard.state.Command;
 
 /**
@@ -20,7 +21,11 @@ final class LinkRestarts {
 
   /** Returns whether {@code message} needs no further handling. */
   boolean consumeMessage(int source, LinkMessage message) {
-    int linkEpoch = log.state.links.getLink(source).getEpoch();
+    Link link = log.state.links.getLink(source);
+    if (link.isRestarting() && !(message instanceof LinkMessage.BusyKeys)) {
+      transport.activateLink(source);
+    }
+    int linkEpoch = link.getEpoch();
     if (message instanceof LinkMessage.Deliver deliver) {
       return Epochs.getEpoch(deliver.sequence()) != linkEpoch;
     } else if (message instanceof LinkMessage.Propose propose) {
@@ -39,13 +44,12 @@ final class LinkRestarts {
     return false;
   }
 
-  /** Announces this shard's epoch on each link that has had no acknowledgement in it. */
-  void handleTick() {
-    int epoch = log.state.links.getOwnEpoch();
-    for (int shard = 0; epoch > 0 && shard < log.state.shardCount; shard++) {
-      if (log.state.links.getLink(shard).getFirstOutboxSequence() == Epochs.getBase(epoch)) {
-        log.context.sendToShard(shard, new LinkMessage.Restart(epoch));
-      }
+  /** Restarts all links if an operator has let this shard continue without its absent voters. */
+  void start() {
+    int epoch = Epochs.getLinkEpoch(log.context.getTerm());
+    if (epoch > log.state.links.getOwnEpoch()) {
+      log.appendCommand(
+          new Command.RestartAllLinks(Math.max(epoch, log.state.links.findHighestEpoch() + 1)));
     }
   }
 }

@@ -69,6 +69,7 @@ final class TransactionLeader {
 
   /** Takes over what the previous term left. */
   void start() {
+    linkRestarts.start();
     transport.start();
     for (long attemptId : log.state.legacyAttempts.copyAttemptIds()) {
       log.appendCommand(new Command.Legacy.Cancel(attemptId));
@@ -128,7 +129,6 @@ final class TransactionLeader {
   }
 
   void handleTick() {
-    linkRestarts.handleTick();
     transport.handleTick();
     remoteObjects.forgetAcknowledgedWrites(transport);
     selector.handleTick();

@@ -8,6 +8,11 @@ package lockstep.shard.link;
 public final class Epochs {
   public static final int MAX_EPOCH = Short.MAX_VALUE;
   private static final int COUNTER_BITS = 48;
+  private static final int LINK_EPOCH_SHIFT = 32;
+  private static final int REPLICA_COUNTER_BITS = 17;
+
+  /** 2026-01-01 in Unix time. */
+  private static final long FIRST_RECOVERY_SECOND = 1_767_225_600;
 
   private Epochs() {}
 
@@ -22,5 +27,38 @@ public final class Epochs {
   /** Returns the lowest counter value of {@code epoch}. */
   public static long getBase(int epoch) {
     return (long) epoch << COUNTER_BITS;
+  }
+
+  /**
+   * Returns the epoch in which a leader of {@code term} must have its links. A shard that continues
+   * without its absent voters keeps its Raft group, and gets that epoch in bits 32 to 47 of its
+   * term.
+   */
+  public static int getLinkEpoch(long term) {
+    return Math.max(getEpoch(term), getLinkEpochBits(term));
+  }
+
+  /** Returns a term from {@code term} on whose {@link #getLinkEpoch} is at least {@code epoch}. */
+  public static long raiseLinkEpoch(long term, int epoch) {
+    return term + ((long) Math.max(0, epoch - getLinkEpochBits(term)) << LINK_EPOCH_SHIFT);
+  }
+
+  private static int getLinkEpochBits(long term) {
+    return (int) (term >>> LINK_EPOCH_SHIFT) & MAX_EPOCH;
+  }
+
+  /**
+   * Returns the first replica id of a forced recovery. Two recoveries that reach no common server
+   * choose the same {@code epoch}, so the id also contains {@code unixSeconds}.
+   */
+  public static long createFirstReplicaId(int epoch, long unixSeconds) {
+    long maxSeconds = (1L << (COUNTER_BITS - REPLICA_COUNTER_BITS)) - 1;
+    long seconds = Math.max(0, Math.min(unixSeconds - FIRST_RECOVERY_SECOND, maxSeconds));
+    return getBase(epoch) + (seconds << REPLICA_COUNTER_BITS);
+  }
+
+  /** Returns a number that is equal within a Raft group, and higher in one that replaces it. */
+  public static long getRecoveryId(long replicaId) {
+    return getEpoch(replicaId) == 0 ? 0 : replicaId >>> REPLICA_COUNTER_BITS;
   }
 }

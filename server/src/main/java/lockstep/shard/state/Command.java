@@ -352,6 +352,15 @@ public sealed interface Command {
     }
   }
 
+  /** Restarts every link in {@code epoch}, because the log may lack committed entries. */
+  @Tag(120)
+  record RestartAllLinks(int epoch) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      StateRecovery.restartLinks(state, epoch);
+    }
+  }
+
   /** A transaction step of format 1; see {@link lockstep.shard.transaction.LegacyAttempts}. */
   sealed interface Legacy extends Command {
     /** Starts an attempt with the next id, and proposes it to the other shards. */

@@ -18,7 +18,7 @@ public final class AttemptIds {
   private AttemptIds() {}
 
   public static long createId(long term, long counter) {
-    int epochOffset = Integer.reverse(Epochs.getEpoch(term)) >>> (Integer.SIZE - TERM_BITS);
+    int epochOffset = Integer.reverse(Epochs.getLinkEpoch(term)) >>> (Integer.SIZE - TERM_BITS);
     return (((term + epochOffset) << 1 | 1) << COUNTER_BITS | (counter & COUNTER_MASK))
         & Long.MAX_VALUE;
   }

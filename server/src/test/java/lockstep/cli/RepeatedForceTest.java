@@ -1,0 +1,53 @@
+package lockstep.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Two forced recoveries that reach no common server, and so choose the same epoch. */
+@Timeout(180)
+class RepeatedForceTest {
+  private static void forceAndIncrement(TestCluster cluster, int incrementCount)
+      throws IOException {
+    RolledBackDiskTest.forceLeader(cluster);
+    try (SampleClient client = new SampleClient(cluster)) {
+      for (int count = 0; count < incrementCount; count++) {
+        client.call("increment-counters!");
+      }
+    }
+  }
+
+  @Test
+  void survivorOfTheEarlierRecoveryIsRebuiltFromTheLater() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(3).setShardCount(1))) {
+      try (SampleClient client = new SampleClient(cluster)) {
+        client.call("create-counters!", 3);
+      }
+      cluster.awaitHealthy();
+      cluster.kill(1);
+      cluster.kill(2);
+      RolledBackDiskTest.awaitStatusText(cluster, "no majority");
+      forceAndIncrement(cluster, 10);
+      // A further election gives the earlier recovery the higher term.
+      cluster.kill(0);
+      cluster.restart(0);
+      forceAndIncrement(cluster, 10);
+      cluster.kill(0);
+      cluster.restart(1);
+      forceAndIncrement(cluster, 1);
+
+      cluster.restart(0);
+      cluster.restart(2);
+      cluster.awaitHealthy();
+      cluster.kill(1);
+      try (SampleClient client = new SampleClient(cluster)) {
+        assertThat(client.call("read-counters", 1)).isEqualTo(List.of(1L));
+      }
+    }
+  }
+}
