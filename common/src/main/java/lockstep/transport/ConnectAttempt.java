@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -77,20 +78,24 @@ final class ConnectAttempt {
     if (!untriedTargets.isEmpty()) {
       loop.schedule(NEXT_ADDRESS_DELAY.toNanos(), this::connectToNextTarget);
     }
-    channel.connect(target).addListener(result -> handleResult(channel, result.cause()));
+    channel.connect(target).addListener(result -> handleResult(channel, target, result.cause()));
   }
 
-  private void handleResult(Channel channel, @Nullable Throwable failure) {
+  private void handleResult(
+      Channel channel, InetSocketAddress target, @Nullable Throwable failure) {
     if (isFinished) {
       return;
     }
     pendingChannels.remove(channel);
-    if (failure != null) {
+    if (failure instanceof ConnectException) {
+      // The exception's own message depends on the locale.
+      handleFailure(channel, ConnectionHandler.REFUSED + ": " + target);
+    } else if (failure != null) {
       handleFailure(channel, NettyConnection.describeFailure(failure));
     } else if (channel.localAddress().equals(channel.remoteAddress())) {
       // TCP connects a socket to itself if its ephemeral port equals an unused target.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      handleFailure(channel, "Connection refused: " + channel.remoteAddress());
+      handleFailure(channel, ConnectionHandler.REFUSED + ": " + target);
     } else {
       finish();
       connection = connectionFactory.apply(channel);

@@ -40,6 +40,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private volatile @Nullable String peerPrincipal;
   private final Runnable flushTask = this::flush;
   private boolean isFlushQueued;
+
+  /** A write that fails takes the socket's error, after which a read finds a normal end. */
+  private @Nullable String writeFailure;
+
   private boolean isOpened;
   private boolean isCloseReported;
 
@@ -125,13 +129,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             write -> {
               queuedBytes.addAndGet(-length);
               // A socket error fails all later writes too. Any other would leave a gap.
-              if (!write.isSuccess() && !(write.cause() instanceof IOException)) {
+              if (write.cause() instanceof IOException failure) {
+                writeFailure =
+                    Objects.requireNonNullElseGet(writeFailure, () -> describeFailure(failure));
+              } else if (!write.isSuccess()) {
                 close(describeFailure(write.cause()));
               }
             });
   }
 
-  private void flush() {
+  @Override
+  public void flush() {
     isFlushQueued = false;
     channel.flush();
   }
@@ -175,6 +183,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void close() {
     close("closed locally");
+  }
+
+  @Override
+  public void abort() {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    close();
   }
 
   /** Closes the channel and reports {@code reason}, unless it is already closed. */
@@ -222,7 +238,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closeReason.compareAndSet(null, ConnectionHandler.CLOSED_IN_ORDER);
+    closeReason.compareAndSet(
+        null, Objects.requireNonNullElse(writeFailure, ConnectionHandler.CLOSED_IN_ORDER));
     reportClose();
   }
 

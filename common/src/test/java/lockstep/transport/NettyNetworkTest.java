@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufUtil;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.Limits;
 import lockstep.wire.MalformedDataException;
 import org.junit.jupiter.api.AfterEach;
@@ -257,5 +259,26 @@ class NettyNetworkTest {
     assertThat(loop.isTerminated()).isTrue();
     assertThat(client.awaitClose()).isEqualTo("closed by the peer");
     loop.execute(() -> fixture.failures.add(new AssertionError("ran after close")));
+  }
+
+  @Test
+  void resetThatAWriteDetectsIsNotAnOrderlyClose() throws Exception {
+    RecordingHandler server;
+    Connection connection;
+    try (Socket socket = openSocket()) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(new Preamble(false, 0).encode()));
+      server = fixture.awaitAccepted();
+      connection = server.awaitOpen();
+      CompletableFuture.runAsync(() -> connection.setReadingPaused(true), fixture.selectLoop(0))
+          .get();
+      socket.setSoLinger(true, 0);
+    }
+    connection.send(new byte[1], 1);
+    while (connection.getQueuedBytes() > 0) {
+      Thread.onSpinWait();
+    }
+    connection.setReadingPaused(false);
+
+    assertThat(server.awaitClose()).isNotEqualTo(ConnectionHandler.CLOSED_IN_ORDER);
   }
 }

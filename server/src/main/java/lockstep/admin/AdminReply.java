@@ -55,7 +55,7 @@ public sealed interface AdminReply {
   /**
    * A replica on the answering node.
    *
-   * @param members the shard's replicas as the leader sees them; empty on other nodes
+   * @param members its latest membership; only a leader knows which members are caught up
    * @param awaitedNodeIds the absent members that may have writes that this replica's disk has lost
    * @param isReplicating it has caught up since the node started, and leads or hears from a leader
    * @param statistics null while the state is being loaded
@@ -72,7 +72,7 @@ public sealed interface AdminReply {
       boolean isReplicating,
       @Nullable ShardStatistics statistics) {}
 
-  /** A replica as its leader sees it. {@code isCaughtUp}: it answers and its log is current. */
+  /** A member of a shard. {@code isCaughtUp}: it answers and its log is current. */
   record MemberStatus(int nodeId, boolean isVoter, boolean isCaughtUp) {}
 
   /** The next part of a captured shard. Empty {@code data} ends it. */

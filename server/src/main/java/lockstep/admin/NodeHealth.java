@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param isWitnessed whether its peers know that its disk is current, and so can vouch for it
  * @param liveNodeIds this node and the peers that answer it
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it
+ * @param rebuildingShardCount the shards that have a leader, and lack a voter until its replica is
+ *     rebuilt
  * @param shortages those of this node and of its live peers
  * @param spareDiskBytes space that data may still use before writes are refused
  * @param stateHeapBytes estimated heap of its replicas
@@ -24,6 +26,7 @@ public record NodeHealth(
     boolean isWitnessed,
     List<Integer> liveNodeIds,
     List<Integer> oneWayNodeIds,
+    int rebuildingShardCount,
     List<Shortage> shortages,
     long spareDiskBytes,
     long stateHeapBytes,

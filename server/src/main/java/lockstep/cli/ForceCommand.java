@@ -80,7 +80,13 @@ final class ForceCommand extends AdminCommand {
         status.shards().size()
             - status.countShardsWithLeader()
             - steps.size()
-            - waitingShards.size();
+            - waitingShards.size()
+            - recovery.getDeferredShardCount();
+    if (recovery.getDeferredShardCount() > 0) {
+      output.printf(
+          "The plan covers only shards with a diverged replica. %d others resume when their servers start.%n",
+          recovery.getDeferredShardCount());
+    }
     if (skippedCount > 0) {
       output.printf(
           "%d shards without a leader are left alone: they have a majority, or a server saw their"

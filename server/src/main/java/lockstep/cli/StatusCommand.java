@@ -92,7 +92,7 @@ final class StatusCommand extends AdminCommand {
     }
     List<String> keys = report.stuckKeys();
     if (!keys.isEmpty()) {
-      output.printf("%nSTUCK KEYS, which wait for a shard without a leader%n");
+      output.printf("%nSTUCK KEYS, which wait for another shard%n");
       keys.stream()
           .limit(MAX_LISTED_STUCK_KEYS)
           .map(TerminalText::escapeControls)

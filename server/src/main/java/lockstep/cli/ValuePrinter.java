@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints encoded values as Clojure does, without loading or running any application code. */
 final class ValuePrinter implements HandleResolver, CodeResolver {
-  private record PrintedHandle(ObjectKind getKind, ObjectName getName) implements Handle {}
+  private record PrintedHandle(ObjectKind getKind, ObjectName getName) implements Handle {
+    @Override
+    public Handle withAutoAck() {
+      return this;
+    }
+  }
 
   static {
     ((MultiFn) RT.var("clojure.core", "print-method").deref())

@@ -1,7 +1,7 @@
 package lockstep.cluster;
 
-/** A node as the planners see it. */
-public record NodeCondition(int nodeId, String zone, Health health) {
+/** A node as the planners see it. One that {@code hasShortage} takes no further replica. */
+public record NodeCondition(int nodeId, String zone, Health health, boolean hasShortage) {
   /** Ordered from best to worst. */
   public enum Health {
     /** Can take replicas. */

@@ -78,9 +78,7 @@ public final class ReplicaPlanner {
             .filter(member -> !member.isVoter())
             .findFirst()
             .orElse(null);
-    if (learner != null
-        && getHealth(learner.nodeId()) == Health.LEAVING
-        && (nodeIds.size() > replicaCount || findBestMove(nodeIds) != null)) {
+    if (learner != null && isWorthReplacing(learner.nodeId(), route)) {
       addChange(route, Kind.REMOVE_REPLICA, learner.nodeId());
       addToCount(learner.nodeId(), -1);
     } else if (nodeIds.size() > replicaCount) {
@@ -94,6 +92,16 @@ public final class ReplicaPlanner {
     }
     moveCount += learner == null || getHealth(learner.nodeId()) == Health.HEALTHY ? 1 : 0;
     return true;
+  }
+
+  /** A learner that is down or stalled must not hold up a repair that another node could make. */
+  private boolean isWorthReplacing(int learnerNodeId, Route route) {
+    List<Integer> nodeIds = getNodeIds(route);
+    return switch (getHealth(learnerNodeId)) {
+      case HEALTHY -> false;
+      case UNSTABLE, DOWN -> needsRepair(route) && findBestMove(nodeIds) != null;
+      case LEAVING -> nodeIds.size() > replicaCount || findBestMove(nodeIds) != null;
+    };
   }
 
   private boolean needsRepair(Route route) {
@@ -128,7 +136,11 @@ public final class ReplicaPlanner {
 
   private @Nullable Move findBestMove(List<Integer> nodeIds) {
     return nodes.values().stream()
-        .filter(node -> node.health() == Health.HEALTHY && !nodeIds.contains(node.nodeId()))
+        .filter(
+            node ->
+                node.health() == Health.HEALTHY
+                    && !node.hasShortage()
+                    && !nodeIds.contains(node.nodeId()))
         .map(node -> evaluateMove(nodeIds, node.nodeId()))
         .max(Comparator.comparingInt(Move::zoneGain).thenComparingInt(Move::countDifference))
         .orElse(null);

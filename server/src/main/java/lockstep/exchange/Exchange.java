@@ -56,6 +56,7 @@ public final class Exchange {
 
   private final EventLoop loop;
   private final WriteAheadLog wal;
+  private final Runnable reportPosition;
   private final InputSplitter splitter;
   private final CyclePacer pacer;
   private final Outlet ownOutlet;
@@ -78,10 +79,19 @@ public final class Exchange {
   private boolean isFlushDue;
   private long lastOutletId;
 
-  /** {@code getLoopIndex} maps a shard to its loop, or throws {@link MalformedDataException}. */
-  public Exchange(int ownNodeId, EventLoop loop, WriteAheadLog wal, IntUnaryOperator getLoopIndex) {
+  /**
+   * {@code getLoopIndex} maps a shard to its loop, or throws {@link MalformedDataException}. {@code
+   * reportPosition} runs before any output of a shard loop leaves.
+   */
+  public Exchange(
+      int ownNodeId,
+      EventLoop loop,
+      WriteAheadLog wal,
+      Runnable reportPosition,
+      IntUnaryOperator getLoopIndex) {
     this.loop = loop;
     this.wal = wal;
+    this.reportPosition = reportPosition;
     splitter = new InputSplitter(getLoopIndex);
     pacer = new CyclePacer(loop.nanoTime(), splitter::findMaxCommitLatencyNanos);
     ownOutlet = new Outlet(++lastOutletId, ownNodeId, null);
@@ -102,6 +112,11 @@ public final class Exchange {
   /** Returns the outbox of the network loop. */
   public Outbox getOutbox() {
     return outbox;
+  }
+
+  /** Returns a WAL position that covers every message so far. */
+  public long getEndPosition() {
+    return wal.getEndPosition();
   }
 
   public CyclePacer getPacer() {
@@ -147,7 +162,7 @@ public final class Exchange {
     }
   }
 
-  /** Sends a frame without envelopes, which makes a half-open {@code connection} fail. */
+  /** Sends a frame without envelopes, which shows the peer that {@code connection} works. */
   public void sendEmptyFrame(Connection connection) {
     sendFrame(connection, new WireWriter(Long.BYTES));
   }
@@ -266,6 +281,7 @@ public final class Exchange {
   }
 
   private void sendFrame(Connection connection, WireWriter envelopes) {
+    reportPosition.run();
     envelopes.writeFixedLong(wal.getSyncedPosition());
     connection.send(envelopes.getBuffer(), envelopes.size());
   }
@@ -276,6 +292,7 @@ public final class Exchange {
       return false;
     }
     for (WireWriter chunk; (chunk = ownOutlet.mailbox.poll()) != null; ) {
+      reportPosition.run();
       WireReader envelopes = new WireReader(chunk.getBuffer(), 0, chunk.size());
       pacer.countMessages(splitter.splitEnvelopes(ownOutlet.nodeId, envelopes, getListener()));
     }

@@ -79,6 +79,8 @@ record NodeView(
       return "nodes "
           + health.oneWayNodeIds()
           + " do not reach this server at its address, or have removed it";
+    } else if (health.rebuildingShardCount() > 0) {
+      return health.rebuildingShardCount() + " replicas are being rebuilt";
     }
     List<ReplicaStatus> voters =
         status.replicas().stream()

@@ -209,6 +209,10 @@ final class Balancer {
               ? Health.HEALTHY
               : Health.UNSTABLE;
     }
-    return new NodeCondition(node.nodeId(), node.zone(), health);
+    return new NodeCondition(
+        node.nodeId(),
+        node.zone(),
+        health,
+        (peer == null ? directory.getShortage() : peer.getShortage()) != null);
   }
 }

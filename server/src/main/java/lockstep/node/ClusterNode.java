@@ -47,7 +47,7 @@ final class ClusterNode implements ShardLoops {
       Map<Integer, EntryId> quarantinedCommits) {
     this.controlLoop = environment.controlLoop();
     this.lifecycle = lifecycle;
-    witness = new Witness(controlLoop::nanoTime, options.failureTimeout().toNanos());
+
     Boot boot =
         new Boot(
             options.nodeId(),
@@ -65,6 +65,9 @@ final class ClusterNode implements ShardLoops {
             options.logCacheBytes(),
             environment.memory(),
             quarantinedCommits);
+    witness =
+        new Witness(
+            controlLoop::nanoTime, services.directory(), options.failureTimeout().toNanos());
     networkLoop =
         new NetworkLoop(
             options,

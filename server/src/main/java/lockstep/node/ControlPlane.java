@@ -14,7 +14,7 @@ import lockstep.peer.FailureDetector;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerEvents;
-import lockstep.peer.ProgressReporter;
+import lockstep.raft.Member;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
 import lockstep.storage.NodeStorage;
@@ -41,7 +41,7 @@ final class ControlPlane implements PeerEvents {
   private final NodeServices services;
   private final PeerDirectory directory;
   private final FailureDetector failureDetector;
-  private final ProgressReporter progressReporter;
+
   private final ResourceGuard resources;
   private final StallGuard stallGuard;
   private final WalCompactor compactor;
@@ -73,15 +73,9 @@ final class ControlPlane implements PeerEvents {
     this.storage = storage;
     this.services = services;
     directory = services.directory();
-    failureDetector = new FailureDetector(loop, environment.network(), directory, this);
-    progressReporter =
-        new ProgressReporter(
-            loop,
-            environment.network(),
-            directory,
-            node.getWitness(),
-            services.timeouts(),
-            this::getProgress);
+    failureDetector =
+        new FailureDetector(loop, environment.network(), directory, this, services.timeouts());
+
     resources = new ResourceGuard(options, environment.freeDiskBytes(), node, services);
     stallGuard =
         new StallGuard(
@@ -102,7 +96,7 @@ final class ControlPlane implements PeerEvents {
     failureDetector.handleTick();
     detectStalledDisk();
     if (tick % TICKS_PER_MAINTENANCE == 0) {
-      progressReporter.handleTick();
+      node.getNetworkLoop().reportProgress(getProgress().isVerified());
       refreshReachability(tick);
       resources.handleTick();
       stallGuard.handleTick(loop.nanoTime());
@@ -130,10 +124,6 @@ final class ControlPlane implements PeerEvents {
     return syncDelay;
   }
 
-  ProgressReporter getProgressReporter() {
-    return progressReporter;
-  }
-
   ResourceGuard getResources() {
     return resources;
   }
@@ -157,10 +147,7 @@ final class ControlPlane implements PeerEvents {
       verifiedPosition = services.wal().getEndPosition();
     }
     long syncedPosition = getSyncedPosition();
-    return new ControlMessage.Progress(
-        syncedPosition,
-        syncedPosition >= verifiedPosition,
-        directory.getPeers().stream().filter(Peer::isAlive).map(Peer::getNodeId).toList());
+    return new ControlMessage.Progress(syncedPosition, syncedPosition >= verifiedPosition);
   }
 
   private long getSyncedPosition() {
@@ -217,8 +204,13 @@ final class ControlPlane implements PeerEvents {
   private void handleRoutes(List<Route> routes) {
     List<Route> resignations = new ArrayList<>();
     for (Route route : routes) {
+      // A server that has replaced this one has the same node id.
+      Member own = route.membership().findMemberOnNode(directory.getOwnNodeId());
       boolean isOutdatedClaim =
           route.isLedBy(directory.getOwnNodeId())
+              && (own == null
+                  || own.incarnation() == directory.getOwnIncarnation()
+                  || directory.isFirstBoot())
               && route.isNewerThan(services.routes().getRoute(route.shard()));
       if (isOutdatedClaim) {
         resignations.add(route.withoutLeader());
@@ -287,8 +279,11 @@ final class ControlPlane implements PeerEvents {
     // A shard without a leader may need the quarantined files for a forced recovery.
     if (hasQuarantine
         && services.routes().getRoutes().stream()
-            .allMatch(route -> route.leader() != null && directory.isAlive(route.leader()))
-        && node.getHosts().stream().allMatch(host -> host.getUsage().isSettled())) {
+            .allMatch(
+                route ->
+                    route.leader() != null
+                        && directory.isAlive(route.leader())
+                        && node.getHost(route.shard()).isSettledFor(route))) {
       hasQuarantine = false;
       LOGGER.info("every replica has been rebuilt; deleting the quarantined files");
       backgroundExecutor.execute(

@@ -150,6 +150,14 @@ final class InboundConnection implements ConnectionHandler {
     if (peer == null) {
       refuse("node " + hello.boot().nodeId() + " has been removed from the cluster");
       return;
+    } else if (peer.isAlive() && peer.getIncarnation() != hello.boot().incarnation()) {
+      refuse(
+          "node "
+              + peer.getNodeId()
+              + " is running at "
+              + peer.getAddress()
+              + " with another data directory");
+      return;
     }
     accept();
     session =

@@ -9,6 +9,7 @@ import lockstep.gateway.Gateway;
 import lockstep.peer.DataConnections;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerHello.Boot;
+import lockstep.peer.ProgressReporter;
 import lockstep.peer.Witness;
 import lockstep.replica.NodeServices;
 import lockstep.transport.Connection;
@@ -24,6 +25,7 @@ final class NetworkLoop {
   private final Exchange exchange;
   private final Gateway gateway;
   private final DataConnections peers;
+  private final ProgressReporter progressReporter;
   private long tickCount;
 
   NetworkLoop(
@@ -36,7 +38,17 @@ final class NetworkLoop {
       IntPredicate isShardReachable) {
     loop = environment.networkLoop();
     this.lifecycle = lifecycle;
-    exchange = new Exchange(options.nodeId(), loop, services.wal(), getLoopIndex);
+    progressReporter =
+        new ProgressReporter(
+            loop,
+            environment.network(),
+            services.directory(),
+            witness,
+            services.timeouts(),
+            services.wal()::getSyncedPosition);
+    exchange =
+        new Exchange(
+            options.nodeId(), loop, services.wal(), progressReporter::reportPosition, getLoopIndex);
     ResourceLimits limits = options.limits();
     gateway =
         new Gateway(
@@ -50,7 +62,16 @@ final class NetworkLoop {
             isShardReachable);
     exchange.setListener(gateway);
     peers =
-        new DataConnections(loop, environment.network(), services.directory(), witness, exchange);
+        new DataConnections(
+            loop,
+            environment.network(),
+            services.directory(),
+            witness,
+            exchange,
+            Math.max(
+                    4 * TICKS_PER_PROBE,
+                    services.timeouts().getElectionNanos() / Gateway.TICK_NANOS)
+                / TICKS_PER_PROBE);
   }
 
   Exchange getExchange() {
@@ -64,6 +85,14 @@ final class NetworkLoop {
   /** Thread-safe, like the other methods that report a change. */
   void start() {
     execute(this::handleTick);
+  }
+
+  void reportProgress(boolean isVerified) {
+    execute(() -> progressReporter.handleTick(isVerified));
+  }
+
+  boolean hasReportedVerification() {
+    return progressReporter.hasReportedVerification();
   }
 
   void handleRoute(int shard) {
@@ -104,7 +133,22 @@ final class NetworkLoop {
 
   InboundSession openPeerSession(Connection connection, Peer peer, Boot peerBoot) {
     DataConnections.Receiver receiver = peers.addAccepted(connection, peer, peerBoot);
-    return InboundSession.of(receiver::handleFrame, receiver::handleClose);
+    return new InboundSession() {
+      @Override
+      public void handleFrame(WireReader frame) {
+        receiver.handleFrame(frame);
+      }
+
+      @Override
+      public void handlePartialFrame(int frameBytes) {
+        receiver.handlePartialFrame();
+      }
+
+      @Override
+      public void handleClose() {
+        receiver.handleClose();
+      }
+    };
   }
 
   private void handleTick() {

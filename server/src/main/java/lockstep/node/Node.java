@@ -213,7 +213,6 @@ public final class Node {
       if (current != null) {
         current.getLoops().forEach(ShardLoop::notifySynced);
         current.getControl().getSyncDelay().handleSynced(syncedPosition);
-        current.getControl().getProgressReporter().handleSynced();
       }
     }
 

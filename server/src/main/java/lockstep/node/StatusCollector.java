@@ -13,6 +13,7 @@ import lockstep.metrics.ActivityCounters;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.protocol.ObjectName;
+import lockstep.raft.Member;
 import lockstep.replica.Leadership;
 import lockstep.replica.ShardHost;
 import lockstep.storage.WriteAheadLog;
@@ -84,7 +85,7 @@ final class StatusCollector {
     ResourceGuard resources = cluster.getControl().getResources();
     return new NodeHealth(
         directory.isDegraded(),
-        cluster.getControl().getProgressReporter().hasReportedVerification(),
+        cluster.getNetworkLoop().hasReportedVerification(),
         directory.getDescriptor().getCurrentNodes().stream()
             .map(ClusterDescriptor.NodeDescriptor::nodeId)
             .filter(directory::isAlive)
@@ -93,6 +94,10 @@ final class StatusCollector {
             .filter(peer -> peer.isAlive() && !peer.reachesThisNode())
             .map(Peer::getNodeId)
             .toList(),
+        (int)
+            cluster.getServices().routes().getRoutes().stream()
+                .filter(route -> isRebuilding(route, directory))
+                .count(),
         directory.findShortages(),
         Math.max(0, resources.getDiskSpace().spareBytes()),
         resources.getStateHeapBytes(),
@@ -100,5 +105,16 @@ final class StatusCollector {
         cluster.getNetworkLoop().getConnectionLimits().getCount(),
         stuckKeys,
         activity);
+  }
+
+  /** A replica that only moves to this node does not count, because its shard has all voters. */
+  private static boolean isRebuilding(Route route, PeerDirectory directory) {
+    Member own = route.membership().findMemberOnNode(directory.getOwnNodeId());
+    if (own == null || route.leader() == null || !directory.isAlive(route.leader())) {
+      return false;
+    }
+    return own.isVoter()
+        ? own.incarnation() != directory.getOwnIncarnation()
+        : route.membership().getVoters().size() < directory.getDescriptor().replicaCount();
   }
 }

@@ -98,7 +98,7 @@ final class ControlLink implements PeerConnection.Listener {
     if (relay == null) {
       peer.setIpAddress(ready.getPeerIpAddress());
     }
-    send(peer.createPing(events.getProgress()));
+    send(directory.createPing(peer, events.getProgress(), loop.nanoTime()));
     send(new ControlMessage.DescriptorChanged(directory.getDescriptor()));
     send(new ControlMessage.Routes(events.getRoutes()));
   }

@@ -24,20 +24,28 @@ public sealed interface ControlMessage {
    *
    * @param lastPongNanos the {@link Pong#nanos} of the receiver's last answer, which bounds the age
    *     of this message; null unless the sender counts the receiver as alive
+   * @param nanos the sender's clock
+   * @param livePeerIds the peers that answer the sender
+   * @param exchangingPeerIds the peers whose messages may depend on a later position than that of
+   *     {@code progress}
    */
   @Tag(0)
-  record Ping(Progress progress, @Nullable Long lastPongNanos) implements ControlMessage {}
+  record Ping(
+      Progress progress,
+      @Nullable Long lastPongNanos,
+      long nanos,
+      List<Integer> livePeerIds,
+      List<Integer> exchangingPeerIds)
+      implements ControlMessage {}
 
   /**
    * What the sender's witnesses must know. It is not answered.
    *
    * @param isVerified whether the log below {@code syncedPosition} is known to lack nothing that an
    *     earlier boot promised
-   * @param livePeerIds the peers that answer the sender
    */
   @Tag(20)
-  record Progress(long syncedPosition, boolean isVerified, List<Integer> livePeerIds)
-      implements ControlMessage {}
+  record Progress(long syncedPosition, boolean isVerified) implements ControlMessage {}
 
   /** The sender closes its connection for {@link Progress}, but keeps running. */
   @Tag(21)
@@ -47,6 +55,7 @@ public sealed interface ControlMessage {
    * Shows that messages flow in both directions.
    *
    * @param nanos the clock of the answering node
+   * @param pingNanos the {@link Ping#nanos} that it answers
    * @param isCallerAlive whether the answering node reaches the caller at its address
    * @param isDegraded whether the answering node should lead no shard
    * @param observations what the answering node has seen of the caller's earlier boots
@@ -57,6 +66,7 @@ public sealed interface ControlMessage {
   record Pong(
       long incarnation,
       long nanos,
+      long pingNanos,
       boolean isCallerAlive,
       boolean isDegraded,
       @Nullable Shortage shortage,

@@ -39,7 +39,7 @@ public final class ControlSession {
 
   public void handleClose(String reason) {
     if (isReporting && reason.equals(ConnectionHandler.CLOSED_IN_ORDER)) {
-      witness.getRecord(boot).observeExit();
+      witness.observeExit(boot);
     }
   }
 
@@ -50,7 +50,7 @@ public final class ControlSession {
         handlePing(ping);
       } else if (message instanceof Progress progress) {
         isReporting = true;
-        witness.getRecord(boot).observeProgress(progress);
+        witness.observeProgress(boot, progress);
       } else if (message instanceof ControlMessage.ReportsEnded) {
         isReporting = false;
       } else {
@@ -60,10 +60,10 @@ public final class ControlSession {
   }
 
   private void handlePing(Ping ping) {
-    witness.getRecord(boot).observePing(ping);
+    witness.observePing(boot, ping);
     Peer peer = directory.findPeer(boot.nodeId());
     if (peer != null) {
-      peer.setLivePeerIds(ping.progress().livePeerIds());
+      peer.setLivePeerIds(ping.livePeerIds());
     }
     if (!hasSentRoutes) {
       // The first pong lets the caller's replicas start, and a forced recovery may have
@@ -75,6 +75,7 @@ public final class ControlSession {
         new Pong(
             directory.getOwnIncarnation(),
             witness.readClock(),
+            ping.nanos(),
             directory.isAlive(boot.nodeId()),
             directory.isDegraded(),
             directory.getShortage(),

@@ -15,9 +15,9 @@ import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one connection to each live peer, for the {@link Exchange}. The node with the lower id
- * opens it. Both directions share it, so TCP's acknowledgements travel with the messages. Runs on
- * the network loop.
+ * Keeps one connection to each live peer, and to no other, for the {@link Exchange}. The node with
+ * the lower id opens it. Both directions share it, so TCP's acknowledgements travel with the
+ * messages. Runs on the network loop.
  */
 public final class DataConnections {
   /** The lane of these connections, and of clients. */
@@ -29,6 +29,8 @@ public final class DataConnections {
   public interface Receiver {
     void handleFrame(WireReader frame);
 
+    void handlePartialFrame();
+
     void handleClose();
   }
 
@@ -37,6 +39,7 @@ public final class DataConnections {
   private final PeerDirectory directory;
   private final Witness witness;
   private final Exchange exchange;
+  private final long maxSilentProbeCount;
   private final Int2ObjectMap<DataConnection> connectionsByNode =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -45,30 +48,35 @@ public final class DataConnections {
       Network network,
       PeerDirectory directory,
       Witness witness,
-      Exchange exchange) {
+      Exchange exchange,
+      long maxSilentProbeCount) {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
     this.witness = witness;
     this.exchange = exchange;
+    this.maxSilentProbeCount = maxSilentProbeCount;
   }
 
-  /** Takes over a connection that {@code peer} has opened, in place of any earlier one. */
+  /**
+   * Takes over a connection that {@code peer} has opened, in place of any earlier one. It stays
+   * unused while this node takes {@code peer} for down.
+   */
   public Receiver addAccepted(Connection connection, Peer peer, Boot peerBoot) {
-    byte[] ownBoot = BOOT_CODEC.encode(directory.createHello(peer.getNodeId()).boot());
-    connection.send(ownBoot, ownBoot.length);
+
     DataConnection accepted = new DataConnection(peer);
     accepted.handleReady(connection);
-    accepted.start(peerBoot);
+    accepted.peerBoot = peerBoot;
+    accepted.tryStart();
     return accepted;
   }
 
   /** Closes outdated connections and opens missing ones. */
   public void refresh() {
-    List.copyOf(connectionsByNode.values()).forEach(DataConnection::closeIfOutdated);
+    List.copyOf(connectionsByNode.values()).forEach(DataConnection::refresh);
     for (Peer peer : directory.getPeers()) {
       if (peer.getNodeId() > directory.getOwnNodeId()
-          && peer.isAlive()
+          && peer.canExchange()
           && !connectionsByNode.containsKey(peer.getNodeId())) {
         DataConnection opened = new DataConnection(peer);
         opened.outbound =
@@ -77,10 +85,12 @@ public final class DataConnections {
     }
   }
 
-  /** Called regularly. A peer that has lost a connection cannot open the next one itself. */
+  /** Called regularly. Closes the connections that carry nothing, which no ping would notice. */
   public void probe() {
-    for (DataConnection open : connectionsByNode.values()) {
-      if (open.outbound != null && open.connection != null) {
+    for (DataConnection open : List.copyOf(connectionsByNode.values())) {
+      if (++open.silentProbeCount > maxSilentProbeCount) {
+        open.handleClose();
+      } else if (open.positionObserver != null && open.connection != null) {
         exchange.sendEmptyFrame(open.connection);
       }
     }
@@ -92,6 +102,8 @@ public final class DataConnections {
     @Nullable PeerConnection outbound;
     @Nullable Connection connection;
     private @Nullable LongConsumer positionObserver;
+    private @Nullable Boot peerBoot;
+    private int silentProbeCount;
     private boolean isClosed;
 
     DataConnection(Peer peer) {
@@ -104,16 +116,29 @@ public final class DataConnections {
       connectionsByNode.put(peer.getNodeId(), this);
     }
 
-    void closeIfOutdated() {
+    void refresh() {
       if (epoch != peer.getConnectionEpoch()
           || !peer.equals(directory.findPeer(peer.getNodeId()))
           || (connection != null
               && connection.getQueuedBytes() > QueueLimits.MAX_PEER_OUTPUT_BYTES)) {
         handleClose();
+      } else if (positionObserver == null) {
+        tryStart();
       }
     }
 
-    void start(Boot peerBoot) {
+    void tryStart() {
+      if (peerBoot == null
+          || connection == null
+          || !peer.canExchange()
+          || peer.getIncarnation() != peerBoot.incarnation()) {
+        return;
+      }
+      if (outbound == null) {
+        byte[] ownBoot = BOOT_CODEC.encode(directory.createHello(peer.getNodeId()).boot());
+        connection.send(ownBoot, ownBoot.length);
+      }
+      peer.setExchangedPosition(Long.MAX_VALUE);
       positionObserver = witness.getRecord(peerBoot)::observe;
       exchange.setConnection(peer.getNodeId(), connection);
     }
@@ -128,11 +153,21 @@ public final class DataConnections {
       if (isClosed) {
         return;
       }
-      if (positionObserver == null) {
-        start(BOOT_CODEC.read(frame));
-      } else {
+      silentProbeCount = 0;
+      if (positionObserver != null) {
         exchange.handleFrame(peer.getNodeId(), frame, positionObserver);
+        return;
       }
+      peerBoot = BOOT_CODEC.read(frame);
+      tryStart();
+      if (positionObserver == null) {
+        handleClose();
+      }
+    }
+
+    @Override
+    public void handlePartialFrame() {
+      silentProbeCount = 0;
     }
 
     @Override
@@ -146,8 +181,13 @@ public final class DataConnections {
         isClosed = true;
         connectionsByNode.remove(peer.getNodeId());
         exchange.setConnection(peer.getNodeId(), null);
+        if (positionObserver != null) {
+          peer.setExchangedPosition(exchange.getEndPosition());
+        }
         if (outbound != null) {
           outbound.close();
+        } else if (connection != null) {
+          connection.close();
         }
       }
     }

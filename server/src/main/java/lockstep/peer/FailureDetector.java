@@ -1,10 +1,12 @@
 package lockstep.peer;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.peer.ControlMessage.Pong;
+import lockstep.raft.RaftTimeouts;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +32,16 @@ public final class FailureDetector {
   private final PeerDirectory directory;
   private final PeerEvents events;
   private final Map<Peer, Monitor> monitors = new LinkedHashMap<>();
+  private final RaftTimeouts timeouts;
   private long tickCount;
 
   public FailureDetector(
-      EventLoop loop, Network network, PeerDirectory directory, PeerEvents events) {
+      EventLoop loop,
+      Network network,
+      PeerDirectory directory,
+      PeerEvents events,
+      RaftTimeouts timeouts) {
+    this.timeouts = timeouts;
     this.loop = loop;
     this.network = network;
     this.directory = directory;
@@ -46,6 +54,29 @@ public final class FailureDetector {
       monitors.computeIfAbsent(peer, Monitor::new).handleTick();
     }
     tickCount++;
+    confirmAnnouncements();
+  }
+
+  /** Releases what waits for this node's witnesses to know of its start, or of a live peer. */
+  private void confirmAnnouncements() {
+    Collection<Peer> peers = directory.getPeers();
+    if (tickCount > Witness.START_DELAY_TIMEOUT_COUNT * TICKS_PER_TIMEOUT
+        || peers.stream().allMatch(Peer::hasAnswered)) {
+      directory.markStartAnnounced();
+    }
+    long maxSilenceNanos = Witness.SILENCE_TIMEOUT_COUNT * timeouts.failureNanos();
+    for (Peer peer : peers) {
+      if (peer.isAlive()
+          && !peer.canExchange()
+          && peers.stream()
+              .noneMatch(
+                  witness ->
+                      !witness.equals(peer)
+                          && witness.mayOverlook(peer, maxSilenceNanos, loop.nanoTime()))) {
+        peer.allowExchange();
+        events.handleLivenessChange(peer);
+      }
+    }
   }
 
   /** Sends {@code message}, or drops it if {@code nodeId} is not connected. */
@@ -91,7 +122,7 @@ public final class FailureDetector {
       if (tickCount % TICKS_PER_PING != 0) {
         return;
       }
-      send(peer.createPing(events.getProgress()));
+      sendPing();
       if (direct == null || direct.isClosed()) {
         direct = openLink(null);
       }
@@ -100,6 +131,10 @@ public final class FailureDetector {
           && !lastFailureReason.isEmpty()) {
         tryRelay();
       }
+    }
+
+    void sendPing() {
+      send(directory.createPing(peer, events.getProgress(), loop.nanoTime()));
     }
 
     void send(ControlMessage message) {
@@ -134,9 +169,13 @@ public final class FailureDetector {
     @Override
     public void handlePong(ControlLink link, Pong pong) {
       peer.markAlive(pong, loop.nanoTime());
-      if (link.equals(active)) {
-        return;
+      if (!link.equals(active)) {
+        activateLink(link);
       }
+      confirmAnnouncements();
+    }
+
+    private void activateLink(ControlLink link) {
       if (link.relay == null && relayed != null) {
         relayed.close();
       }
@@ -151,6 +190,7 @@ public final class FailureDetector {
           peer.getNodeId(),
           link.relay == null ? "" : ", but reachable only through node " + link.relay.getNodeId());
       events.handleLivenessChange(peer);
+      loop.schedule(1, () -> monitors.values().forEach(Monitor::sendPing));
     }
 
     @Override

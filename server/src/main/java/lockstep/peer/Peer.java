@@ -25,6 +25,14 @@ public final class Peer {
   private volatile @Nullable Long lastDegradedNanos;
   private @Nullable Long downSinceNanos;
   private long lastPongNanos;
+  private long aliveSinceNanos;
+
+  /** When the last pong arrived, and when its ping was sent, on this node's clock. */
+  private @Nullable Long answerNanos;
+
+  private long answeredPingNanos;
+  private volatile boolean canExchange;
+  private volatile long exchangedPosition;
 
   Peer(int nodeId, Address address) {
     this.nodeId = nodeId;
@@ -106,7 +114,10 @@ public final class Peer {
 
   /** Returns whether the peer has been alive and fit to lead for {@code durationNanos}. */
   public boolean isHealthyFor(long durationNanos, long nowNanos) {
-    return isAlive && !isDegraded && nowNanos - healthySinceNanos >= durationNanos;
+    return isAlive
+        && !isDegraded
+        && reachesThisNode
+        && nowNanos - healthySinceNanos >= durationNanos;
   }
 
   /**
@@ -132,15 +143,50 @@ public final class Peer {
     connectionEpoch = epoch;
   }
 
-  /** Control loop only. */
-  ControlMessage.Ping createPing(ControlMessage.Progress progress) {
-    return new ControlMessage.Ping(progress, isAlive ? lastPongNanos : null);
+  /** Returns whether the peer is alive, and this node's witnesses know that it is. */
+  boolean canExchange() {
+    return canExchange;
+  }
+
+  void allowExchange() {
+    canExchange = true;
+  }
+
+  /** Returns the WAL position that covers all data that was exchanged with the peer. */
+  long getExchangedPosition() {
+    return exchangedPosition;
+  }
+
+  void setExchangedPosition(long position) {
+    exchangedPosition = position;
+  }
+
+  /** Control loop only, like the following methods. */
+  @Nullable Long findLastPongNanos() {
+    return isAlive ? lastPongNanos : null;
+  }
+
+  boolean hasAnswered() {
+    return answerNanos != null;
+  }
+
+  /** Returns whether this peer could vouch by a ping from before {@code other} came up. */
+  boolean mayOverlook(Peer other, long maxSilenceNanos, long nowNanos) {
+    return answerNanos != null
+        && answeredPingNanos - other.aliveSinceNanos <= 0
+        && nowNanos - answerNanos < maxSilenceNanos
+        && nowNanos - other.aliveSinceNanos < maxSilenceNanos;
   }
 
   void markAlive(ControlMessage.Pong pong, long nowNanos) {
     if (!isAlive || isDegraded) {
       healthySinceNanos = nowNanos;
     }
+    if (!isAlive) {
+      aliveSinceNanos = nowNanos;
+    }
+    answerNanos = nowNanos;
+    answeredPingNanos = pong.pingNanos();
     incarnation = pong.incarnation();
     lastPongNanos = pong.nanos();
     isDegraded = pong.isDegraded();
@@ -157,6 +203,7 @@ public final class Peer {
 
   void markFailed(long nowNanos) {
     downSinceNanos = nowNanos;
+    canExchange = false;
     isAlive = false;
   }
 }

@@ -20,6 +20,8 @@ final class PeerConnection implements ConnectionHandler {
 
     void handleFrame(WireReader frame);
 
+    default void handlePartialFrame() {}
+
     void handleClose(String reason);
   }
 
@@ -49,6 +51,11 @@ final class PeerConnection implements ConnectionHandler {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  /** Returns whether the peer's host accepted the connection, but no handshake succeeded. */
+  boolean isUnanswered() {
+    return connection != null && !isReady;
   }
 
   void close() {
@@ -93,6 +100,11 @@ final class PeerConnection implements ConnectionHandler {
       isReady = true;
       listener.handleReady(connection);
     }
+  }
+
+  @Override
+  public void handlePartialFrame(int frameBytes) {
+    listener.handlePartialFrame();
   }
 
   @Override

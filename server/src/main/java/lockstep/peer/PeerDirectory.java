@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
@@ -23,6 +24,7 @@ public final class PeerDirectory {
   private volatile boolean isDegraded;
   private volatile boolean isStopping;
   private volatile boolean isSlow;
+  private volatile boolean isStartAnnounced;
   private volatile @Nullable Shortage shortage;
 
   public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
@@ -43,6 +45,18 @@ public final class PeerDirectory {
   /** Returns whether this process created its data directory, which rules out a rollback. */
   public boolean isFirstBoot() {
     return boot.bootCounter() == 1;
+  }
+
+  /**
+   * Returns whether no {@link Witness} can miss this boot: each has answered, or has had no refusal
+   * from this node's port for too long.
+   */
+  public boolean isStartAnnounced() {
+    return isStartAnnounced || isFirstBoot();
+  }
+
+  void markStartAnnounced() {
+    isStartAnnounced = true;
   }
 
   public ClusterDescriptor getDescriptor() {
@@ -127,6 +141,21 @@ public final class PeerDirectory {
     return Stream.concat(Stream.ofNullable(shortage), getPeers().stream().map(Peer::getShortage))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Control loop only. */
+  ControlMessage.Ping createPing(Peer target, ControlMessage.Progress progress, long nowNanos) {
+    return new ControlMessage.Ping(
+        progress,
+        target.findLastPongNanos(),
+        nowNanos,
+        listPeerIds(Peer::isAlive),
+        listPeerIds(
+            peer -> peer.isAlive() || peer.getExchangedPosition() > progress.syncedPosition()));
+  }
+
+  List<Integer> listPeerIds(Predicate<Peer> filter) {
+    return getPeers().stream().filter(filter).map(Peer::getNodeId).toList();
   }
 
   PeerHello createHello(int targetNodeId) {

@@ -13,7 +13,7 @@ public interface PeerEvents {
   /** Returns whether this node's disk is consistent with {@code observation}. */
   boolean checkObservation(int witnessNodeId, Observation observation);
 
-  /** {@link Peer#isAlive} has changed. */
+  /** {@link Peer#isAlive} or {@link Peer#canExchange} has changed. */
   void handleLivenessChange(Peer peer);
 
   /** Handles any message but a ping or its answer. */

@@ -2,13 +2,12 @@ package lockstep.peer;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import lockstep.peer.ControlMessage.Progress;
 import lockstep.raft.RaftTimeouts;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
-import lockstep.transport.MessageSender;
 import lockstep.transport.Network;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Sends this node's {@link Progress} to the {@link Witness} of every peer, on a connection that
  * carries nothing back. When a process ends, TCP resets a socket that has unread data, and may drop
  * what it has not delivered. This socket has none, so it delivers every report and then closes in
- * order, however late. It never uses a relay, whose end would look the same. Runs on the control
- * loop.
+ * order, however late. It never uses a relay, whose end would look the same. Runs on the network
+ * loop, so that a report precedes the messages that depend on it.
  */
 public final class ProgressReporter {
   private final EventLoop loop;
@@ -26,11 +25,10 @@ public final class ProgressReporter {
   private final PeerDirectory directory;
   private final Witness witness;
   private final RaftTimeouts timeouts;
-  private final Supplier<Progress> progressSource;
+  private final LongSupplier syncedPosition;
   private final Map<Peer, Stream> streams = new LinkedHashMap<>();
 
-  private @Nullable Progress progressAtLastTick;
-  private volatile boolean isIdle;
+  private Progress progress = new Progress(0, false);
   private volatile boolean hasReportedVerification;
 
   public ProgressReporter(
@@ -39,13 +37,13 @@ public final class ProgressReporter {
       PeerDirectory directory,
       Witness witness,
       RaftTimeouts timeouts,
-      Supplier<Progress> progressSource) {
+      LongSupplier syncedPosition) {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
     this.witness = witness;
     this.timeouts = timeouts;
-    this.progressSource = progressSource;
+    this.syncedPosition = syncedPosition;
   }
 
   /** Returns whether the reachable peers can vouch for this boot. Thread-safe. */
@@ -53,36 +51,34 @@ public final class ProgressReporter {
     return hasReportedVerification;
   }
 
-  /** Reports the first sync after an idle period without waiting for a tick. Thread-safe. */
-  public void handleSynced() {
-    if (isIdle) {
-      isIdle = false;
-      loop.execute(() -> sendToAll(progressSource.get()));
-    }
+  /** Hands a new synced position to the sockets. Must precede every message that depends on it. */
+  public void reportPosition() {
+    report(progress.isVerified());
   }
 
-  public void handleTick() {
+  public void handleTick(boolean isVerified) {
     streams.values().removeIf(Stream::closeIfRemoved);
     directory.getPeers().forEach(peer -> streams.computeIfAbsent(peer, Stream::new).handleTick());
-    Progress progress = progressSource.get();
-    sendToAll(progress);
-    isIdle = progress.equals(progressAtLastTick);
-    progressAtLastTick = progress;
+    report(isVerified);
     if (progress.isVerified() && streams.values().stream().noneMatch(Stream::isOpening)) {
       hasReportedVerification = true;
     }
   }
 
-  private void sendToAll(Progress progress) {
-    streams.values().forEach(stream -> stream.send(progress));
+  private void report(boolean isVerified) {
+    long position = syncedPosition.getAsLong();
+    if (position != progress.syncedPosition() || isVerified != progress.isVerified()) {
+      progress = new Progress(position, isVerified);
+      byte[] frame = ControlMessage.CODEC.encode(progress);
+      streams.values().forEach(stream -> stream.send(frame));
+    }
   }
 
   private final class Stream implements PeerConnection.Listener {
     private final Peer peer;
 
     private @Nullable PeerConnection connection;
-    private @Nullable MessageSender<ControlMessage> sender;
-    private @Nullable Progress lastSent;
+    private @Nullable Connection sender;
     private long lastContactNanos;
 
     Stream(Peer peer) {
@@ -101,7 +97,6 @@ public final class ProgressReporter {
       return isRemoved;
     }
 
-    /** Closes long before the socket's buffer is full, which would drop the last messages. */
     void handleTick() {
       if (sender != null && peer.isAliveDirectly()) {
         lastContactNanos = loop.nanoTime();
@@ -116,28 +111,32 @@ public final class ProgressReporter {
       }
     }
 
-    void send(Progress progress) {
-      if (sender != null && !progress.equals(lastSent)) {
-        lastSent = progress;
-        sender.send(progress);
+    void send(byte[] frame) {
+      if (sender == null) {
+        return;
+      }
+      sender.send(frame, frame.length);
+      sender.flush();
+      if (sender.getQueuedBytes() > 0) {
+        // An exit would drop this frame, and still close the connection in order.
+        sender.abort();
+        sender = null;
       }
     }
 
     private void close() {
-      if (sender != null) {
-        sender.send(new ControlMessage.ReportsEnded());
-        sender.flush();
-      }
+      send(ControlMessage.CODEC.encode(new ControlMessage.ReportsEnded()));
       if (connection != null) {
         connection.close();
       }
-      handleClose("closed locally");
+      connection = null;
+      sender = null;
     }
 
     @Override
     public void handleReady(Connection ready) {
-      sender = new MessageSender<>(loop, ready, ControlMessage.CODEC);
-      send(progressSource.get());
+      sender = ready;
+      send(ControlMessage.CODEC.encode(progress));
     }
 
     @Override
@@ -145,12 +144,13 @@ public final class ProgressReporter {
 
     @Override
     public void handleClose(String reason) {
-      connection = null;
-      sender = null;
-      lastSent = null;
       if (reason.startsWith(ConnectionHandler.REFUSED)) {
         witness.observeAbsence(peer.getNodeId());
+      } else if (connection != null && connection.isUnanswered()) {
+        witness.observeClosedPort(peer.getNodeId());
       }
+      connection = null;
+      sender = null;
     }
   }
 }

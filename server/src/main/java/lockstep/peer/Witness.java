@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,10 +18,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers how far each peer said that its log was durable. A peer cannot tell from its own files
  * that they were rolled back; it can from these observations. They are complete only if this node
- * saw the peer's process end: silence may be a partition, behind which the peer continued. Control
- * loop only, except where noted.
+ * saw the peer's process end: silence may be a partition, behind which the peer continued, or
+ * started again. Thread-safe.
  */
 public final class Witness {
+  /** Failure timeouts after a ping within which a closed port shows the end of its sender. */
+  static final int SILENCE_TIMEOUT_COUNT = 2;
+
+  /**
+   * Failure timeouts for which a new boot promises nothing, unless all of its peers have answered.
+   */
+  static final int START_DELAY_TIMEOUT_COUNT = 16;
+
   private static final int MAX_BOOTS_PER_NODE = 8;
 
   /** What a peer has reported in one boot. */
@@ -31,87 +38,164 @@ public final class Witness {
     private final AtomicLong syncedPosition = new AtomicLong();
     private boolean isVerified;
 
-    /** The most recent ping that was sent in answer to a pong. */
     private @Nullable Ping lastPing;
 
+    /** When the process was last known to run. */
+    private long runningNanos = readClock();
+
+    private boolean hasReceivedPong;
     private @Nullable ProcessEnd end;
+
+    /** When it was last known that no later boot listens. */
+    private long checkNanos = runningNanos;
+
+    private boolean hasSuccessor;
+
+    /** The peers with which a later boot that has no record may have committed entries. */
+    private final Set<Integer> gapNodeIds = new TreeSet<>();
 
     private BootRecord(Boot boot) {
       this.boot = boot;
     }
 
-    /**
-     * Must be called before any acknowledgement or vote that {@code position} covers counts.
-     * Thread-safe.
-     */
+    /** Must be called before any acknowledgement or vote that {@code position} covers counts. */
     public void observe(long position) {
       if (position > syncedPosition.get()) {
         syncedPosition.accumulateAndGet(position, Math::max);
       }
     }
 
-    void observeProgress(Progress progress) {
+    private void observeProgress(Progress progress) {
       observe(progress.syncedPosition());
       isVerified |= progress.isVerified();
     }
 
-    void observePing(Ping ping) {
+    private void observePing(Ping ping) {
       observeProgress(ping.progress());
-      Long pongNanos = ping.lastPongNanos();
-      if (pongNanos != null) {
+      if (lastPing == null || ping.nanos() - lastPing.nanos() >= 0) {
         lastPing = ping;
-        if (end != null && pongNanos - end.nanos() > 0) {
-          // A proxy or a firewall closed or refused the connection, not the peer's host.
-          end = null;
-        }
       }
-    }
-
-    /** Records that the process has ended, and that all of its reports have arrived. */
-    void observeExit() {
-      end = new ProcessEnd(readClock(), List.of());
+      Long pongNanos = ping.lastPongNanos();
+      if (pongNanos == null) {
+        return;
+      }
+      hasReceivedPong = true;
+      runningNanos = pongNanos;
+      if (end != null && pongNanos - end.nanos() > 0) {
+        // A proxy or a firewall closed or refused the connection, not the peer's host.
+        end = null;
+      }
+      if (pongNanos - checkNanos > 0) {
+        checkNanos = pongNanos;
+        gapNodeIds.clear();
+      }
     }
 
     /** Records that the process is gone, which counts only if it has just been running. */
     private void observeAbsence() {
-      if (end == null && lastPing != null) {
-        long silenceNanos = readClock() - Objects.requireNonNull(lastPing.lastPongNanos());
+      long silenceNanos = readClock() - runningNanos;
+      // A process that had no pong did not wait for this node to learn of its live peers.
+      if (end == null && (hasReceivedPong || !isVerified)) {
         if (silenceNanos >= 0 && silenceNanos < maxSilenceNanos) {
-          end = new ProcessEnd(readClock(), lastPing.progress().livePeerIds());
+          end =
+              new ProcessEnd(
+                  readClock(), lastPing == null ? List.of() : lastPing.exchangingPeerIds());
         }
       }
+    }
+
+    /** Records the time since the last check, if a whole boot may have promised something in it. */
+    private void detectGap() {
+      if (!hasSuccessor && readClock() - checkNanos >= maxGapNanos) {
+        gapNodeIds.addAll(
+            directory.listPeerIds(
+                peer -> !isAbsentSince(peer.getNodeId(), checkNanos + maxGapNanos)));
+      }
+      checkNanos = readClock();
     }
   }
 
   /** {@code unobservedNodeIds}: the peers that may have received later reports than this node. */
   private record ProcessEnd(long nanos, List<Integer> unobservedNodeIds) {}
 
-  private final LongSupplier nanoClock;
-  private final long maxSilenceNanos;
-  private final Map<Integer, List<BootRecord>> recordsByNode = new HashMap<>();
+  /** A period in which a peer's port was regularly found closed. */
+  private record Absence(long startNanos, long endNanos) {}
 
-  public Witness(LongSupplier nanoClock, long failureNanos) {
+  private final LongSupplier nanoClock;
+  private final PeerDirectory directory;
+  private final long maxSilenceNanos;
+  private final long maxGapNanos;
+  private final Map<Integer, List<BootRecord>> recordsByNode = new HashMap<>();
+  private final Map<Integer, Absence> absencesByNode = new HashMap<>();
+
+  public Witness(LongSupplier nanoClock, PeerDirectory directory, long failureNanos) {
     this.nanoClock = nanoClock;
-    maxSilenceNanos = 2 * failureNanos;
+    this.directory = directory;
+    maxSilenceNanos = SILENCE_TIMEOUT_COUNT * failureNanos;
+    maxGapNanos = (START_DELAY_TIMEOUT_COUNT - 1) * failureNanos;
   }
 
   long readClock() {
     return nanoClock.getAsLong();
   }
 
+  synchronized void observeProgress(Boot boot, Progress progress) {
+    getRecord(boot).observeProgress(progress);
+  }
+
+  synchronized void observePing(Boot boot, Ping ping) {
+    absencesByNode.remove(boot.nodeId());
+    getRecord(boot).observePing(ping);
+    for (BootRecord other : recordsByNode.getOrDefault(boot.nodeId(), List.of())) {
+      if (other.boot.incarnation() != boot.incarnation()) {
+        // The node is running on another directory, so not on this one.
+        other.detectGap();
+      }
+    }
+  }
+
+  /** Reports that the process has ended, and that all of its reports have arrived. */
+  synchronized void observeExit(Boot boot) {
+    getRecord(boot).end = new ProcessEnd(readClock(), List.of());
+  }
+
   /** Reports that no process listens at the address of {@code nodeId}. */
   synchronized void observeAbsence(int nodeId) {
     recordsByNode.getOrDefault(nodeId, List.of()).forEach(BootRecord::observeAbsence);
+    observeClosedPort(nodeId);
+  }
+
+  /** Reports that the host of {@code nodeId}, or a proxy before it, ended a new connection. */
+  synchronized void observeClosedPort(int nodeId) {
+    long nowNanos = readClock();
+    absencesByNode.merge(
+        nodeId,
+        new Absence(nowNanos, nowNanos),
+        (known, next) ->
+            nowNanos - known.endNanos() < maxGapNanos
+                ? new Absence(known.startNanos(), nowNanos)
+                : next);
+    recordsByNode.getOrDefault(nodeId, List.of()).forEach(BootRecord::detectGap);
+  }
+
+  private boolean isAbsentSince(int nodeId, long nanos) {
+    Absence absence = absencesByNode.get(nodeId);
+    return absence != null
+        && absence.startNanos() - nanos <= 0
+        && readClock() - absence.endNanos() < maxGapNanos;
   }
 
   /** Reports that {@code current} has the data directory, so that earlier boots have ended. */
-  void observeStart(Boot current) {
-    listOtherBoots(current).stream()
-        .filter(other -> other.boot.bootCounter() < current.bootCounter())
-        .forEach(BootRecord::observeAbsence);
+  synchronized void observeStart(Boot current) {
+    for (BootRecord other : listOtherBoots(current)) {
+      if (other.boot.bootCounter() < current.bootCounter()) {
+        other.observeAbsence();
+        other.detectGap();
+        other.hasSuccessor = true;
+      }
+    }
   }
 
-  /** Thread-safe. */
   public synchronized BootRecord getRecord(Boot boot) {
     List<BootRecord> records =
         recordsByNode.computeIfAbsent(boot.nodeId(), id -> new ArrayList<>());
@@ -121,11 +205,24 @@ public final class Witness {
       }
     }
     if (records.size() == MAX_BOOTS_PER_NODE) {
-      records.remove(0);
+      evictRecord(records);
     }
     BootRecord created = new BootRecord(boot);
     records.add(created);
     return created;
+  }
+
+  /** Keeps the last verified boot, and merges the unverified one after it into it. */
+  private static void evictRecord(List<BootRecord> records) {
+    BootRecord first = records.get(0);
+    BootRecord second = records.get(1);
+    if (second.end == null || records.stream().skip(1).anyMatch(record -> record.isVerified)) {
+      records.remove(0);
+    } else {
+      first.gapNodeIds.addAll(second.gapNodeIds);
+      first.gapNodeIds.addAll(second.end.unobservedNodeIds());
+      records.remove(1);
+    }
   }
 
   /** Returns the observations of other boots on the data directory of {@code current}. */
@@ -137,18 +234,20 @@ public final class Witness {
 
   /**
    * Returns null unless this node has seen a verified boot of the data directory of {@code
-   * current}, and the end of that boot and of every later one.
+   * current}, and the end of that boot and of every later one that it knows.
    */
-  @Nullable Attestation createAttestation(Boot current) {
+  synchronized @Nullable Attestation createAttestation(Boot current) {
     List<BootRecord> records = listOtherBoots(current);
     Set<Integer> unobservedNodeIds = new TreeSet<>();
-    long expectedCounter = current.bootCounter() - 1;
+    long laterCounter = current.bootCounter();
     for (int index = records.size() - 1; index >= 0; index--) {
       BootRecord record = records.get(index);
-      if (record.boot.bootCounter() != expectedCounter-- || record.end == null) {
+      if (record.boot.bootCounter() >= laterCounter || record.end == null || !record.hasSuccessor) {
         return null;
       }
+      laterCounter = record.boot.bootCounter();
       unobservedNodeIds.addAll(record.end.unobservedNodeIds());
+      unobservedNodeIds.addAll(record.gapNodeIds);
       if (record.isVerified) {
         return new Attestation(List.copyOf(unobservedNodeIds));
       }

@@ -50,7 +50,11 @@ public final class ForcedRecovery implements Closeable {
    * @param source null if no copy of the shard survives
    * @param lostNodeIds the nodes whose voting replica is gone or quarantined
    */
-  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds) {}
+  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds) {
+    boolean isFromDivergedReplica() {
+      return source != null && source.condition() == Survivor.Condition.DIVERGED;
+    }
+  }
 
   private final ClusterAdmin admin;
   private final ClusterStatus status;
@@ -58,6 +62,7 @@ public final class ForcedRecovery implements Closeable {
   private final List<Step> steps = new ArrayList<>();
   private final List<ClusterStatus.Shard> waitingShards = new ArrayList<>();
   private int highestEpoch;
+  private int deferredShardCount;
 
   private ForcedRecovery(ClusterAdmin admin) throws IOException {
     this.admin = admin;
@@ -85,6 +90,11 @@ public final class ForcedRecovery implements Closeable {
   /** Returns the shards that have a majority, and only need to stop waiting for the rest. */
   public List<ClusterStatus.Shard> getWaitingShards() {
     return List.copyOf(waitingShards);
+  }
+
+  /** Returns how many shards lack a majority, but are left out for the sake of diverged ones. */
+  public int getDeferredShardCount() {
+    return deferredShardCount;
   }
 
   /** Returns the state of the cluster when the plan was made. */
@@ -120,6 +130,12 @@ public final class ForcedRecovery implements Closeable {
       if (shard.leader() == null && !reachableShards.contains(shard.id())) {
         planStep(shard, survivors.stream().filter(copy -> copy.shard() == shard.id()).toList());
       }
+    }
+    // Choosing a diverged replica takes stopping its peers, whose other shards are sound.
+    if (steps.stream().anyMatch(Step::isFromDivergedReplica)) {
+      int stepCount = steps.size();
+      steps.removeIf(step -> !step.isFromDivergedReplica());
+      deferredShardCount = stepCount - steps.size();
     }
   }
 

@@ -120,11 +120,15 @@ final class GroupMaintenance {
           .filter(leader::isReadyToLead)
           .findFirst()
           .ifPresent(successor -> tryTransfer(successor.nodeId(), "this replica is moving"));
-    } else if (remaining.getVoters().stream().filter(leader::isCaughtUp).count()
-        >= remaining.getQuorumSize()) {
+    } else if (canCommit(remaining)) {
       LOGGER.info("shard {}: removing the replica on node {}", shard, nodeId);
       leadership.changeMembership(remaining);
     }
+  }
+
+  private boolean canCommit(Membership membership) {
+    return membership.getVoters().stream().filter(leader::isCaughtUp).count()
+        >= membership.getQuorumSize();
   }
 
   /** Makes {@code nodeId} the preferred leader and hands over; returns why not, or null. */
@@ -157,9 +161,14 @@ final class GroupMaintenance {
       }
       long incarnation = peer.getIncarnation();
       if (incarnation != member.incarnation()) {
+        Membership repaired = membership.withLearner(member.nodeId(), incarnation);
+        if (!canCommit(repaired)) {
+          // The previous directory may return, and then completes the majority.
+          continue;
+        }
         LOGGER.info(
             "shard {}: node {} lost its data and rejoins as a learner", shard, member.nodeId());
-        return membership.withLearner(member.nodeId(), incarnation);
+        return repaired;
       }
       if (!member.isVoter() && leader.isReadyToLead(member)) {
         LOGGER.info("shard {}: node {} has caught up and becomes a voter", shard, member.nodeId());

@@ -125,6 +125,14 @@ public final class Leadership implements LeaderContext {
     }
   }
 
+  /** Announces this leader again if {@code known} is a resignation that another server made. */
+  void handleRoute(Route known) {
+    if (route != null && known.term() == term && known.isNewerThan(route)) {
+      route = new Route(shard, term, known.version() + 1, route.leader(), route.membership());
+      context.publishRoute(route);
+    }
+  }
+
   void handleLinkReset(int otherShard) {
     handleInput(() -> shardLeader.handleLinkReset(otherShard));
   }

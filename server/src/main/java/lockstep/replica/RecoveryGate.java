@@ -197,7 +197,10 @@ final class RecoveryGate {
     boolean hasEnoughReports = isComplete || (isVouchedFor && hasTimeoutPassed);
     isBehindQuarantine = hasEnoughReports && !isOpen() && hasQuarantinedCommitAfter(latestLog);
     if ((hasEnoughReports && !isBehindQuarantine) || hasVerifiedMajority(membership, highestTerm)) {
-      open(latestLog, highestTerm);
+      awaitedNodeIds = List.of();
+      if (directory.isStartAnnounced()) {
+        open(latestLog, highestTerm);
+      }
     } else if (linkEpoch.isPresent() && hasMajority) {
       raft.abstainThrough(skipTerms(highestTerm, linkEpoch.getAsInt()));
       open(latestLog, highestTerm);

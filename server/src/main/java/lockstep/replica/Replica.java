@@ -258,7 +258,9 @@ final class Replica {
   }
 
   void handleRoute(Route route) {
-    if (route.leader() == null && route.term() == raft.getTerm()) {
+    if (leadership != null) {
+      leadership.handleRoute(route);
+    } else if (route.leader() == null && route.term() == raft.getTerm()) {
       raft.handleResignation();
       advance();
     }
@@ -352,14 +354,14 @@ final class Replica {
     LeaderRole leader = raft.getLeader();
     StateMachine machine = state.acquireMachine();
     List<MemberStatus> members =
-        leader == null
-            ? List.of()
-            : raft.getMembership().members().stream()
-                .map(
-                    member ->
-                        new MemberStatus(
-                            member.nodeId(), member.isVoter(), leader.isCaughtUp(member)))
-                .toList();
+        raft.getMembership().members().stream()
+            .map(
+                member ->
+                    new MemberStatus(
+                        member.nodeId(),
+                        member.isVoter(),
+                        leader != null && leader.isCaughtUp(member)))
+            .toList();
     return new ReplicaStatus(
         shard,
         getRole(),

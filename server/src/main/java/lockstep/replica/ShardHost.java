@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in one shard, whether or not it has a replica. It creates and deletes the replica
- * as the committed membership demands. Confined to the shard's event loop, except for {@link
- * #getUsage} and {@link #isVerified}.
+ * as the committed membership demands. Confined to the shard's event loop, except for the methods
+ * that are marked thread-safe.
  */
 public final class ShardHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
@@ -44,6 +44,7 @@ public final class ShardHost {
   private final UsageTracker usage = new UsageTracker();
 
   private volatile boolean isVerified;
+  private volatile @Nullable Route followedRoute;
   private @Nullable Replica replica;
   private @Nullable Identity identity;
   private long identityPosition;
@@ -77,6 +78,14 @@ public final class ShardHost {
    */
   public boolean isVerified() {
     return isVerified;
+  }
+
+  /**
+   * Returns whether the node has what {@code route} asks of it: a voter, or no replica.
+   * Thread-safe.
+   */
+  public boolean isSettledFor(Route route) {
+    return route.equals(followedRoute) && getUsage().isSettled();
   }
 
   /** Lets a restarted replica continue with a majority, although absent voters may have more. */
@@ -188,13 +197,15 @@ public final class ShardHost {
     if (isStartingEpoch) {
       return;
     }
-    followMembership(getRoute().membership());
+    Route route = getRoute();
+    followMembership(route.membership());
     snapshotSender.handleTick();
     if (replica != null) {
       replica.handleTick();
     }
     isVerified = replica == null || replica.getGate().isVerified();
     publishUsage();
+    followedRoute = route;
   }
 
   /** Moves the shard's pin forward, by a snapshot if it has new entries. */

@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -186,11 +187,24 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void read(long offset, ByteBuffer target) throws IOException {
       for (long next = offset; target.hasRemaining(); ) {
-        int count = channel.read(target, next);
+        int count = readOnce(next, target);
         if (count < 0) {
           throw new EOFException(name + " ends before offset " + next);
         }
         next += count;
+      }
+    }
+
+    private int readOnce(long offset, ByteBuffer target) throws IOException {
+      try {
+        return channel.read(target, offset);
+      } catch (ClosedChannelException closed) {
+        throw closed;
+      } catch (IOException failure) {
+        throw (IOException)
+            new DamagedStorageException(
+                    name + " cannot be read at offset " + offset + ": " + failure.getMessage())
+                .initCause(failure);
       }
     }
 

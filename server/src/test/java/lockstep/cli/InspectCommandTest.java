@@ -187,4 +187,17 @@ class InspectCommandTest {
               status -> status.isHealthy() && status.findStuckKeys().isEmpty());
     }
   }
+
+  @Test
+  void printsAnAutoAckHandle() throws IOException {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<Long> channel =
+          client.getChannels().openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1));
+      client.atom("holder").create(channel.withAutoAck());
+
+      assertThat(runCommand(cluster, "inspect", "value", "holder").requireOutput())
+          .isEqualTo("#lockstep/channel \"tasks\"\n");
+    }
+  }
 }

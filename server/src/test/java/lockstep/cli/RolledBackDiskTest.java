@@ -100,6 +100,9 @@ class RolledBackDiskTest {
     }
     cluster.kill(0);
     cluster.kill(1);
+    for (int nodeId = 3; nodeId < cluster.getNodeCount(); nodeId++) {
+      cluster.restart(nodeId);
+    }
     restoreFiles(cluster, contents);
     cluster.restart(1);
     cluster.restart(2);
@@ -138,6 +141,35 @@ class RolledBackDiskTest {
       forceLeader(cluster);
       cluster.restart(1);
       cluster.restart(2);
+      cluster.awaitHealthy();
+      assertThat(readCounters(cluster)).isEqualTo(List.of((long) WRITE_COUNT));
+    }
+  }
+
+  @Test
+  void choosingADivergedReplicaLeavesOtherShardsAlone() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(4).setShardCount(2))) {
+      rollBackWrites(cluster);
+      forceLeader(cluster);
+      cluster.restart(0);
+      awaitStatusText(cluster, "Node 0 has committed writes that the leaders of shards [0] lack");
+      for (int nodeId = 1; nodeId < 4; nodeId++) {
+        cluster.kill(nodeId);
+      }
+      Polling.waitUntil(
+          "a plan for both shards",
+          Duration.ofSeconds(60),
+          () -> {
+            String output =
+                runCommand("force", "--servers", cluster.getServerList(), "--dry-run")
+                    .requireOutput();
+            return output.contains("leader moments ago") ? output : null;
+          });
+      assertThat(runForce(cluster)).contains("forced 1 shards");
+      for (int nodeId = 1; nodeId < 4; nodeId++) {
+        cluster.restart(nodeId);
+      }
       cluster.awaitHealthy();
       assertThat(readCounters(cluster)).isEqualTo(List.of((long) WRITE_COUNT));
     }

@@ -48,11 +48,13 @@ class PlannerTest {
   }
 
   private void addNode(String zone) {
-    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY));
+    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY, /* hasShortage= */ false));
   }
 
   private void setHealth(int nodeId, Health health) {
-    nodes.set(nodeId, new NodeCondition(nodeId, nodes.get(nodeId).zone(), health));
+    nodes.set(
+        nodeId,
+        new NodeCondition(nodeId, nodes.get(nodeId).zone(), health, /* hasShortage= */ false));
   }
 
   private void setMembership(int shard, Membership membership) {
@@ -317,5 +319,20 @@ class PlannerTest {
 
   private void evacuateNode(int nodeId) {
     createLeaderPlanner().planEvacuation(nodeId, false).forEach(this::applyChange);
+  }
+
+  @Test
+  void repairsAShardWhoseLearnerHasStalled() {
+    createCluster(3, 1);
+    addNode("zone-0");
+    addNode("zone-0");
+    setMembership(0, routes.get(0).membership().withLearner(3, 1));
+    setHealth(2, Health.LEAVING);
+    setHealth(3, Health.UNSTABLE);
+
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads))
+        .contains(
+            new PlacementChange(
+                0, routes.get(0).membership(), PlacementChange.Kind.REMOVE_REPLICA, 3));
   }
 }

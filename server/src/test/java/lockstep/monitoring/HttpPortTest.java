@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.NodeAdmin;
@@ -23,6 +24,7 @@ import lockstep.admin.client.Polling;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.local.FileTrees;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.security.CertificateAuthority;
 import lockstep.server.ConfigurationFile;
@@ -150,6 +152,23 @@ class HttpPortTest {
           .contains("an event loop did not answer");
       cluster.resume(0);
       awaitText(address, "/livez", "200 OK");
+    }
+  }
+
+  @Test
+  void isReadyOnlyOnceItsLostReplicasVoteAgain() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(
+            options -> options.enableHttp().setProperty("failure-timeout-ms", "2000"))) {
+      cluster.awaitHealthy();
+      cluster.kill(2);
+      FileTrees.deleteRecursively(cluster.getDataDirectory(2));
+      cluster.restart(2);
+      awaitText(cluster.findHttpAddress(2), "/readyz", "200 OK");
+
+      assertThat(cluster.getStatus().nodeStatuses().get(2).replicas())
+          .hasSize(8)
+          .noneMatch(replica -> replica.role() == ReplicaRole.LEARNER);
     }
   }
 

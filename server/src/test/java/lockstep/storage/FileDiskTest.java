@@ -137,4 +137,18 @@ class FileDiskTest {
     }
     return deletedCount;
   }
+
+  @Test
+  void reportsAFileThatCannotBeReadAsDamage() throws Exception {
+    try (FileDisk disk = FileDisk.open(root)) {
+      // Every read of a named pipe at an offset fails, like one of a bad sector.
+      assertThat(new ProcessBuilder("mkfifo", root.resolve("pipe").toString()).start().waitFor())
+          .isZero();
+      try (Disk.File file = disk.openFile("pipe")) {
+        assertThatThrownBy(() -> file.read(7, ByteBuffer.allocate(1)))
+            .isInstanceOf(DamagedStorageException.class)
+            .hasMessageContaining("pipe cannot be read at offset 7");
+      }
+    }
+  }
 }

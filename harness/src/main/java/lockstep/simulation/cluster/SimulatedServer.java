@@ -50,6 +50,7 @@ public final class SimulatedServer {
   /** The number of faults that keep this server stopped. */
   private int outageCount = 1;
 
+  private long freeDiskBytes = 1L << 40;
   private long startTime;
   private long incarnation;
   private boolean isDamaged;
@@ -82,6 +83,10 @@ public final class SimulatedServer {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  public void setFreeDiskBytes(long bytes) {
+    freeDiskBytes = bytes;
   }
 
   /** Returns the running process, or null. */
@@ -204,7 +209,7 @@ public final class SimulatedServer {
             background,
             network.attachProcess(host, started),
             disk.mount(started),
-            () -> 1L << 40,
+            () -> freeDiskBytes,
             options.limits().createMemoryBudget(),
             scheduler.getRandom().split(),
             customMachines != null

@@ -22,6 +22,13 @@ public record StatusRound(ClusterProfile profile, List<NodeStatus> nodes) {
     return hasAllNodes() && IntStream.range(0, profile.shardCount()).allMatch(this::isShardHealthy);
   }
 
+  /** Returns whether no restarted replica still has to show that its disk lacks nothing. */
+  public boolean areReplicasVerified() {
+    return nodes.stream()
+        .flatMap(node -> node.replicas().stream())
+        .allMatch(ReplicaStatus::isReplicating);
+  }
+
   private boolean isShardHealthy(int shard) {
     List<ReplicaStatus> replicas = getReplicas(shard).toList();
     ReplicaStatus leader = findLeader(shard).orElse(null);

@@ -21,6 +21,8 @@ public final class Host {
   final Map<Host, Integer> blockCounts = new HashMap<>();
 
   @Nullable Listener listener;
+  boolean dropsOutboundConnections;
+  boolean dropsInboundConnections;
   boolean isPoweredOn = true;
   long extraDelay;
 
@@ -46,5 +48,11 @@ public final class Host {
   @Override
   public String toString() {
     return name;
+  }
+
+  /** Makes new connections in one direction time out, as a firewall does. */
+  public void dropConnections(boolean isOutbound) {
+    dropsOutboundConnections = isOutbound;
+    dropsInboundConnections = !isOutbound;
   }
 }

@@ -137,15 +137,18 @@ public final class SimulatedNetwork {
       }
       if (scheduler.getTime() >= deadline) {
         loop.addSocketEvent(() -> handler.handleClose("connection timed out"));
-      } else if (!source.canReach(target) || !target.canReach(source)) {
+      } else if (!source.canReach(target)
+          || !target.canReach(source)
+          || source.dropsOutboundConnections
+          || target.dropsInboundConnections) {
         scheduler.schedule(SYN_RETRANSMISSION_DELAY, this::sendSyn);
       } else if (listener == null) {
         loop.addSocketEvent(() -> handler.handleClose(ConnectionHandler.REFUSED));
       } else {
         Network.Acceptor acceptor = listener.acceptor();
         SimulatedLoop acceptingLoop = (SimulatedLoop) acceptor.selectLoop(lane);
-        Socket connecting = new Socket(SimulatedNetwork.this, source, loop);
-        Socket accepted = new Socket(SimulatedNetwork.this, target, acceptingLoop);
+        Socket connecting = new Socket(SimulatedNetwork.this, source, loop, lane);
+        Socket accepted = new Socket(SimulatedNetwork.this, target, acceptingLoop, lane);
         Socket.connectPair(connecting, accepted);
         loop.addSocketEvent(() -> connecting.open(handler));
         acceptingLoop.addSocketEvent(

@@ -25,6 +25,7 @@ public final class Socket implements Connection {
   private final SimulatedNetwork network;
   private final Host host;
   private final SimulatedLoop loop;
+  private final int lane;
   private final ArrayDeque<byte[]> outgoing = new ArrayDeque<>();
   private final ArrayDeque<byte[]> incoming = new ArrayDeque<>();
   private final Runnable transmitTask = this::transmitPacket;
@@ -41,10 +42,11 @@ public final class Socket implements Connection {
   private boolean isReadingPaused;
   private boolean isClosed;
 
-  Socket(SimulatedNetwork network, Host host, SimulatedLoop loop) {
+  Socket(SimulatedNetwork network, Host host, SimulatedLoop loop, int lane) {
     this.network = network;
     this.host = host;
     this.loop = loop;
+    this.lane = lane;
     host.sockets.add(this);
   }
 
@@ -61,6 +63,10 @@ public final class Socket implements Connection {
 
   private Socket getPeer() {
     return Objects.requireNonNull(peer);
+  }
+
+  public int getLane() {
+    return lane;
   }
 
   public Host getPeerHost() {
@@ -165,6 +171,11 @@ public final class Socket implements Connection {
       closeLocally("closed locally");
       sendPacket(END_OF_STREAM);
     }
+  }
+
+  @Override
+  public void abort() {
+    reset(/* isPeerNotified= */ true);
   }
 
   /**

@@ -21,7 +21,8 @@ final class MajorityLossFault {
   static void runOutage(FaultContext context) {
     context.endAllFaults();
     StatusRound status =
-        context.cluster.waitForStatus("the cluster is healthy", StatusRound::isHealthy);
+        context.cluster.waitForStatus(
+            "the cluster is healthy", round -> round.isHealthy() && round.areReplicasVerified());
     ClusterProfile profile = context.cluster.getProfile();
     long maxDuration = profile.scaleDuration(MAX_DURATION);
     int majority = profile.replicaCount() / 2 + 1;

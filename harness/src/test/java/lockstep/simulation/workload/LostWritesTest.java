@@ -97,6 +97,10 @@ class LostWritesTest {
    * Stops all servers. Only node 0 keeps the writes: node 1 is rolled back, and node 2 missed them.
    */
   private void rollBackWrites(int writeCount) {
+    rollBackWrites(writeCount, SECOND);
+  }
+
+  private void rollBackWrites(int writeCount, long idleDuration) {
     Client writer = nodes.connectClient();
     nodes.awaitResult(writer.increment(0));
     nodes.scheduler.runFor(SECOND);
@@ -106,7 +110,7 @@ class LostWritesTest {
       nodes.awaitResult(writer.increment(0));
     }
     nodes.separate(writer.host, servers);
-    nodes.scheduler.runFor(SECOND);
+    nodes.scheduler.runFor(idleDuration);
     servers.get(0).startOutage(true);
     servers.get(1).startOutage(true);
     servers.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
@@ -162,6 +166,23 @@ class LostWritesTest {
     ReplicaStatus returned = nodes.getReplicaStatus(servers.get(0), 0);
     assertThat(returned.role()).isEqualTo(expectedRole);
     assertThat(returned.commitIndex() > COMPACTING_WRITE_COUNT).isEqualTo(lostWriteCount == 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "after `force`, a returning server gives up a lost write from its last 100 ms without being listed",
+      withExceptions = AssertionError.class)
+  void replicaIsKeptIfItsOnlyLostWriteJustPrecededItsStop() {
+    rollBackWrites(1, /* idleDuration= */ 0);
+    nodes.getPeers(servers.get(0)).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.writeIncrements(0, 1);
+    servers.get(0).endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+
+    assertThat(nodes.getReplicaStatus(servers.get(0), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
   }
 
   /** Restores a cold snapshot on all servers. Returns a client that has seen the lost writes. */

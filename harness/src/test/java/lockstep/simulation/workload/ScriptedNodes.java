@@ -17,6 +17,7 @@ import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.node.NodeOptions;
+import lockstep.peer.DataConnections;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -145,10 +146,14 @@ final class ScriptedNodes {
 
   /** Connects a new host to {@code server} on a client's lane. */
   void openConnection(SimulatedServer server, ConnectionHandler handler) {
+    openConnection(server, DataConnections.LANE, handler);
+  }
+
+  void openConnection(SimulatedServer server, int lane, ConnectionHandler handler) {
     Host host = network.addHost("client" + clientCount++);
     SimulatedProcess process = new SimulatedProcess(scheduler, host.toString(), 20 * MICROSECOND);
     Address address = cluster.getAddresses().get(server.getOptions().nodeId());
-    network.attachProcess(host, process).connect(address, 1, process.createLoop(), handler);
+    network.attachProcess(host, process).connect(address, lane, process.createLoop(), handler);
   }
 
   private ObjectName getKeyName(int shard) {

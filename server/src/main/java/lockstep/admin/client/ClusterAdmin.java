@@ -6,11 +6,13 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -94,14 +96,48 @@ public final class ClusterAdmin implements Closeable {
                 () ->
                     new IOException(
                         "the servers belong to no cluster yet: create it with `lockstep init`"));
-    List<Address> remainingAddresses =
-        descriptor.getCurrentNodes().stream()
-            .map(ClusterDescriptor.NodeDescriptor::address)
-            .filter(address -> !seedAddresses.contains(address))
-            .toList();
-    List<NodeStatus> statuses = new ArrayList<>(seeds.statuses().values());
-    statuses.addAll(surveyServers(remainingAddresses).statuses().values());
-    return ClusterStatus.merge(descriptor, statuses);
+    Map<Address, NodeStatus> answers = new LinkedHashMap<>(seeds.statuses());
+    Set<Address> askedAddresses = new HashSet<>(seedAddresses);
+    // A seed's node list may be old, and each answer may name further nodes.
+    while (true) {
+      List<Address> addresses =
+          descriptor.getCurrentNodes().stream()
+              .map(ClusterDescriptor.NodeDescriptor::address)
+              .filter(address -> !askedAddresses.contains(address))
+              .toList();
+      if (addresses.isEmpty()) {
+        return ClusterStatus.merge(descriptor, selectAnswers(descriptor, answers));
+      }
+      askedAddresses.addAll(addresses);
+      answers.putAll(surveyServers(addresses).statuses());
+      for (NodeStatus answer : answers.values()) {
+        if (answer.descriptor() != null
+            && answer.descriptor().clusterId() == descriptor.clusterId()) {
+          descriptor = descriptor.merge(answer.descriptor().nodes());
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the answers from the nodes' own addresses, and then those of other seeds. The latter
+   * exclude servers that only have a node's id: new ones, and those that it has moved away from.
+   */
+  private static List<NodeStatus> selectAnswers(
+      ClusterDescriptor descriptor, Map<Address, NodeStatus> answers) {
+    List<NodeStatus> selected = new ArrayList<>();
+    answers.forEach(
+        (address, answer) -> {
+          ClusterDescriptor.NodeDescriptor node = descriptor.findNode(answer.nodeId());
+          ClusterDescriptor.NodeDescriptor own =
+              answer.descriptor() == null ? null : answer.descriptor().findNode(answer.nodeId());
+          if (node != null && node.address().equals(address)) {
+            selected.add(0, answer);
+          } else if (node != null && own != null && own.address().equals(node.address())) {
+            selected.add(answer);
+          }
+        });
+    return selected;
   }
 
   /** Returns the first status that satisfies {@code condition}, which {@code subject} describes. */

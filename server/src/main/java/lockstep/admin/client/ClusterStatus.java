@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.NodeStatus;
@@ -22,6 +23,7 @@ import lockstep.protocol.ShardRoute;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,17 +50,20 @@ public record ClusterStatus(
       boolean isHealthy,
       @Nullable ShardStatistics statistics) {}
 
-  /** Ignores the answers of servers that belong to another cluster. */
+  /** Takes the first answer of each current node. Those of servers without a cluster come last. */
   static ClusterStatus merge(ClusterDescriptor descriptor, List<NodeStatus> answers) {
     Map<Integer, NodeStatus> nodeStatuses = new TreeMap<>();
     List<Map<Integer, ReplicaStatus>> replicasByShard = new ArrayList<>();
     for (int shard = 0; shard < descriptor.shardCount(); shard++) {
       replicasByShard.add(new TreeMap<>());
     }
-    for (NodeStatus answer : answers) {
+    for (NodeStatus answer :
+        answers.stream().sorted(Comparator.comparing(next -> next.descriptor() == null)).toList()) {
       ClusterDescriptor answered = answer.descriptor();
-      if (answered == null || answered.clusterId() == descriptor.clusterId()) {
-        nodeStatuses.put(answer.nodeId(), answer);
+      if ((answered == null || answered.clusterId() == descriptor.clusterId())
+          && descriptor.getCurrentNodes().stream()
+              .anyMatch(node -> node.nodeId() == answer.nodeId())
+          && nodeStatuses.putIfAbsent(answer.nodeId(), answer) == null) {
         for (ReplicaStatus replica : answer.replicas()) {
           replicasByShard.get(replica.shard()).put(answer.nodeId(), replica);
         }
@@ -89,14 +94,42 @@ public record ClusterStatus(
         return new Shard(shard, entry.getKey(), term, nodeIds, isHealthy, replica.statistics());
       }
     }
-    List<Integer> nodeIds =
+    return new Shard(
+        shard,
+        null,
+        term,
+        findReplicaNodeIds(shard, descriptor, replicas, nodeStatuses).stream().sorted().toList(),
+        false,
+        null);
+  }
+
+  /** A route that no leader has announced shows only the first placement of its epoch. */
+  private static List<Integer> findReplicaNodeIds(
+      int shard,
+      ClusterDescriptor descriptor,
+      Map<Integer, ReplicaStatus> replicas,
+      Map<Integer, NodeStatus> nodeStatuses) {
+    Optional<ShardRoute> route =
         nodeStatuses.values().stream()
             .flatMap(status -> status.routes().stream())
-            .filter(route -> route.shard() == shard)
-            .max(Comparator.comparingLong(ShardRoute::term))
-            .map(route -> route.replicas().stream().sorted().toList())
-            .orElse(List.of());
-    return new Shard(shard, null, term, nodeIds, false, null);
+            .filter(known -> known.shard() == shard)
+            .max(Comparator.comparingLong(ShardRoute::term));
+    List<Integer> downNodeIds =
+        descriptor.getCurrentNodes().stream()
+            .map(ClusterDescriptor.NodeDescriptor::nodeId)
+            .filter(nodeId -> !nodeStatuses.containsKey(nodeId))
+            .toList();
+    if (route.isPresent() && !Epochs.isBase(route.get().term())) {
+      return route.get().replicas();
+    } else if (!replicas.isEmpty()) {
+      return Collections.max(
+              replicas.values(), Comparator.comparingLong(ReplicaStatus::commitIndex))
+          .members()
+          .stream()
+          .map(MemberStatus::nodeId)
+          .toList();
+    }
+    return downNodeIds.isEmpty() ? route.map(ShardRoute::replicas).orElse(List.of()) : downNodeIds;
   }
 
   /** Requires both views, because a leader takes a moment to notice that a member has failed. */
@@ -108,13 +141,18 @@ public record ClusterStatus(
         && (ownView.role() == ReplicaRole.LEADER || ownView.role() == ReplicaRole.FOLLOWER);
   }
 
-  /** Returns whether every replica is a caught-up voter for whose disk the peers can vouch. */
+  /**
+   * Returns whether every replica is a caught-up voter whose disk works and for which the peers can
+   * vouch, and no key is stuck.
+   */
   public boolean isHealthy() {
     return shards.stream().allMatch(Shard::isHealthy)
         && nodeStatuses.values().stream()
             .map(NodeStatus::health)
             .filter(Objects::nonNull)
-            .allMatch(NodeHealth::isWitnessed);
+            .allMatch(
+                health ->
+                    health.isWitnessed() && !health.isDegraded() && health.stuckKeys().isEmpty());
   }
 
   /** Returns whether no node is so short of disk or heap that its shards refuse writes. */
@@ -138,7 +176,8 @@ public record ClusterStatus(
         node.state() != ClusterDescriptor.NodeState.ACTIVE
             ? NodeCondition.Health.LEAVING
             : isNodeUp(node.nodeId()) ? NodeCondition.Health.HEALTHY : NodeCondition.Health.DOWN;
-    return new NodeCondition(node.nodeId(), node.zone(), health);
+    return new NodeCondition(
+        node.nodeId(), node.zone(), health, findShortage(node.nodeId()) != null);
   }
 
   /** The planner reads only the members' order, their nodes, and whether they vote. */
@@ -162,6 +201,23 @@ public record ClusterStatus(
 
   public boolean isNodeUp(int nodeId) {
     return nodeStatuses.containsKey(nodeId);
+  }
+
+  /** Returns whether node {@code nodeId} says that its disk has stalled, or that it is stopping. */
+  boolean isNodeDegraded(int nodeId) {
+    NodeStatus answer = nodeStatuses.get(nodeId);
+    return answer != null && answer.health() != null && answer.health().isDegraded();
+  }
+
+  List<Integer> findPeersThatReach(int nodeId) {
+    return nodeStatuses.values().stream()
+        .filter(
+            answer ->
+                answer.nodeId() != nodeId
+                    && answer.health() != null
+                    && answer.health().liveNodeIds().contains(nodeId))
+        .map(NodeStatus::nodeId)
+        .toList();
   }
 
   /** Returns the absent nodes for which the restarted replicas of {@code shard} wait, in order. */

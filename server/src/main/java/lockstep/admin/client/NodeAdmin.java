@@ -36,14 +36,22 @@ public final class NodeAdmin {
     }
     NodeDescriptor known = status.descriptor().findNode(nodeId);
     NodeStatus running = status.nodeStatuses().get(nodeId);
-    if (known != null && running != null && running.incarnation() != server.incarnation()) {
+    // A node that did not answer this command may still work for its peers.
+    if (known != null
+        && (running != null
+            ? running.incarnation() != server.incarnation()
+            : !status.findPeersThatReach(nodeId).isEmpty())) {
       throw new IOException(
           "node %d is running at %s: give the server at %s another node-id"
               .formatted(nodeId, known.address(), address));
     }
     long version = known == null ? 0 : known.version() + 1;
-    publishNode(
-        status, new NodeDescriptor(nodeId, address, server.zone(), NodeState.ACTIVE, version));
+    NodeDescriptor added =
+        new NodeDescriptor(nodeId, address, server.zone(), NodeState.ACTIVE, version);
+    publishNode(status, added);
+    if (server.descriptor() != null) {
+      admin.sendRequest(address, new AdminRequest.UpdateNode(added));
+    }
     admin.awaitStatus(
         "node " + nodeId + " to join (its cluster-name must match)",
         JOIN_TIMEOUT,

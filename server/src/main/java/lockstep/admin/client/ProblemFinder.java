@@ -97,7 +97,7 @@ final class ProblemFinder {
     int nodeId = node.nodeId();
     if (!status.isNodeUp(nodeId)) {
       String subject = "Node " + nodeId + " at " + node.address();
-      List<Integer> peerIds = findNodesThatReach(nodeId);
+      List<Integer> peerIds = status.findPeersThatReach(nodeId);
       if (peerIds.isEmpty()) {
         addWarning(
             subject + " is down.", "Start it, or see \"Replace a node\" in docs/operations.md.");
@@ -106,6 +106,11 @@ final class ProblemFinder {
             subject + " did not report its status, but nodes " + peerIds + " reach it.",
             "Check the network path to it, and its log.");
       }
+    }
+    if (status.isNodeDegraded(nodeId)) {
+      addWarning(
+          "Node " + nodeId + " is stopping, or its disk has stalled.",
+          "Stop no further server until it has recovered or been replaced.");
     }
     Shortage shortage = status.findShortage(nodeId);
     if (shortage != null) {
@@ -127,6 +132,14 @@ final class ProblemFinder {
   }
 
   private void checkReplicas() {
+    if (status.hasAllLeaders() && !status.findStuckKeys().isEmpty()) {
+      problems.add(
+          new Problem(
+              true,
+              status.findStuckKeys().size() + " keys are stuck, although every shard has a leader.",
+              "If this lasts, check the network between the servers, and their logs.",
+              null));
+    }
     long degradedCount =
         status.shards().stream()
             .filter(shard -> shard.leader() != null && !shard.isHealthy())
@@ -156,13 +169,6 @@ final class ProblemFinder {
             .map(ReplicaStatus::role)
             .findFirst()
             .orElse(null);
-  }
-
-  private List<Integer> findNodesThatReach(int nodeId) {
-    return status.nodeStatuses().values().stream()
-        .filter(answer -> answer.health() != null && answer.health().liveNodeIds().contains(nodeId))
-        .map(NodeStatus::nodeId)
-        .toList();
   }
 
   private static List<Integer> mergeIds(List<List<Integer>> idLists) {

@@ -10,10 +10,13 @@ import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.NodeHealth;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.Founder;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.Route;
+import lockstep.metrics.ActivityCounters;
+import lockstep.protocol.ObjectName;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
@@ -36,17 +39,22 @@ class StatusReportTest {
 
   /** {@code roles} has the role of each node in the only shard, or null if the node is down. */
   private static StatusReport createReport(ReplicaRole... roles) {
+    return createReport(null, roles);
+  }
+
+  private static StatusReport createReport(NodeHealth health, ReplicaRole[] roles) {
     List<MemberStatus> members =
         NODE_IDS.stream().map(id -> new MemberStatus(id, roles[id] != LEARNER, true)).toList();
     List<NodeStatus> answers =
         NODE_IDS.stream()
             .filter(id -> roles[id] != null)
-            .map(id -> createStatus(id, roles[id], members))
+            .map(id -> createStatus(id, roles[id], members, health))
             .toList();
     return StatusReport.create(ClusterStatus.merge(DESCRIPTOR, answers), "--servers S");
   }
 
-  private static NodeStatus createStatus(int nodeId, ReplicaRole role, List<MemberStatus> members) {
+  private static NodeStatus createStatus(
+      int nodeId, ReplicaRole role, List<MemberStatus> members, NodeHealth health) {
     ShardStatistics statistics =
         Codec.of(ShardStatistics.class).read(new WireReader(new byte[256]));
     Membership membership =
@@ -63,7 +71,7 @@ class StatusReportTest {
         0,
         List.of(new Route(0, 1, 0, null, membership).toShardRoute()),
         List.of(new ReplicaStatus(0, role, 1, 1, 1, 1, members, List.of(), true, statistics)),
-        null);
+        health);
   }
 
   @Test
@@ -87,5 +95,38 @@ class StatusReportTest {
     Problem problem = createReport(FOLLOWER, LEARNER, null).problems().get(0);
     assertThat(problem.description()).contains("no majority without the replicas of nodes [2]");
     assertThat(problem.command()).isEqualTo("lockstep force --servers S --dry-run");
+  }
+
+  private static StatusReport createCaughtUpReport(boolean isDegraded, List<ObjectName> stuckKeys) {
+    return createReport(
+        new NodeHealth(
+            isDegraded,
+            true,
+            NODE_IDS,
+            List.of(),
+            0,
+            List.of(),
+            1,
+            1,
+            1,
+            0,
+            stuckKeys,
+            ActivityCounters.Totals.ZERO),
+        new ReplicaRole[] {LEADER, FOLLOWER, FOLLOWER});
+  }
+
+  @Test
+  void stalledDiskIsAProblem() {
+    assertThat(createCaughtUpReport(false, List.of()).healthy()).isTrue();
+    StatusReport report = createCaughtUpReport(true, List.of());
+    assertThat(report.healthy()).isFalse();
+    assertThat(report.problems().get(0).description()).contains("Node 0", "stalled");
+  }
+
+  @Test
+  void stuckKeyIsAProblemAlthoughAllShardsHaveLeaders() {
+    StatusReport report = createCaughtUpReport(false, List.of(ObjectName.of("key")));
+    assertThat(report.healthy()).isFalse();
+    assertThat(report.problems()).singleElement().asString().contains("1 keys are stuck");
   }
 }

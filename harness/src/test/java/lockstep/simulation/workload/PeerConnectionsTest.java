@@ -1,0 +1,122 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Placement;
+import lockstep.cluster.Route;
+import lockstep.peer.ControlMessage;
+import lockstep.peer.DataConnections;
+import lockstep.peer.PeerHello;
+import lockstep.protocol.Handshake;
+import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.Limits;
+import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.transport.Connection;
+import lockstep.transport.ConnectionHandler;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Faults that affect only some of the connections between two servers. */
+class PeerConnectionsTest {
+  private final ScriptedNodes nodes = new ScriptedNodes(3, 3);
+  private final List<SimulatedServer> servers = nodes.cluster.getServers();
+
+  /** Node 0 opens all of its data connections, and node 2 accepts all of its own. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, true"})
+  void serverWhoseControlConnectionsFailInOneDirectionLosesItsShards(
+      int nodeId, boolean isOutbound) {
+    nodes.scheduler.runFor(10 * SECOND);
+    SimulatedServer blocked = servers.get(nodeId);
+    assertThat(List.of(0, 1, 2)).anyMatch(blocked::isLeading);
+    blocked.getHost().dropConnections(isOutbound);
+    blocked.getHost().getSockets().forEach(socket -> socket.reset(/* isPeerNotified= */ true));
+    nodes.scheduler.runFor(10 * SECOND);
+
+    // A replica that a leader still reached could be elected again at any time.
+    assertThat(nodes.getStatus(servers.get(1)).replicas()).allMatch(ReplicaStatus::isReplicating);
+    assertThat(List.of(0, 1, 2)).noneMatch(blocked::isLeading);
+    long syncCount = blocked.getDisk().getLogSyncCount();
+    nodes.writeIncrements(0, 5);
+    assertThat(blocked.getDisk().getLogSyncCount()).isEqualTo(syncCount);
+  }
+
+  @Test
+  void dataConnectionThatCarriesNothingIsReplaced() {
+    nodes.scheduler.runFor(SECOND);
+    servers.get(1).getHost().getSockets().stream()
+        .filter(socket -> socket.getLane() == DataConnections.LANE)
+        .forEach(socket -> socket.setReadingPaused(true));
+    nodes.writeIncrements(0, 5);
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  /** Connects to node 0 as node 2 with another data directory, and returns the answer. */
+  private HandshakeReply connectAsReplacedServer(List<Route> routes) {
+    ClusterDescriptor descriptor = nodes.getStatus(servers.get(0)).descriptor();
+    List<HandshakeReply> replies = new ArrayList<>();
+    nodes.openConnection(
+        servers.get(0),
+        ControlMessage.LANE,
+        new ConnectionHandler() {
+          @Override
+          public void handleOpen(Connection connection) {
+            PeerHello hello =
+                new PeerHello(
+                    "simulation",
+                    descriptor,
+                    0,
+                    new PeerHello.Boot(2, 1, 1, 1),
+                    PeerHello.Path.DIRECT);
+            List.of(
+                    Handshake.CODEC.encode(
+                        new Handshake(
+                            Limits.PROTOCOL_VERSION, Handshake.Role.NODE, descriptor.clusterId())),
+                    PeerHello.CODEC.encode(hello),
+                    ControlMessage.CODEC.encode(new ControlMessage.Routes(routes)))
+                .forEach(frame -> connection.send(frame, frame.length));
+          }
+
+          @Override
+          public void handleFrame(byte[] frame, int length) {
+            replies.add(HandshakeReply.CODEC.decode(Arrays.copyOf(frame, length)));
+          }
+
+          @Override
+          public void handleClose(String reason) {}
+        });
+    nodes.scheduler.runFor(SECOND);
+    return replies.get(0);
+  }
+
+  @Test
+  void replacedServerIsRefusedWhileItsReplacementRuns() {
+    assertThat(connectAsReplacedServer(List.of())).isInstanceOf(HandshakeReply.Refused.class);
+  }
+
+  @Test
+  void leaderAnnouncesItselfAgainAfterAnotherServerResignedForIt() {
+    servers.get(2).startOutage(false);
+    nodes.scheduler.runFor(SECOND);
+    assertThat(servers.get(0).isLeading(0)).isTrue();
+    NodeStatus status = nodes.getStatus(servers.get(0));
+    connectAsReplacedServer(
+        List.of(
+            new Route(
+                0,
+                status.routes().get(0).term(),
+                100,
+                null,
+                Placement.getInitialMembership(status.descriptor(), 0))));
+
+    assertThat(nodes.getStatus(servers.get(0)).routes().get(0).leader()).isZero();
+  }
+}
