@@ -5,10 +5,12 @@
             [clojure.core.async.impl.channels :as channels]
             [clojure.core.async.impl.dispatch :as dispatch]
             [clojure.core.async.impl.protocols :as impl]
-            [lockstep.async.callers :as callers])
+            [lockstep.async.callers :as callers]
+            [lockstep.async.local-clauses :as local-clauses])
   (:import [clojure.core.async.impl.buffers DroppingBuffer FixedBuffer PromiseBuffer SlidingBuffer]
            [java.util.concurrent.locks Lock]
-           [lockstep.client.channel ChannelPort ChannelPort$Completed PortCallback PortHandler RemoteChannel]
+           [lockstep.client.channel ChannelPort ChannelPort$Completed PollGate PortCallback PortHandler
+            RemoteChannel]
            [lockstep.client.runtime LocalTransaction UncaughtErrors]
            [lockstep.protocol ChannelBuffer ChannelBuffer$Kind]))
 
@@ -67,16 +69,22 @@
   "True while this thread starts an alts! that has neither :priority nor :default."
   (ThreadLocal.))
 
+(def ^:private ^ThreadLocal poll-gate
+  "The PollGate of this thread's current alts!."
+  (ThreadLocal.))
+
 (defn- start-clause
   "Calls start with the PortHandler for the clause handler of an alts! on channel."
   [channel handler start]
   (let [selected? (volatile! false)
-        on-error (.get alts-error-handler)]
+        on-error (.get alts-error-handler)
+        gate (or (.get poll-gate) (PollGate.))]
     (.set parked-clause nil)
     (or (try
           (LocalTransaction/checkClusterAccess channel)
           (box-result (start (reify PortHandler
                                (getLock [_] handler)
+                               (getGate [_] gate)
                                (getCallId [_] (long (impl/lock-id handler)))
                                (isOrderSignificant [_] (not (.get unordered-call?)))
                                (isActive [_] (boolean (impl/active? handler)))
@@ -97,7 +105,11 @@
   (.set alts-error-handler (::on-error (meta callback)))
   (.set unordered-call? (not (or (:priority options) (contains? options :default))))
   (try
-    [(a/do-alts callback clauses options) (.get parked-clause)]
+    (let [gate (doto (PollGate.) (->> (.set poll-gate)))
+          box (a/do-alts (with-meta #(callback (local-clauses/unwrap-result %)) (meta callback))
+                         (mapv #(local-clauses/wrap-clause gate %) clauses)
+                         options)]
+      [(some-> box deref local-clauses/unwrap-result channels/box) (.get parked-clause)])
     (catch Throwable e
       (if-let [handler (.get parked-clause)]
         [(abort-alts handler e) handler]
@@ -105,6 +117,7 @@
     (finally
       (.set parked-clause nil)
       (.set alts-error-handler nil)
+      (.set poll-gate nil)
       (.set unordered-call? nil))))
 
 (def ^:private ignoring-handler

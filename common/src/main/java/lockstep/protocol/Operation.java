@@ -208,6 +208,19 @@ public sealed interface Operation {
   record ReduceDemand(ObjectName channel, int count) implements ChannelOperation {}
 
   /**
+   * Returns values that the application has not seen, if they are the channel's last deliveries, in
+   * order, and the session holds them. Result: {@link Result.Done}, or else {@link
+   * Result.WouldBlock}.
+   */
+  @Tag(100)
+  record UndoDeliveries(ObjectName channel, List<Long> valueIds) implements ChannelOperation {
+    @Override
+    public int getPayloadBytes() {
+      return Long.BYTES * valueIds.size();
+    }
+  }
+
+  /**
    * Takes one value without waiting. Result: {@link Result.Taken}, {@link Result.WouldBlock}, or
    * {@link Result.Closed} under the condition of {@link ServerMessage.ChannelDrained}.
    */

@@ -17,6 +17,7 @@ class AsyncApiTest {
         "identity",
         "late-reply",
         "queue",
+        "order",
         "outage",
         "differential"
       })

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
@@ -341,5 +342,25 @@ class ChannelTest {
         .isInstanceOf(Result.Failed.class);
     otherWorker.call(new Operation.DeleteChannel(channel));
     assertThat(producer.getFailure(producer.lastSequence)).isEqualTo(FailureKind.NOT_FOUND);
+  }
+
+  @Test
+  void undoesOnlyTheLastDeliveries() {
+    createChannel(ChannelBuffer.Kind.FIXED, 4, "a", "b", "c");
+    worker.demand(channel, 2);
+    otherWorker.demand(channel, 1);
+    Function<TestClient, Operation> createUndo =
+        holder ->
+            new Operation.UndoDeliveries(
+                channel,
+                holder.deliveries.stream().map(delivery -> delivery.id().valueId()).toList());
+    fixture.checkReplicas();
+    assertThat(worker.call(createUndo.apply(worker))).isEqualTo(new Result.WouldBlock());
+    assertThat(worker.call(createUndo.apply(otherWorker))).isEqualTo(new Result.WouldBlock());
+    assertThat(otherWorker.call(createUndo.apply(otherWorker))).isEqualTo(DONE);
+    assertThat(worker.call(createUndo.apply(worker))).isEqualTo(DONE);
+    producer.demand(channel, 3);
+    assertThat(producer.getDeliveredValues()).containsExactly("a", "b", "c");
+    assertThat(producer.deliveries).allMatch(delivery -> delivery.deliveryCount() == 1);
   }
 }

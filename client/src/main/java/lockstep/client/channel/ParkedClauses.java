@@ -233,6 +233,10 @@ final class ParkedClauses {
       if (result instanceof Result.Notified notified) {
         int noticeCount = notified.noticeCount();
         if (serveTakes(received, noticeCount, notified.hasMoreValues()) < noticeCount) {
+          synchronized (ParkedClauses.this) {
+            // The announced value is still there, so the next call must poll.
+            wasEmpty = false;
+          }
           core.submit(
               new Operation.ReleaseNotices(channel),
               null,

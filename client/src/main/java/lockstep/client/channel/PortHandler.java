@@ -7,6 +7,9 @@ public interface PortHandler {
   /** Returns the lock that all clauses of one {@code alts!} share. */
   Lock getLock();
 
+  /** Returns the gate that the local clauses of the call pass before they take that lock. */
+  PollGate getGate();
+
   /** Returns a number that all clauses of one {@code alts!} share, and no other call has. */
   long getCallId();
 

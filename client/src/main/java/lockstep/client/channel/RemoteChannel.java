@@ -11,17 +11,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.ResultHandler;
+import lockstep.client.core.Withdrawable;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
-import lockstep.client.runtime.ResultFuture;
 import lockstep.function.DeliveredValues;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
@@ -254,16 +253,22 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Takes a value. The timeout or an interrupt withdraws the take. */
   TakeOutcome awaitTake(Duration timeout) throws InterruptedException {
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
-    Cancellable take = startTake(outcome::complete);
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    Withdrawable take = startTake(outcome::complete);
     try {
       return outcome.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
-      take.cancel();
+      take.withdraw(Withdrawable.Mode.ACCEPT);
       return outcome.join();
     } catch (InterruptedException e) {
-      take.cancel();
-      var unused = outcome.thenAccept(this::giveBack);
-      throw e;
+      take.withdraw(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
+      if (!(outcome.join() instanceof TakeOutcome.Taken taken)) {
+        throw e;
+      }
+      Thread.currentThread().interrupt();
+      return taken;
     } catch (ExecutionException e) {
       throw new IllegalStateException("a take outcome is never exceptional", e);
     }
@@ -271,27 +276,15 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take. */
   public CompletableFuture<@Nullable Delivery<T>> takeAsync() {
-    ResultFuture<@Nullable Delivery<T>> future = channels.runtime.createTakeFuture();
-    Cancellable take =
-        startTake(
-            outcome ->
-                future.scheduleCompletion(
-                    () -> complete(future, outcome), outcome.countPayloadBytes()));
-    var unused =
-        future.whenComplete(
-            (delivery, error) -> {
-              if (error != null) {
-                take.cancel();
-              }
-            });
-    return future;
+    return TakeFuture.startTake(this);
   }
 
-  private void complete(CompletableFuture<@Nullable Delivery<T>> future, TakeOutcome outcome) {
+  void complete(
+      CompletableFuture<@Nullable Delivery<T>> future, TakeOutcome outcome, Runnable abandonTake) {
     Delivery<T> delivery = future.isDone() ? null : acceptWithoutAutoAck(outcome);
     if (delivery == null) {
       if (!future.complete(null)) {
-        giveBack(outcome);
+        abandonTake.run();
       }
       return;
     }
@@ -303,13 +296,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
                 acknowledgeIfAutoAck(delivery);
               } else {
                 channels.getHeldDeliveries().markAcknowledged(delivery);
-                giveBack(outcome);
+                abandonTake.run();
               }
             });
     future.complete(delivery);
   }
 
-  Cancellable startTake(Consumer<TakeOutcome> receiver) {
+  Withdrawable startTake(Consumer<TakeOutcome> receiver) {
     LocalTransaction.checkClusterAccess(this);
     channels.parkedClauses.removeInactive(name);
     return channels.core.take(name, TakeOutcome.createHandler(receiver));
@@ -318,15 +311,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Takes a value if that needs no waiting, and otherwise returns null. */
   public @Nullable Delivery<T> poll() {
     LocalTransaction.checkClusterAccess(this);
-    TakeOutcome outcome = startPoll(channels.runtime.getTimeoutNanos(), () -> true).join();
-    return channels.getHeldDeliveries().assignToCallingThread(accept(outcome));
+    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
+    startPoll(channels.runtime.getTimeoutNanos(), outcome::complete);
+    return channels.getHeldDeliveries().assignToCallingThread(accept(outcome.join()));
   }
 
-  CompletableFuture<TakeOutcome> startPoll(long timeoutNanos, BooleanSupplier isWaiting) {
+  Cancellable startPoll(long timeoutNanos, Consumer<TakeOutcome> receiver) {
     channels.parkedClauses.removeInactive(name);
-    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
-    channels.core.poll(name, timeoutNanos, isWaiting, TakeOutcome.createHandler(outcome::complete));
-    return outcome;
+    return channels.core.poll(name, timeoutNanos, TakeOutcome.createHandler(receiver));
   }
 
   /** Hands what a take got to the application. A value that cannot be decoded is given back. */
@@ -396,13 +388,6 @@ public final class RemoteChannel<T> implements ChannelHandle {
         || value instanceof Enum
         || (encoded.length <= MAX_SHARED_CONSTANT_BYTES
             && Util.identical(value, decodeValue(encoded)));
-  }
-
-  /** Returns a value that the application has not seen to its position. */
-  void giveBack(TakeOutcome outcome) {
-    if (outcome instanceof TakeOutcome.Taken taken) {
-      submitUnanswered(new Operation.Nack(taken.delivered().id(), false));
-    }
   }
 
   /** Submits an ack or a nack that can fail only if the delivery was revoked, which settles it. */

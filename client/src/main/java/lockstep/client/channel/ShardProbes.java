@@ -22,7 +22,7 @@ final class ShardProbes {
   /** Longer than a failover, so that a failover does not make a channel look empty. */
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final long ACTIVITY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  static final long ACTIVITY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ClientCore core;
   private final Set<ObjectName> unresponsiveChannels = ConcurrentHashMap.newKeySet();

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import lockstep.client.core.Cancellable;
 import lockstep.client.runtime.UncaughtErrors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * during the round trip; between polls it waits for a notice that takes nothing.
  */
 final class TakeClause {
-  /** Longest time for which other clauses, and the threads that complete them, are held up. */
-  private static final long MAX_LOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /** After this time a clause ignores its peek, and polls. */
   private static final long MAX_PEEK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -46,7 +44,7 @@ final class TakeClause {
         channels.probes.isUnresponsive(channel.getName())
             || ClauseLookahead.wasEmpty(channel, handler.getCallId(), MAX_PEEK_WAIT_NANOS);
     List<Attempt> attempts = skipsPoll ? List.of() : pollLocked(List.of(this));
-    Selection selection = attempts.isEmpty() ? null : attempts.get(0).awaitSelection();
+    Selection selection = attempts.isEmpty() ? null : attempts.get(0).selection;
     if (selection == null) {
       if (handler.isActive()) {
         channels.parkedClauses.addTake(channel.getName(), this);
@@ -63,12 +61,11 @@ final class TakeClause {
   static int resumeAll(List<TakeClause> clauses) {
     int answeredCount = 0;
     for (Attempt attempt : pollLocked(clauses)) {
-      Selection selection = attempt.awaitSelection();
+      Selection selection = attempt.selection;
       if (selection != null) {
         attempt.clause.finish(selection);
       }
-      TakeOutcome outcome = attempt.future.getNow(null);
-      answeredCount += outcome == null || outcome instanceof TakeOutcome.Failed ? 0 : 1;
+      answeredCount += attempt.wasAnswered() ? 1 : 0;
     }
     return answeredCount;
   }
@@ -95,7 +92,10 @@ final class TakeClause {
   private static List<Attempt> pollLocked(List<TakeClause> clauses) {
     List<TakeClause> sorted = new ArrayList<>(clauses);
     sorted.sort(LOCK_ORDER);
-    sorted.forEach(clause -> clause.handler.getLock().lock());
+    for (TakeClause clause : sorted) {
+      clause.handler.getGate().startPoll();
+      clause.handler.getLock().lock();
+    }
     try {
       List<Attempt> attempts = new ArrayList<>(clauses.size());
       for (TakeClause clause : clauses) {
@@ -103,11 +103,15 @@ final class TakeClause {
           attempts.add(new Attempt(clause));
         }
       }
-      long deadlineNanos = System.nanoTime() + MAX_LOCKED_NANOS;
-      attempts.forEach(attempt -> attempt.awaitLocked(deadlineNanos));
+      attempts.forEach(attempt -> attempt.awaitLocked(attempts));
       return attempts;
     } finally {
-      sorted.forEach(clause -> clause.handler.getLock().unlock());
+      List<Runnable> restarts = new ArrayList<>(0);
+      for (TakeClause clause : sorted) {
+        clause.handler.getLock().unlock();
+        restarts.addAll(clause.handler.getGate().finishPoll());
+      }
+      restarts.forEach(Runnable::run);
     }
   }
 
@@ -120,45 +124,39 @@ final class TakeClause {
   /** One poll for a clause. */
   private static final class Attempt {
     final TakeClause clause;
-    final CompletableFuture<TakeOutcome> future;
-    private @Nullable Selection selection;
-    private boolean isLate;
+    private final CompletableFuture<TakeOutcome> future = new CompletableFuture<>();
+    private final Cancellable poll;
+    @Nullable Selection selection;
+    private boolean isCancelled;
 
     Attempt(TakeClause clause) {
       this.clause = clause;
-      future = clause.channel.startPoll(ShardProbes.TIMEOUT_NANOS, clause.handler::isActive);
+      poll = clause.channel.startPoll(ShardProbes.TIMEOUT_NANOS, future::complete);
     }
 
-    void awaitLocked(long deadlineNanos) {
-      TakeOutcome outcome = ShardProbes.await(future, deadlineNanos - System.nanoTime());
-      isLate = outcome == null;
-      if (outcome != null && isReady(outcome)) {
+    /** A poll that is still unsent has taken nothing, so it need not hold up a ready clause. */
+    void cancelIfOtherClauseIsReady() {
+      if (!isCancelled && clause.handler.getGate().hasSuspendedClause()) {
+        isCancelled = true;
+        poll.cancel();
+      }
+    }
+
+    void awaitLocked(List<Attempt> batch) {
+      TakeOutcome outcome;
+      while ((outcome = ShardProbes.await(future, ShardProbes.ACTIVITY_CHECK_INTERVAL_NANOS))
+          == null) {
+        batch.forEach(Attempt::cancelIfOtherClauseIsReady);
+      }
+      if (isReady(outcome)) {
         selection = new Selection(outcome, clause.handler.commit());
+      } else if (outcome instanceof TakeOutcome.Failed) {
+        clause.channel.channels.probes.markUnresponsive(clause.channel.getName());
       }
     }
 
-    /** If the answer is late, another clause can win. The value then returns to the channel. */
-    @Nullable Selection awaitSelection() {
-      if (!isLate) {
-        return selection;
-      }
-      TakeOutcome outcome = ShardProbes.awaitWhileActive(future, clause.handler);
-      if (outcome != null && isReady(outcome)) {
-        PortCallback callback = ShardProbes.commitIfActive(clause.handler);
-        if (callback != null) {
-          return new Selection(outcome, callback);
-        }
-      }
-      var unused = future.thenAccept(this::discard);
-      return null;
-    }
-
-    private void discard(TakeOutcome outcome) {
-      RemoteChannel<?> channel = clause.channel;
-      channel.giveBack(outcome);
-      if (outcome instanceof TakeOutcome.Failed) {
-        channel.channels.probes.markUnresponsive(channel.getName());
-      }
+    boolean wasAnswered() {
+      return !isCancelled && !(future.join() instanceof TakeOutcome.Failed);
     }
   }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectKind;
@@ -154,24 +153,19 @@ public final class ClientCore {
   }
 
   /** Takes one value, waiting without a timeout. Takes on one channel are served in order. */
-  public Cancellable take(ObjectName channel, TakeHandler handler) {
+  public Withdrawable take(ObjectName channel, TakeHandler handler) {
     Take take = new Take(commands, channel, handler);
     commands.addTake(take);
     return take;
   }
 
-  /** Takes one value if the channel has one. */
-  public void poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
-    poll(channel, timeoutNanos, () -> true, handler);
-  }
-
   /**
-   * A poll that can be withdrawn. If {@code isWaiting}, which must not block, is false when a value
-   * arrives, the value goes to this client's next poll or take, or back to the channel.
+   * Takes one value if the channel has one. A cancellation ends only a poll that has not been sent.
    */
-  public void poll(
-      ObjectName channel, long timeoutNanos, BooleanSupplier isWaiting, TakeHandler handler) {
-    commands.addTake(new Poll(commands, channel, timeoutNanos, isWaiting, handler));
+  public Cancellable poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
+    Poll poll = new Poll(commands, channel, timeoutNanos, handler);
+    commands.addTake(poll);
+    return poll;
   }
 
   /** Reserves room for one value; waits for room only if {@code canPark}. */

@@ -107,13 +107,14 @@ final class ClientSession {
   }
 
   /** Submits an operation that the client itself needs. It does not count as pending memory. */
-  void submitInternal(Operation operation, long deadline, ResultHandler handler) {
+  Request submitInternal(Operation operation, long deadline, ResultHandler handler) {
     long timeoutNanos =
         deadline == ClientScheduler.NEVER ? deadline : deadline - scheduler.getTime();
     Request request = new Request(commands, operation, null, timeoutNanos, handler);
     request.deadline = deadline;
     scheduler.registerDeadline(deadline);
     submit(request);
+    return request;
   }
 
   private void sendAdmissible() {
@@ -233,6 +234,7 @@ final class ClientSession {
       return;
     }
     hasRecentReply = true;
+    takers.unseenValues.recordReply();
     if (window.isReleaseDue()) {
       sendRelease();
     }

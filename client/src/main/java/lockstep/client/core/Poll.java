@@ -1,56 +1,77 @@
 package lockstep.client.core;
 
-import java.util.function.BooleanSupplier;
+import java.util.List;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
 
 /** A take that does not wait. If it times out, a value that it turns out to hold is given back. */
-final class Poll extends ClientCommand {
+final class Poll extends ClientCommand implements Cancellable {
   private final CommandQueue commands;
   final ObjectName channel;
-  private TakeHandler handler;
-  private BooleanSupplier isWaiting;
+  private final TakeHandler handler;
+  private @Nullable Request request;
+  private boolean isCancelled;
 
-  Poll(
-      CommandQueue commands,
-      ObjectName channel,
-      long timeoutNanos,
-      BooleanSupplier isWaiting,
-      TakeHandler handler) {
+  Poll(CommandQueue commands, ObjectName channel, long timeoutNanos, TakeHandler handler) {
     super(timeoutNanos);
     this.commands = commands;
     this.channel = channel;
     this.handler = handler;
-    this.isWaiting = isWaiting;
   }
 
   @Override
   void start(Router router) {
-    submit(router.getShard(channel).getSession());
+    ClientSession session = router.getShard(channel).getSession();
+    Runnable submitOnce =
+        () -> {
+          if (request == null) {
+            submit(session);
+          }
+        };
+    // The poll would overtake a value that is under way to a withdrawn take.
+    if (!session.takers.tryAwaitWithdrawals(channel, submitOnce)) {
+      submit(session);
+    } else if (deadline != ClientScheduler.NEVER) {
+      commands.scheduler.loop.schedule(
+          Math.max(deadline - commands.scheduler.getTime(), 0), submitOnce);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    commands.addAction(
+        () -> {
+          if (request != null
+              && request.session != null
+              && request.sequence == 0
+              && request.isHandlerPending()) {
+            isCancelled = true;
+            request.session.cancel(request);
+          }
+        });
   }
 
   private void submit(ClientSession session) {
-    session.takers.polls.add(this);
-    session.submitInternal(
-        new Operation.Poll(channel),
-        deadline,
-        new ResultHandler() {
-          @Override
-          public void handleResult(Result result) {
-            session.takers.polls.remove(Poll.this);
-            complete(session, result);
-          }
+    request =
+        session.submitInternal(
+            new Operation.Poll(channel),
+            deadline,
+            new ResultHandler() {
+              @Override
+              public void handleResult(Result result) {
+                complete(session, result);
+              }
 
-          @Override
-          public void handleFailure(RequestFailure failure) {
-            session.takers.polls.remove(Poll.this);
-            if (failure.resolution() != null) {
-              var unused = failure.resolution().thenAccept(result -> giveBack(session, result));
-            }
-            fail(RequestFailure.createUnavailable(failure.message()));
-          }
-        });
+              @Override
+              public void handleFailure(RequestFailure failure) {
+                if (failure.resolution() != null) {
+                  var unused = failure.resolution().thenAccept(result -> giveBack(session, result));
+                }
+                fail(RequestFailure.createUnavailable(failure.message()));
+              }
+            });
   }
 
   private void complete(ClientSession session, Result result) {
@@ -58,9 +79,6 @@ final class Poll extends ClientCommand {
       TakerEpoch epoch = session.takers.findEpoch(taken.delivery());
       if (epoch == null) {
         submit(session);
-      } else if (!isWaiting.getAsBoolean() && !exchangeWithLaterPoll(session)) {
-        session.takers.handOver(taken.delivery(), epoch);
-        commands.complete(this, handler::handleEmpty);
       } else {
         commands.complete(this, () -> handler.handleDelivery(taken.delivery(), epoch));
       }
@@ -72,28 +90,19 @@ final class Poll extends ClientCommand {
     }
   }
 
-  /** Lets a later poll have this one's value, which its own would otherwise overtake. */
-  private boolean exchangeWithLaterPoll(ClientSession session) {
-    for (Poll later : session.takers.polls) {
-      if (later.channel.equals(channel) && later.isWaiting.getAsBoolean()) {
-        TakeHandler withdrawnHandler = handler;
-        handler = later.handler;
-        later.handler = withdrawnHandler;
-        later.isWaiting = isWaiting;
-        return true;
-      }
-    }
-    return false;
-  }
-
   private static void giveBack(ClientSession session, Result result) {
     if (result instanceof Result.Taken taken) {
-      session.takers.giveBack(taken.delivery());
+      TakerEpoch epoch = session.takers.findEpoch(taken.delivery());
+      if (epoch != null) {
+        session.takers.unseenValues.undoMatches(
+            List.of(new UnseenValues.Match(null, taken.delivery(), epoch)));
+      }
     }
   }
 
   @Override
   void fail(RequestFailure failure) {
-    commands.complete(this, () -> handler.handleFailure(failure));
+    commands.complete(
+        this, isCancelled ? handler::handleEmpty : () -> handler.handleFailure(failure));
   }
 }

@@ -1,20 +1,32 @@
 package lockstep.client.core;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /** A take that waits for a value. */
-final class Take extends ClientCommand implements Cancellable {
+final class Take extends ClientCommand implements Withdrawable {
   private final CommandQueue commands;
-  private final TakeHandler handler;
+
+  /** Null once it has been called. */
+  private @Nullable TakeHandler handler;
+
   final ObjectName channel;
   private @Nullable Takers takers;
 
   /** The session's requests from this sequence number on were sent after the take started. */
   long firstSequence;
+
+  @Nullable Mode withdrawalMode;
+  private List<Runnable> successors = List.of();
+
+  /** What the handler got, which its caller can still abandon. */
+  private UnseenValues.@Nullable Match result;
 
   Take(CommandQueue commands, ObjectName channel, TakeHandler handler) {
     super(ClientScheduler.NEVER);
@@ -33,15 +45,67 @@ final class Take extends ClientCommand implements Cancellable {
   public void cancel() {
     commands.addAction(
         () -> {
-          if (takers != null) {
+          if (takers != null && isPending()) {
             takers.cancel(this);
           }
         });
   }
 
+  @Override
+  public void withdraw(Mode mode) {
+    commands.addAction(
+        () -> {
+          if (takers != null && isPending() && withdrawalMode == null) {
+            withdrawalMode = mode;
+            takers.withdraw(this);
+          } else if (mode == Mode.ABANDON) {
+            abandonResult();
+          }
+        });
+  }
+
+  private void abandonResult() {
+    complete(TakeHandler::handleEmpty);
+    if (takers != null
+        && result != null
+        && !result.delivery().id().isPromised()
+        && !result.epoch().hasEnded()) {
+      takers.unseenValues.undoMatches(List.of(result));
+    }
+    result = null;
+  }
+
+  void deliverValue(DeliveredValue delivery, TakerEpoch epoch) {
+    result = new UnseenValues.Match(null, delivery, epoch);
+    if (isPending()) {
+      complete(takeHandler -> takeHandler.handleDelivery(delivery, epoch));
+    } else {
+      abandonResult();
+    }
+  }
+
+  /** Runs {@code action} once this pending take has ended. */
+  void runAfterCompletion(Runnable action) {
+    if (successors.isEmpty()) {
+      successors = new ArrayList<>(List.of(action));
+    } else {
+      successors.add(action);
+    }
+  }
+
+  boolean isPending() {
+    return handler != null;
+  }
+
+  /** Makes {@code handlerCall}, unless the take has ended. */
   void complete(Consumer<TakeHandler> handlerCall) {
-    takers = null;
-    commands.complete(this, () -> handlerCall.accept(handler));
+    TakeHandler pendingHandler = handler;
+    handler = null;
+    if (pendingHandler != null) {
+      commands.complete(this, () -> handlerCall.accept(pendingHandler));
+      successors.forEach(Runnable::run);
+      successors = List.of();
+    }
   }
 
   @Override

@@ -2,10 +2,8 @@ package lockstep.client.core;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import lockstep.protocol.DeliveredValue;
@@ -42,9 +40,7 @@ final class Takers {
   /** Takers whose demand may differ from their count of takes. */
   private final ArrayDeque<Taker> changedTakers = new ArrayDeque<>();
 
-  /** The polls in flight, oldest first. */
-  final Set<Poll> polls = new LinkedHashSet<>();
-
+  final UnseenValues unseenValues;
   private final Runnable sendDemandTask = this::sendDemand;
   private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
   private long lastDeliveryNumber;
@@ -55,6 +51,7 @@ final class Takers {
     this.memory = memory;
     this.session = session;
     this.scheduler = scheduler;
+    unseenValues = new UnseenValues(session, scheduler);
   }
 
   long getLastDeliveryNumber() {
@@ -74,6 +71,21 @@ final class Takers {
       markChanged(taker);
       take.complete(TakeHandler::handleEmpty);
     }
+  }
+
+  void withdraw(Take take) {
+    Taker taker = takers.get(take.channel);
+    if (taker != null && taker.takes.remove(take)) {
+      taker.withdrawnTakes.addTake(take);
+      markChanged(taker);
+      unseenValues.startTimeout(take);
+    }
+  }
+
+  /** See {@link WithdrawnTakes#tryDefer}. */
+  boolean tryAwaitWithdrawals(ObjectName channel, Runnable action) {
+    Taker taker = takers.get(channel);
+    return taker != null && taker.withdrawnTakes.tryDefer(action);
   }
 
   private void renewDemand(ObjectName channel) {
@@ -139,7 +151,10 @@ final class Takers {
       taker.lastValueBytes = delivery.value().length;
       if (!delivery.id().isPromised() && (taker.isGivingBack || memory.isFull())) {
         taker.startGivingBack();
-        giveBack(delivery);
+        giveBack(delivery, /* isFailure= */ false);
+        return;
+      } else if (taker.withdrawnTakes.tryMatch(delivery, deliveryEpoch, !taker.takes.isEmpty())) {
+        markChanged(taker);
         return;
       }
     }
@@ -147,15 +162,15 @@ final class Takers {
   }
 
   /** Gives {@code delivery} to the oldest take on its channel, or back to the shard. */
-  void handOver(DeliveredValue delivery, TakerEpoch deliveryEpoch) {
+  private void handOver(DeliveredValue delivery, TakerEpoch deliveryEpoch) {
     Taker taker = takers.get(delivery.id().channel());
     if (taker == null || taker.takes.isEmpty()) {
-      giveBack(delivery);
+      giveBack(delivery, /* isFailure= */ false);
       return;
     }
     // One copy of a promised value serves every take.
     do {
-      taker.takes.remove().complete(handler -> handler.handleDelivery(delivery, deliveryEpoch));
+      taker.withdrawnTakes.deliverInOrder(taker.takes.remove(), delivery, deliveryEpoch);
     } while (delivery.id().isPromised() && !taker.takes.isEmpty());
     if (taker.takes.isEmpty() || taker.takes.size() != taker.demand) {
       markChanged(taker);
@@ -169,10 +184,10 @@ final class Takers {
   }
 
   /** Returns a value that the application has not seen to its position in the channel. */
-  void giveBack(DeliveredValue delivery) {
+  void giveBack(DeliveredValue delivery, boolean isFailure) {
     if (!delivery.id().isPromised()) {
       session.submitInternal(
-          new Operation.Nack(delivery.id(), false),
+          new Operation.Nack(delivery.id(), isFailure),
           ClientScheduler.NEVER,
           ClientSession.IGNORING_HANDLER);
     }
@@ -199,6 +214,7 @@ final class Takers {
     epoch = new TakerEpoch(number);
     for (Taker taker : takers.values()) {
       taker.resetDemand();
+      taker.withdrawnTakes.endAllTakes();
       markChanged(taker);
     }
   }
@@ -228,6 +244,7 @@ final class Takers {
   void failAll(RequestFailure failure) {
     for (Taker taker : takers.values()) {
       taker.takes.forEach(take -> take.fail(failure));
+      taker.takes.forEach(taker.withdrawnTakes::addTake);
       taker.takes.clear();
       markChanged(taker);
     }
@@ -238,6 +255,7 @@ final class Takers {
   private final class Taker {
     final ObjectName channel;
     final ArrayDeque<Take> takes = new ArrayDeque<>();
+    final WithdrawnTakes withdrawnTakes = new WithdrawnTakes();
 
     /**
      * Units of demand that were submitted in this epoch, less those withdrawn and the deliveries
@@ -279,6 +297,7 @@ final class Takers {
     }
 
     void adjustDemand() {
+      withdrawnTakes.resolveTakes(demand + withdrawnCount - takes.size(), unseenValues);
       if (isCancelling) {
         return;
       }
@@ -391,6 +410,7 @@ final class Takers {
               boolean isCurrent = resetCount == initialResetCount;
               if (isCurrent && result instanceof Result.DemandReduced reduced) {
                 withdrawnCount -= count;
+                withdrawnTakes.countMissedWithdrawals(count - reduced.count());
                 demand = Math.max(-withdrawnCount, demand + count - reduced.count());
                 boolean isMissing = reduced.count() == 0 && takes.size() < demand;
                 hasStaleDemand |= isMissing && wasDemandMissing;

@@ -87,11 +87,6 @@ public final class ClientRuntime {
     return codec.decode(bytes);
   }
 
-  /** Returns a future for a take, whose value is charged to the budget until it completes. */
-  public <T extends @Nullable Object> ResultFuture<T> createTakeFuture() {
-    return new ResultFuture<>(callbackExecutor, core.getBudget().deliveries);
-  }
-
   public <T extends @Nullable Object> PendingResult<T> createPendingResult() {
     return new PendingResult<>(callbackExecutor, core.getBudget().requests);
   }

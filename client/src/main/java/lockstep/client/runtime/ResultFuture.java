@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * The future of an operation, or a stage that depends on it. A callback that waits for it completes
  * it itself, because every other callback thread may be waiting too.
  */
-public final class ResultFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   /** Gets the task that completes the operation's future. The task is idempotent. */
   private final CompletableFuture<Runnable> source;
 
   private final Executor executor;
   private final ClientMemoryBudget.Share memory;
 
-  ResultFuture(Executor executor, ClientMemoryBudget.Share memory) {
+  protected ResultFuture(Executor executor, ClientMemoryBudget.Share memory) {
     this(new CompletableFuture<>(), executor, memory);
   }
 

@@ -5,6 +5,7 @@ import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
@@ -44,6 +45,14 @@ class TakersTest {
 
   private static Operation createGiveBack(long valueId) {
     return new Operation.Nack(new DeliveryId(CHANNEL, valueId, 1), false);
+  }
+
+  private static Operation createUndo(long valueId) {
+    return new Operation.UndoDeliveries(CHANNEL, List.of(valueId));
+  }
+
+  private static Operation createFailure(long valueId) {
+    return new Operation.Nack(new DeliveryId(CHANNEL, valueId, 1), true);
   }
 
   @Test
@@ -273,21 +282,79 @@ class TakersTest {
     assertThat(handler.events).containsExactly(UNAVAILABLE);
     leader.drain();
     leader.reply(1, new Result.Taken(createValue(4, 1)));
-    assertThat(leader.drainOperations()).containsExactly(createGiveBack(4));
+    assertThat(leader.drainOperations()).containsExactly(createUndo(4));
+    leader.reply(2, new Result.WouldBlock());
+    assertThat(leader.drainOperations()).containsExactly(createFailure(4));
   }
 
   @Test
-  void passesTheValueOfAWithdrawnPollToTheNextPoll() {
-    RecordingHandler withdrawnHandler = new RecordingHandler();
-    client.poll(CHANNEL, NO_TIMEOUT, () -> false, withdrawnHandler);
-    client.poll(CHANNEL, NO_TIMEOUT, handler);
+  void cancelsOnlyAPollThatWasNotSent() {
+    client.poll(CHANNEL, NO_TIMEOUT, handler).cancel();
+    Cancellable sentPoll = client.poll(CHANNEL, NO_TIMEOUT, handler);
     leader.acceptAttach();
-    leader.drain();
+    sentPoll.cancel();
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Poll(CHANNEL));
     leader.reply(1, new Result.Taken(createValue(4, 1)));
-    leader.reply(2, new Result.Taken(createValue(5, 1)));
-    assertThat(handler.events).containsExactly("value 4");
-    assertThat(withdrawnHandler.events).containsExactly("empty");
-    assertThat(leader.drainOperations()).containsExactly(createGiveBack(5));
+    assertThat(handler.events).containsExactly("empty", "value 4");
+  }
+
+  /** Leaves request 2, which withdraws a take in {@code mode}, unanswered. */
+  private void startWithdrawal(Withdrawable.Mode mode) {
+    Withdrawable take = client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    leader.drain();
+    take.withdraw(mode);
+    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
+  }
+
+  @Test
+  void takeThatTimesOutGetsTheValueUnderWay() {
+    startWithdrawal(Withdrawable.Mode.ACCEPT);
+    leader.send(createDelivered(1));
+    leader.reply(2, new Result.DemandReduced(0));
+    assertThat(handler.events).containsExactly("value 1");
+    assertThat(leader.drainOperations()).isEmpty();
+  }
+
+  @Test
+  void withdrawnTakeEndsWhenTheShardConfirms() {
+    startWithdrawal(Withdrawable.Mode.ACCEPT);
+    assertThat(handler.events).isEmpty();
+    leader.reply(2, new Result.DemandReduced(1));
+    assertThat(handler.events).containsExactly("empty");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedTakeKeepsOnlyAValueThatWasOvertaken(boolean isOvertaken) {
+    startWithdrawal(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
+    leader.send(createDelivered(1));
+    assertThat(leader.drainOperations()).containsExactly(createUndo(1));
+    leader.reply(2, new Result.DemandReduced(0));
+    leader.reply(3, isOvertaken ? new Result.WouldBlock() : DONE);
+    assertThat(handler.events).containsExactly(isOvertaken ? "value 1" : "empty");
+    assertThat(leader.drainOperations()).isEmpty();
+  }
+
+  @Test
+  void withdrawalThatTimesOutCountsAnOvertakenValueAsFailed() {
+    startWithdrawal(Withdrawable.Mode.ACCEPT);
+    cluster.advanceMillis(2000);
+    assertThat(handler.events).containsExactly("empty");
+    leader.send(createDelivered(1));
+    leader.reply(3, new Result.WouldBlock());
+    assertThat(leader.drainOperations()).containsExactly(createUndo(1), createFailure(1));
+  }
+
+  @Test
+  void pollDoesNotOvertakeTheValueOfAnAbandonedTake() {
+    startWithdrawal(Withdrawable.Mode.ABANDON);
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    assertThat(leader.drainOperations()).isEmpty();
+    leader.send(createDelivered(1));
+    assertThat(leader.drainOperations())
+        .containsExactly(createUndo(1), new Operation.Poll(CHANNEL));
   }
 
   @Test

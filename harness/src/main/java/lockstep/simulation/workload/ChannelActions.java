@@ -11,13 +11,13 @@ import java.util.Set;
 import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
-import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
+import lockstep.client.core.Withdrawable;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
@@ -269,7 +269,14 @@ final class ChannelActions {
       channelsWithCancelledTake.add(take.channel);
       recordCancellation(take.channel);
       if (take.request != null) {
-        take.request.cancel();
+        Withdrawable.Mode[] modes = Withdrawable.Mode.values();
+        int modeIndex = (int) (take.id % (modes.length + 1));
+        if (modeIndex < modes.length) {
+          take.isAbandoned = modes[modeIndex] == Withdrawable.Mode.ABANDON;
+          take.request.withdraw(modes[modeIndex]);
+        } else {
+          take.request.cancel();
+        }
       }
     }
   }
@@ -373,8 +380,9 @@ final class ChannelActions {
     private final boolean isPoll;
     private final boolean isRepeated;
     private final long timeout;
-    private @Nullable Cancellable request;
+    private @Nullable Withdrawable request;
     private boolean isCancelled;
+    private boolean isAbandoned;
 
     Take(Channel channel, boolean isPoll, boolean isRepeated, long timeout) {
       this.channel = channel;
@@ -397,6 +405,9 @@ final class ChannelActions {
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
       finishTake(0);
+      if (isAbandoned) {
+        return;
+      }
       long value = ProgramRun.LONG_CODEC.decode(Envelope.unwrapValue(delivery.value()));
       context.history.addEvent(
           new HistoryEvent.Delivered(

@@ -1,5 +1,8 @@
 package lockstep.shard.channel;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
@@ -68,6 +71,8 @@ public final class ChannelRequests {
       return cancelDemand(session, channel.name);
     } else if (operation instanceof Operation.ReduceDemand reduction) {
       return reduceDemand(channel, session, reduction.count());
+    } else if (operation instanceof Operation.UndoDeliveries undo) {
+      return undoDeliveries(channel, session, undo.valueIds());
     } else if (operation instanceof Operation.Poll) {
       endNotices(channel, session, 1);
       return pollValue(channel, session);
@@ -272,13 +277,31 @@ public final class ChannelRequests {
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;
   }
 
+  private static Result undoDeliveries(Channel channel, Session session, List<Long> valueIds) {
+    long matchNumber = channel.matchCount - valueIds.size();
+    for (long valueId : valueIds) {
+      HeldDelivery held = channel.deliveries.findEntry(valueId);
+      if (held == null
+          || held.matchNumber != ++matchNumber
+          || held.isLocked
+          || !held.isHeldBy(session.getId())) {
+        return WOULD_BLOCK;
+      }
+    }
+    for (long valueId : valueIds) {
+      channel.returnDelivery(requireNonNull(channel.deliveries.findEntry(valueId)), false);
+    }
+    channel.matchCount -= valueIds.size();
+    return DONE;
+  }
+
   private Result endDelivery(Channel channel, Session session, Operation.Settlement settlement) {
     DeliveryId id = settlement.delivery();
     if (channel.isPromise()) {
       return DONE;
     }
     HeldDelivery held = channel.findDelivery(id);
-    if (held == null || held.holder == null || held.holder.taker.sessionId != session.getId()) {
+    if (held == null || !held.isHeldBy(session.getId())) {
       return new Result.Failed(
           FailureKind.DELIVERY_REVOKED,
           "value "

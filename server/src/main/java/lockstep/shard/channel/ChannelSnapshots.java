@@ -56,6 +56,8 @@ public final class ChannelSnapshots {
   private record DeliveryImage(
       @Nullable Long sessionId, DeliveredValue delivery, long number, boolean isLocked) {}
 
+  private record MatchImage(DeliveryImage image, long matchNumber) {}
+
   private record RequestImage(
       long sessionId, long sequence, Operation.ChannelOperation operation) {}
 
@@ -70,6 +72,7 @@ public final class ChannelSnapshots {
   private static final Codec<DemandImage> DEMAND_CODEC = Codec.of(DemandImage.class);
   private static final Codec<NoticeImage> NOTICE_CODEC = Codec.of(NoticeImage.class);
   private static final Codec<DeliveryImage> DELIVERY_CODEC = Codec.of(DeliveryImage.class);
+  private static final Codec<MatchImage> MATCH_CODEC = Codec.of(MatchImage.class);
   private static final Codec<RequestImage> REQUEST_CODEC = Codec.of(RequestImage.class);
 
   private ChannelSnapshots() {}
@@ -147,16 +150,17 @@ public final class ChannelSnapshots {
       demands.add(new DemandImage(subscription.taker.sessionId, subscription.getDemand()));
     }
     snapshot.addAll(DEMAND_CODEC, demands);
-    List<DeliveryImage> deliveries = new ArrayList<>();
+    List<MatchImage> deliveries = new ArrayList<>();
     for (HeldDelivery held : channel.deliveries.copyEntries()) {
       Long sessionId = held.holder == null ? null : held.holder.taker.sessionId;
-      deliveries.add(new DeliveryImage(sessionId, held.delivery, held.number, held.isLocked));
+      DeliveryImage image = new DeliveryImage(sessionId, held.delivery, held.number, held.isLocked);
+      deliveries.add(new MatchImage(image, held.matchNumber));
     }
     snapshot.addLazily(
-        DELIVERY_CODEC,
+        MATCH_CODEC,
         () ->
             deliveries.stream()
-                .sorted(Comparator.comparingLong(image -> image.delivery().id().valueId()))
+                .sorted(Comparator.comparingLong(match -> match.image().delivery().id().valueId()))
                 .toList());
     List<RequestImage> requests = new ArrayList<>();
     for (Set<ParkedRequest> queue :
@@ -256,9 +260,17 @@ public final class ChannelSnapshots {
     for (DemandImage image : snapshot.readAll(DEMAND_CODEC)) {
       channel.subscriptions.get(image.sessionId()).addDemand(image.demand());
     }
-    for (DeliveryImage image : snapshot.readAll(DELIVERY_CODEC)) {
+    List<MatchImage> matches =
+        snapshot.getFormatVersion() > 2
+            ? snapshot.readAll(MATCH_CODEC)
+            : snapshot.readAll(DELIVERY_CODEC).stream()
+                .map(image -> new MatchImage(image, 0))
+                .toList();
+    for (MatchImage match : matches) {
+      DeliveryImage image = match.image();
       HeldDelivery held = new HeldDelivery(image.delivery(), image.number());
       held.isLocked = image.isLocked();
+      held.matchNumber = match.matchNumber();
       channel.deliveries.addEntry(held);
       countUnblockedValue(channel, image.delivery().value());
       if (image.sessionId() == null) {

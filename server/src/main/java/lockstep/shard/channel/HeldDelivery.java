@@ -16,6 +16,9 @@ final class HeldDelivery extends IdTable.Entry {
   /** The taker's delivery number, or 0 if the value was the result of a poll. */
   final long number;
 
+  /** The {@link Channel#matchCount} after this delivery, or 0 before format 3. */
+  long matchNumber;
+
   /** Null if the taker expired while the delivery was locked. */
   @Nullable Subscription holder;
 
@@ -31,5 +34,9 @@ final class HeldDelivery extends IdTable.Entry {
     attempt = delivery.id().attempt();
     valueBytes = delivery.value().length;
     this.number = number;
+  }
+
+  boolean isHeldBy(long sessionId) {
+    return holder != null && holder.taker.sessionId == sessionId;
   }
 }

@@ -1,0 +1,100 @@
+package lockstep.client.channel;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Guards the lock of one {@code alts!}, which a take holds until its shard has answered. A thread
+ * that would complete a local clause meanwhile, such as core.async's timer thread, waits only
+ * briefly. The clause is then <i>suspended</i>: its channel drops it, and it starts again after the
+ * poll. Called by lockstep.async. Thread-safe.
+ */
+public final class PollGate {
+  /** Longest time for which one poll holds up the threads that complete local clauses. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+  private final List<Runnable> restarts = new ArrayList<>(0);
+  private boolean isPolling;
+  private long deadlineNanos;
+  private int localCount;
+  private volatile boolean hasSuspendedClause;
+
+  /**
+   * Returns true if the caller may take the lock, until {@link #exitLocalClause}. Otherwise the
+   * clause is suspended, and {@code restart} runs after the poll.
+   */
+  public boolean enterLocalClause(Runnable restart) {
+    boolean wasInterrupted = false;
+    lock.lock();
+    try {
+      while (isPolling && deadlineNanos - System.nanoTime() > 0) {
+        try {
+          changed.awaitNanos(deadlineNanos - System.nanoTime());
+        } catch (InterruptedException e) {
+          wasInterrupted = true;
+        }
+      }
+      if (isPolling) {
+        restarts.add(restart);
+        hasSuspendedClause = true;
+        return false;
+      }
+      localCount++;
+      return true;
+    } finally {
+      lock.unlock();
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  public void exitLocalClause() {
+    lock.lock();
+    try {
+      localCount--;
+      changed.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void startPoll() {
+    lock.lock();
+    try {
+      while (isPolling || localCount > 0) {
+        changed.awaitUninterruptibly();
+      }
+      isPolling = true;
+      deadlineNanos = System.nanoTime() + MAX_WAIT_NANOS;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  boolean hasSuspendedClause() {
+    return hasSuspendedClause;
+  }
+
+  /**
+   * Returns the restarts of the suspended clauses, which the caller runs while it holds no lock.
+   */
+  List<Runnable> finishPoll() {
+    lock.lock();
+    try {
+      isPolling = false;
+      hasSuspendedClause = false;
+      changed.signalAll();
+      List<Runnable> dueRestarts = List.copyOf(restarts);
+      restarts.clear();
+      return dueRestarts;
+    } finally {
+      lock.unlock();
+    }
+  }
+}

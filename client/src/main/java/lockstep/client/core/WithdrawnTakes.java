@@ -1,0 +1,104 @@
+package lockstep.client.core;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.protocol.DeliveredValue;
+import org.jspecify.annotations.Nullable;
+
+/** The takes on one channel that were withdrawn, and for which a value may be under way. */
+final class WithdrawnTakes {
+  private record DeferredAction(long addedCount, Runnable action) {}
+
+  private final ArrayDeque<DeferredAction> deferredActions = new ArrayDeque<>(0);
+  private long addedCount;
+  private @Nullable Take lastUndoingTake;
+
+  /** Those that have no value, oldest first. */
+  private final ArrayDeque<Take> takes = new ArrayDeque<>(0);
+
+  private final List<UnseenValues.Match> matches = new ArrayList<>(0);
+
+  /** The deliveries that the withdrawals are known to have come too late for. */
+  private int missedCount;
+
+  void addTake(Take take) {
+    takes.add(take);
+    addedCount++;
+  }
+
+  /**
+   * Runs {@code action} once the present takes have ended or asked to undo their deliveries.
+   * Returns false, and does nothing, if there are none.
+   */
+  boolean tryDefer(Runnable action) {
+    return (!takes.isEmpty() || !matches.isEmpty())
+        && deferredActions.add(new DeferredAction(addedCount, action));
+  }
+
+  /**
+   * Lets {@code count} of these takes precede the active ones. Otherwise new takes could inherit
+   * their values for as long as the channel has a backlog.
+   */
+  void countMissedWithdrawals(int count) {
+    missedCount = Math.min(missedCount + count, takes.size());
+  }
+
+  /** Returns false if {@code delivery} is for an active take, or for none. */
+  boolean tryMatch(DeliveredValue delivery, TakerEpoch epoch, boolean hasActiveTake) {
+    Take take = takes.peek();
+    if (take == null || delivery.id().isPromised()) {
+      return false;
+    }
+    boolean acceptsValue = take.isPending() && take.withdrawalMode == Withdrawable.Mode.ACCEPT;
+    if (hasActiveTake && !acceptsValue && !(take.isPending() && missedCount > 0)) {
+      return false;
+    }
+    takes.remove();
+    missedCount = Math.max(missedCount - 1, 0);
+    if (acceptsValue) {
+      deliverInOrder(take, delivery, epoch);
+    } else {
+      matches.add(new UnseenValues.Match(take, delivery, epoch));
+      lastUndoingTake = take.isPending() ? take : lastUndoingTake;
+    }
+    return true;
+  }
+
+  /** Completes {@code take} after the withdrawn takes that may still get earlier values. */
+  void deliverInOrder(Take take, DeliveredValue delivery, TakerEpoch epoch) {
+    if (lastUndoingTake == null || !lastUndoingTake.isPending()) {
+      lastUndoingTake = null;
+      take.deliverValue(delivery, epoch);
+    } else {
+      lastUndoingTake.runAfterCompletion(() -> take.deliverValue(delivery, epoch));
+    }
+  }
+
+  /** Ends the oldest takes until {@code maxCount} remain, and tries to undo the matches. */
+  void resolveTakes(int maxCount, UnseenValues unseenValues) {
+    while (takes.size() > Math.max(maxCount, 0)) {
+      takes.remove().complete(TakeHandler::handleEmpty);
+    }
+    missedCount = Math.min(missedCount, takes.size());
+    if (!matches.isEmpty()) {
+      List<UnseenValues.Match> batch = List.copyOf(matches);
+      matches.clear();
+      unseenValues.undoMatches(batch);
+    }
+    while (!deferredActions.isEmpty()
+        && deferredActions.element().addedCount <= addedCount - takes.size()) {
+      deferredActions.remove().action.run();
+    }
+  }
+
+  /** Follows the end of the taker epoch. */
+  void endAllTakes() {
+    matches.forEach(match -> takes.add(requireNonNull(match.take())));
+    matches.clear();
+    takes.forEach(take -> take.complete(TakeHandler::handleEmpty));
+    takes.clear();
+  }
+}
