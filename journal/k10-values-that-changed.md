@@ -11,6 +11,9 @@ A view of a Java collection decodes as a mutable copy.
 the list. Refusing views, or keeping them unmodifiable, would break those. Restoring the link needs the private fields of some thirty JDK classes,
 many of which are not serializable and so cannot be read from JDK 24 on without a warning.
 
+**Open: constructors.** Each decoding of a stored Java record runs its canonical constructor, so one that is not idempotent changes the fields again.
+The JDK has no other way to create a record in a client: reflection and `Unsafe` both refuse its fields. `JavaConstantsTest.storedRecordKeepsItsFields` is expected to fail.
+
 **Tests.** `values-keep-their-identity-where-it-shows` failed without the fix. `JavaConstantsTest.storedViewFollowsItsCollection` is expected to fail.
 
 **Cost.** An identity table for a value with several dates.

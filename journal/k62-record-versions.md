@@ -20,5 +20,6 @@ Rejected:
 **Tests.** `record_version_test.clj` (`functions-see-the-version-of-their-caller`, `stored-records-equal-those-of-another-version`) and
 `JavaVersionsTest.olderVersionOfARecordSharesValuesWithANewerOne` failed without the fix.
 
-**Cost.** Each call with a function reads one reference per loaded namespace. In a process with records, calls of built-in functions share one small bundle.
+**Cost.** Each call with a function reads one reference per loaded namespace. With core.async loaded, encoding a call of `inc` took 0.8 to 1.4 µs on a busy machine.
+ In a process with records, calls of built-in functions share one small bundle.
 The descriptor of a Java record names its primitive components.

@@ -8,4 +8,4 @@
 
 **Fix.** `LinkedCode.requestClass` requests such a class too.
 
-**Test.** `JavaConstantsTest.storedValueHasItsClassIfTheFunctionUsesOnlyStaticMembers`. **Cost:** one more round trip per such function and class.
+**Test.** `JavaConstantsTest.storedValueHasItsClassIfTheFunctionUsesOnlyStaticMembers` failed without the fix. **Cost:** one more round trip per such function and class.

@@ -10,6 +10,6 @@
 | Elements added to a constant record's list stayed | The check watched the decoded list, not the constructor's copy | Shipped records are restored without their constructor |
 
 **Tests.** `changeOfAnEnumFieldTravels`, `writeToAnEnumFieldIsRefused` and `changeOfAListThatARecordCopiedIsRefused` of `JavaConstantsTest`
-failed without the fix. `the-global-hierarchy-cannot-be-changed` covers `derive`.
+failed without the fix. So did `the-global-hierarchy-cannot-be-changed`.
 
 **Cost.** An enum that fills a field lazily must have done so in the client.

@@ -8,4 +8,4 @@
 | `java App.java` committed, then threw `ClassCastException` | Classes were searched only in the first context class loader | The loaders of the code that connects are searched too | `JavaVersionsTest.programThatRunsFromItsSourceFileGetsItsOwnRecords` |
 | After a reload, a multimethod was refused for good | Its table, like a protocol's and a hierarchy, keeps the earlier class, and a bundle has one class per name | A superseded entry is omitted, and any other such class becomes a sentinel | `tables-may-hold-the-classes-of-earlier-loads` |
 
-**Cost:** none.
+Each test failed without its fix. **Cost:** none.

@@ -1,6 +1,6 @@
 package lockstep.function;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import lockstep.value.CodeResolver;
 import lockstep.value.RecordLayout;
@@ -14,24 +14,27 @@ final class RecordLayouts {
   final Bundle.RecordLayoutsDefinition definition;
 
   RecordLayouts(CodeResolver codeResolver) {
-    definition =
-        new Bundle.RecordLayoutsDefinition(
-            recordClasses.stream()
-                .filter(RecordLayouts::isStorable)
-                .map(
-                    type ->
-                        new Bundle.EncodedLayout(
-                            type.getName(), RecordLayout.encodeLayout(type, codeResolver)))
-                .toList());
+    List<Bundle.EncodedLayout> layouts = new ArrayList<>();
+    for (Class<?> type : recordClasses) {
+      try {
+        if (!isCompilerRecord(type)) {
+          layouts.add(
+              new Bundle.EncodedLayout(
+                  type.getName(), RecordLayout.encodeLayout(type, codeResolver)));
+        }
+      } catch (RuntimeException | LinkageError e) {
+        // No value can hold an instance of this class either, and it must not fail unrelated calls.
+      }
+    }
+    definition = new Bundle.RecordLayoutsDefinition(layouts);
   }
 
   /**
-   * Excludes the records of the compiler behind core.async's {@code go}, which most clients load.
+   * Matches the records of the compiler behind core.async's {@code go}, which most clients load.
    */
-  private static boolean isStorable(Class<?> type) {
-    return !type.getName().startsWith("clojure.core.")
-        && !type.getName().startsWith("clojure.tools.")
-        && Arrays.stream(type.getFields()).anyMatch(field -> field.getName().equals("__extmap"));
+  private static boolean isCompilerRecord(Class<?> type) {
+    return type.getName().startsWith("clojure.core.")
+        || type.getName().startsWith("clojure.tools.");
   }
 
   @SuppressWarnings("ReferenceEquality")

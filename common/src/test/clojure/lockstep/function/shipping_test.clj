@@ -1,5 +1,6 @@
 (ns lockstep.function.shipping-test
-  (:require [clojure.test :refer [deftest is testing]]
+  (:require [clojure.java.io :as io]
+            [clojure.test :refer [deftest is testing]]
             [lockstep.function.corpus :as corpus]
             [lockstep.function.support :refer [client-codec encode-call get-bundle-id run-shipped swap-bytes]])
   (:import (clojure.lang ArityException)
@@ -193,3 +194,17 @@
   (let [amount (System/nanoTime)]
     (doseq [argument [(long-array 1) (java.util.ArrayList.) (java.util.Date.) #"a" (fn [] amount)]]
       (is (not (shares-decoded-call? conj argument)) (str (class argument))))))
+
+(deftest comparators-of-the-releases-still-order-elements
+  ;; Each file holds two sorted sets. The first ranks zones with a multimethod, a protocol and a map
+  ;; with record keys. The second descends, by a Java table that a record's constructor copies.
+  (let [create-zone (binding [*ns* (create-ns 'released)]
+                      (eval '(do (clojure.core/defrecord Zone [id]) ->Zone)))]
+    (doseq [format-version [1 2]
+            :let [resource (io/resource (str "lockstep/function/comparators-format-" format-version ".bin"))
+                  encoded (with-open [input (io/input-stream resource)] (.readAllBytes input))
+                  insert (fn [[zones numbers]]
+                           [(map :id (conj zones (create-zone "south"))) (seq (conj numbers 2))])]]
+      (is (= [["west" "south" "north"] [3 2 1]]
+             (insert (.decode client-codec encoded))
+             (.decode client-codec (swap-bytes encoded insert)))))))

@@ -46,6 +46,9 @@
     (reset! state @state)
     (is (= (mapv (define-parcel '[id ^long weight note]) entries) (:parcels @state)))))
 
+;; It only looks like a record, so no call can list its layout.
+(deftype Imitation [id] clojure.lang.IRecord)
+
 (defrecord Zone [id])
 
 (def embargoed-zones #{(->Zone "x")})

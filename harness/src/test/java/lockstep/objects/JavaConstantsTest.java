@@ -208,6 +208,14 @@ class JavaConstantsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a stored Java record changes if its constructor is not idempotent",
+      withExceptions = AssertionError.class)
+  void storedRecordKeepsItsFields() {
+    assertSameResult(new DepotCode("A1"), code -> code);
+  }
+
+  @Test
   void storedValueHasItsClassIfTheFunctionUsesOnlyStaticMembers() {
     assertSameResult(Status.IN_TRANSIT, Status::formatLabel);
     assertSameResult(new Scan(1), Scan.createFormatter());
