@@ -2,6 +2,7 @@ package lockstep.node;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
 import lockstep.replica.BackupPause;
 import lockstep.shard.StateMachine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's part in one backup: it pauses and captures the shards that it leads, and streams them.
@@ -27,8 +29,12 @@ final class BackupSource {
   private final Node node;
   private final ClusterNode cluster;
   private final Map<Integer, BackupPause> pauses = new ConcurrentSkipListMap<>();
-  private final Map<Integer, StateMachine.Snapshot> snapshots = new ConcurrentHashMap<>();
-  private final Map<Integer, InputStream> streams = new ConcurrentHashMap<>();
+
+  /** No pool counts what only a capture holds, so the JVM may free it when the heap is full. */
+  private final Map<Integer, SoftReference<StateMachine.Snapshot>> snapshots =
+      new ConcurrentHashMap<>();
+
+  private final Map<Integer, SoftReference<InputStream>> streams = new ConcurrentHashMap<>();
   private long readCount;
 
   BackupSource(Node node, ClusterNode cluster) {
@@ -67,7 +73,8 @@ final class BackupSource {
                     () ->
                         pause
                             .captureSnapshot()
-                            .thenAccept(snapshot -> snapshots.put(shard, snapshot)))));
+                            .thenAccept(
+                                snapshot -> snapshots.put(shard, new SoftReference<>(snapshot))))));
     pauses.clear();
     scheduleIdleCheck();
     return RecoverySession.awaitAll(captures);
@@ -75,20 +82,29 @@ final class BackupSource {
 
   CompletableFuture<AdminReply> readChunk(int shard) {
     readCount++;
+    // The JVM also frees a soft reference that has not been read for long.
+    snapshots.values().removeIf(reference -> reference.get() == null);
     return RecoverySession.runInBackground(
         node,
         () -> {
-          StateMachine.Snapshot snapshot = snapshots.remove(shard);
-          InputStream stream = snapshot != null ? snapshot.openStream() : streams.remove(shard);
+          StateMachine.Snapshot snapshot = takeCapture(snapshots, shard);
+          InputStream stream =
+              snapshot != null ? snapshot.openStream() : takeCapture(streams, shard);
           if (stream == null) {
-            throw new IOException("the capture of shard " + shard + " has expired");
+            throw new IOException(
+                "the capture of shard " + shard + " has expired, or the server needed its memory");
           }
           byte[] data = stream.readNBytes(CHUNK_BYTES);
           if (data.length > 0) {
-            streams.put(shard, stream);
+            streams.put(shard, new SoftReference<>(stream));
           }
           return new AdminReply.Chunk(data);
         });
+  }
+
+  private static <T> @Nullable T takeCapture(Map<Integer, SoftReference<T>> captures, int shard) {
+    SoftReference<T> reference = captures.remove(shard);
+    return reference == null ? null : reference.get();
   }
 
   /** Resumes the paused shards, and frees the captured ones. */

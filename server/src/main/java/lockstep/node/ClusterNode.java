@@ -7,6 +7,7 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
 import lockstep.cluster.Route;
 import lockstep.cluster.RoutingTable;
+import lockstep.memory.SerialExecutor;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.ControlSession;
 import lockstep.peer.PeerDirectory;
@@ -64,6 +65,7 @@ final class ClusterNode implements ShardLoops {
             new RaftTimeouts(options.failureTimeout().toNanos()),
             options.logCacheBytes(),
             environment.memory(),
+            new SerialExecutor(environment.backgroundExecutor()),
             quarantinedCommits);
     witness =
         new Witness(

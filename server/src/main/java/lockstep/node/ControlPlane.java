@@ -76,7 +76,7 @@ final class ControlPlane implements PeerEvents {
     failureDetector =
         new FailureDetector(loop, environment.network(), directory, this, services.timeouts());
 
-    resources = new ResourceGuard(options, environment.freeDiskBytes(), node, services);
+    resources = new ResourceGuard(options, environment, node, services);
     stallGuard =
         new StallGuard(
             environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);

@@ -22,6 +22,7 @@ import lockstep.transport.Network;
  * @param backgroundExecutor runs the other blocking work, on any number of threads
  * @param freeDiskBytes a recent reading of the space that the data directory may still use; never
  *     blocks
+ * @param fileSystemFreeBytes the same without regard to the quota
  * @param random used on one thread at a time
  */
 public record NodeEnvironment(
@@ -33,6 +34,7 @@ public record NodeEnvironment(
     Network network,
     Disk disk,
     LongSupplier freeDiskBytes,
+    LongSupplier fileSystemFreeBytes,
     MemoryBudget memory,
     RandomGenerator random,
     StateMachineFactory stateMachineFactory,

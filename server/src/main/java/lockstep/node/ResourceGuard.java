@@ -3,13 +3,13 @@ package lockstep.node;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,28 +25,44 @@ final class ResourceGuard {
    *
    * @param spareBytes free space beyond the reserve; negative if the reserve is in use
    */
-  record DiskSpace(long freeBytes, long spareBytes, boolean isShort) {}
+  record DiskSpace(long freeBytes, long fileSystemFreeBytes, long spareBytes, boolean isShort) {}
 
   /** Per tick, the log may grow by this fraction of the remaining heap, or by the minimum. */
   private static final int GROWTH_DIVISOR = 16;
 
   private static final long MIN_GROWTH_BYTES = 1L << 20;
 
+  /** Per tick, the shards with a disk shortage may log this fraction of the reserve. */
+  private static final int THROTTLE_DIVISOR = 512;
+
+  private static final long MIN_THROTTLED_BYTES = 128 << 10;
+
+  /** A critical shortage of disk lowers that rate by this factor. */
+  private static final int CRITICAL_SLOWDOWN = 8;
+
+  /** A stalled disk may hold back this fraction of the state's memory in unsynced records. */
+  private static final int UNSYNCED_DIVISOR = 32;
+
   private final NodeOptions options;
-  private final LongSupplier freeDiskBytes;
+  private final NodeEnvironment environment;
   private final ShardLoops loops;
   private final NodeServices services;
   private final MemoryAccount state;
+  private final LogThrottle throttle;
+  private long lastSyncedPosition;
+  private volatile boolean isLogStalled;
+  private boolean isCritical;
   private boolean isDiskShort;
   private boolean isHeapShort;
-  private volatile DiskSpace diskSpace = new DiskSpace(0, 0, false);
+  private volatile DiskSpace diskSpace = new DiskSpace(0, 0, 0, false);
   private volatile long positionLimit = Long.MAX_VALUE;
   private volatile Map<Integer, Shortage> shortagesByShard = Map.of();
 
   ResourceGuard(
-      NodeOptions options, LongSupplier freeDiskBytes, ShardLoops loops, NodeServices services) {
+      NodeOptions options, NodeEnvironment environment, ShardLoops loops, NodeServices services) {
     this.options = options;
-    this.freeDiskBytes = freeDiskBytes;
+    this.environment = environment;
+    throttle = new LogThrottle(services.directory().getDescriptor().shardCount());
     this.loops = loops;
     this.services = services;
     state = services.memory().openAccount(MemoryBudget.Use.STATE);
@@ -80,29 +96,75 @@ final class ResourceGuard {
     return shortagesByShard;
   }
 
+  /** Counts {@code bytes} that this node has logged for {@code shard}. Thread-safe. */
+  void countLoggedBytes(int shard, long bytes) {
+    Shortage shortage = findDiskShortage(shard);
+    if (shortage != null) {
+      throttle.countBytes(shard, shortage.isCritical() ? CRITICAL_SLOWDOWN * bytes : bytes);
+    }
+  }
+
+  /**
+   * Returns whether the inputs of {@code shard} must wait. Requests that add no data still lengthen
+   * the log, and must not fill the disk of a replica before snapshots free it. Thread-safe.
+   */
+  boolean isThrottled(int shard) {
+    return findDiskShortage(shard) != null && throttle.isPaused(shard);
+  }
+
+  private @Nullable Shortage findDiskShortage(int shard) {
+    Map<Integer, Shortage> shortages = shortagesByShard;
+    Shortage shortage = shortages.isEmpty() ? null : shortages.get(shard);
+    return shortage != null && shortage.resource() == Shortage.Resource.DISK ? shortage : null;
+  }
+
+  /**
+   * Returns whether much of the log is unsynced, and no sync ended in the last tick. Thread-safe.
+   */
+  boolean isLogStalled() {
+    return isLogStalled;
+  }
+
   void handleTick() {
+    long syncedPosition = services.wal().getSyncedPosition();
+    long unsyncedBytes = services.wal().getEndPosition() - syncedPosition;
+    isLogStalled =
+        syncedPosition == lastSyncedPosition
+            && unsyncedBytes > options.limits().maxStateBytes() / UNSYNCED_DIVISOR;
+    lastSyncedPosition = syncedPosition;
     // A record that awaits a sync is in a buffer, and more are likely to be on their way.
-    long heapBytes = 2 * (services.wal().getEndPosition() - services.wal().getSyncedPosition());
+    long heapBytes = 2 * unsyncedBytes;
+    long stateBytes = 0;
     long largestShardBytes = 0;
     for (ShardHost host : loops.getHosts()) {
       heapBytes += host.getUsage().heapBytes();
+      stateBytes += host.getUsage().stateBytes();
       largestShardBytes = Math.max(largestShardBytes, host.getUsage().stateBytes());
     }
     ResourceLimits limits = options.limits();
-    long freeBytes = freeDiskBytes.getAsLong();
+    long freeBytes = environment.freeDiskBytes().getAsLong();
     long workingBytes =
         WalCompactor.MAX_CONCURRENT_CHECKPOINTS * largestShardBytes
             + 2L * options.walSegmentBytes();
     long spareBytes = freeBytes - limits.diskReserveBytes() - workingBytes;
     // A shortage ends only with a margin, so that it does not start again with the next write.
-    isDiskShort = spareBytes < (isDiskShort ? limits.diskReserveBytes() / 8 : 0);
+    // Deletions can free no more than the state.
+    isDiskShort =
+        spareBytes < (isDiskShort ? Math.min(limits.diskReserveBytes() / 8, stateBytes) : 0);
     isHeapShort =
         heapBytes > limits.maxStateBytes() - (isHeapShort ? limits.maxStateBytes() / 16 : 0);
-    diskSpace = new DiskSpace(freeBytes, spareBytes, isDiskShort);
+    diskSpace =
+        new DiskSpace(
+            freeBytes, environment.fileSystemFreeBytes().getAsLong(), spareBytes, isDiskShort);
+    isCritical =
+        spareBytes < -limits.diskReserveBytes() / 2
+            || heapBytes - limits.maxStateBytes() > limits.maxStateBytes() / 4;
     state.setBytes(heapBytes);
     positionLimit =
         services.wal().getEndPosition()
             + Math.max(MIN_GROWTH_BYTES, (limits.maxStateBytes() - heapBytes) / GROWTH_DIVISOR);
+    throttle.addAllowance(
+        Math.max(MIN_THROTTLED_BYTES, limits.diskReserveBytes() / THROTTLE_DIVISOR));
     publishOwnShortage();
     shortagesByShard = findShortagesByShard();
   }
@@ -111,7 +173,9 @@ final class ResourceGuard {
     Shortage shortage =
         isDiskShort || isHeapShort
             ? new Shortage(
-                options.nodeId(), isDiskShort ? Shortage.Resource.DISK : Shortage.Resource.HEAP)
+                options.nodeId(),
+                isDiskShort ? Shortage.Resource.DISK : Shortage.Resource.HEAP,
+                isCritical)
             : null;
     if (Objects.equals(shortage, services.directory().getShortage())) {
       return;
@@ -136,11 +200,7 @@ final class ResourceGuard {
     for (Shortage shortage : services.directory().findShortages()) {
       for (Route route : services.routes().getRoutes()) {
         if (route.membership().findMemberOnNode(shortage.nodeId()) != null) {
-          // A disk shortage refuses more than a heap shortage does.
-          shortages.merge(
-              route.shard(),
-              shortage,
-              (first, second) -> first.resource() == Shortage.Resource.DISK ? first : second);
+          shortages.merge(route.shard(), shortage, Shortage::combineWith);
         }
       }
     }

@@ -213,8 +213,8 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public <T> void runInBackground(IoTask<T> task, Consumer<T> onResult) {
-    backgroundExecutor.execute(
+  public <T> void runInBackground(Executor executor, IoTask<T> task, Consumer<T> onResult) {
+    executor.execute(
         () -> {
           try {
             T result = task.run();
@@ -289,8 +289,18 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public boolean isGrowthPaused() {
-    return isGrowthPaused;
+  public boolean isGrowthPaused(int shard) {
+    return isGrowthPaused || node.getControl().getResources().isThrottled(shard);
+  }
+
+  @Override
+  public void countLoggedBytes(int shard, int bytes) {
+    node.getControl().getResources().countLoggedBytes(shard, bytes);
+  }
+
+  @Override
+  public boolean isLogStalled() {
+    return node.getControl().getResources().isLogStalled();
   }
 
   @Override

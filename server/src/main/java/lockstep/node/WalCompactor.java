@@ -30,6 +30,10 @@ final class WalCompactor {
   private final ShardLoops loops;
   private final long minWalBytes;
   private final long segmentBytes;
+
+  /** A shard that has shrunk by more is checkpointed, so that a restart fits in the heap. */
+  private final long maxReplayExcessBytes;
+
   private long lastCheckpointPosition;
   private long freeDiskBytes;
 
@@ -43,10 +47,11 @@ final class WalCompactor {
     this.loops = loops;
     minWalBytes = options.minWalBytes();
     segmentBytes = options.walSegmentBytes();
+    maxReplayExcessBytes = options.limits().maxStateBytes() / 8;
   }
 
   void handleTick(ResourceGuard.DiskSpace disk) {
-    freeDiskBytes = disk.freeBytes();
+    freeDiskBytes = disk.fileSystemFreeBytes();
     long pinnedPosition = Long.MAX_VALUE;
     long followerPosition = Long.MAX_VALUE;
     long stateBytes = 0;
@@ -63,7 +68,8 @@ final class WalCompactor {
       if (usage.isCheckpointing()) {
         checkpointCount++;
       } else if (usage.logBytes()
-          > Math.max(minWalBytes / BUSY_SHARD_DIVISOR, 4 * usage.stateBytes())) {
+              > Math.max(minWalBytes / BUSY_SHARD_DIVISOR, 4 * usage.stateBytes())
+          || usage.replayExcessBytes() > maxReplayExcessBytes) {
         busiest = host;
       } else if (oldest == null || usage.pinnedPosition() < oldest.getUsage().pinnedPosition()) {
         oldest = host;
@@ -133,7 +139,10 @@ final class WalCompactor {
     return pinnedBytes > budgetBytes * 3 / 2 || (pinnedBytes > budgetBytes / 2 && isTurn);
   }
 
-  /** A snapshot that does not fit is left out, because a failed write stops the server. */
+  /**
+   * A snapshot that does not fit on the file system is left out, because a failed write stops the
+   * server. It may exceed the quota, since only a snapshot frees the log.
+   */
   private void startCheckpoint(ShardHost host) {
     long neededBytes = MAX_CONCURRENT_CHECKPOINTS * host.getUsage().stateBytes();
     if (neededBytes < freeDiskBytes) {

@@ -410,7 +410,7 @@ public final class Leadership implements LeaderContext {
         || missingEntry != null
         || backupPause != null
         || outputs.getHeldBytes() > QueueLimits.MAX_HELD_BYTES
-        || context.isGrowthPaused()
+        || context.isGrowthPaused(shard)
         || context.getUnsyncedBytes() > QueueLimits.MAX_UNSYNCED_BYTES;
   }
 

@@ -1,6 +1,7 @@
 package lockstep.replica;
 
 import java.util.Map;
+import java.util.concurrent.Executor;
 import lockstep.cluster.RoutingTable;
 import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
@@ -14,6 +15,7 @@ import lockstep.storage.WriteAheadLog;
  * The thread-safe parts of a node that its replicas use.
  *
  * @param logCacheBytes memory per replica for committed entries that a follower still needs
+ * @param largeLoadExecutor loads the states that need much memory, one at a time
  * @param quarantinedCommits by shard, the last committed entry in the quarantine that the node
  *     started with
  */
@@ -26,4 +28,5 @@ public record NodeServices(
     RaftTimeouts timeouts,
     int logCacheBytes,
     MemoryBudget memory,
+    Executor largeLoadExecutor,
     Map<Integer, EntryId> quarantinedCommits) {}

@@ -188,6 +188,10 @@ final class Replica {
     return state.acquireMachine();
   }
 
+  long takeLoadPeakHeapBytes() {
+    return state.takeLoadPeakHeapBytes();
+  }
+
   long getLogCacheBytes() {
     return log.getCacheBytes();
   }
@@ -237,6 +241,11 @@ final class Replica {
     }
     if (message.term() > raft.getTerm()) {
       closeEntry();
+    } else if (message instanceof RaftMessage.Append append
+        && !append.entries().isEmpty()
+        && context.isLogStalled()) {
+      // The leader sends them again. Here they would fill the heap, and cause a shortage.
+      return;
     }
     raft.handleMessage(source, message);
     advance();

@@ -40,7 +40,11 @@ public interface ReplicaContext {
    * Runs {@code task} off the loop, then {@code onResult} on it. If {@code task} finds damage the
    * node restarts as suspect; any other {@link IOException} halts it.
    */
-  <T> void runInBackground(IoTask<T> task, Consumer<T> onResult);
+  default <T> void runInBackground(IoTask<T> task, Consumer<T> onResult) {
+    runInBackground(getBackgroundExecutor(), task, onResult);
+  }
+
+  <T> void runInBackground(Executor executor, IoTask<T> task, Consumer<T> onResult);
 
   /** Returns the executor of {@link #runInBackground}, for work that needs no reply. */
   Executor getBackgroundExecutor();
@@ -95,7 +99,12 @@ public interface ReplicaContext {
   boolean isHeapLow();
 
   /** Returns whether the log has grown so fast, for the remaining heap, that inputs must wait. */
-  boolean isGrowthPaused();
+  boolean isGrowthPaused(int shard);
+
+  void countLoggedBytes(int shard, int bytes);
+
+  /** Returns whether the disk has stopped syncing, with as many records waiting as it may have. */
+  boolean isLogStalled();
 
   ActivityCounters getActivity();
 

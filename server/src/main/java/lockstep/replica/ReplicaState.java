@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -7,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import lockstep.memory.MemoryBudget;
 import lockstep.raft.LogEntry;
 import lockstep.raft.RaftLog;
 import lockstep.shard.StateMachine;
@@ -19,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  * entries are truncated, the state is loaded again, off the loop, from the snapshot and the log.
  */
 final class ReplicaState {
-  private record Loaded(StateMachine machine, long appliedIndex) {}
+  /** A load that needs more than this fraction of the state's memory must run alone. */
+  private static final int LARGE_LOAD_DIVISOR = 16;
+
+  /** The heap that one byte of a snapshot can take, as in a channel of small values. */
+  private static final int MAX_HEAP_BYTES_PER_BYTE = 16;
+
+  /** {@code machine} is null if the load was given up at its limit of memory. */
+  private record Loaded(@Nullable StateMachine machine, long peakHeapBytes) {}
 
   private final int shard;
   private final RaftLog log;
@@ -29,6 +39,7 @@ final class ReplicaState {
   private @Nullable EntryApplier applier;
   private long appliedIndex;
   private long generation;
+  private long loadPeakHeapBytes;
 
   ReplicaState(int shard, RaftLog log, ReplicaContext context, Runnable onLoaded) {
     this.shard = shard;
@@ -88,18 +99,47 @@ final class ReplicaState {
   /** Loads the state up to the first cached entry; all entries before that are committed. */
   void reload(long snapshotIndex) {
     discard();
-    long loadGeneration = generation;
     appliedIndex = Math.max(snapshotIndex, log.getFirstCachedIndex() - 1);
     long[] positions = log.getPositions(snapshotIndex + 1, appliedIndex + 1);
+    long maxStateBytes =
+        context.getServices().memory().getPool(MemoryBudget.Use.STATE).getLimitBytes();
+    startLoad(
+        context.getBackgroundExecutor(),
+        snapshotIndex,
+        positions,
+        maxStateBytes / LARGE_LOAD_DIVISOR);
+  }
+
+  /** Returns the largest size that the state had during a load since the last call, or 0. */
+  long takeLoadPeakHeapBytes() {
+    long peakBytes = loadPeakHeapBytes;
+    loadPeakHeapBytes = 0;
+    return peakBytes;
+  }
+
+  /** The past peaks of several shards may not fit in the heap together, so large loads queue. */
+  private void startLoad(
+      Executor executor, long snapshotIndex, long[] positions, long maxHeapBytes) {
+    long loadGeneration = generation;
     context.runInBackground(
-        () -> loadState(snapshotIndex, positions),
+        executor,
+        () -> loadState(snapshotIndex, positions, maxHeapBytes),
         result -> {
           if (loadGeneration != generation || result.isEmpty()) {
             return;
           }
           StateMachine machine = result.get().machine();
+          if (machine == null) {
+            startLoad(
+                context.getServices().largeLoadExecutor(),
+                snapshotIndex,
+                positions,
+                Long.MAX_VALUE);
+            return;
+          }
+          loadPeakHeapBytes = result.get().peakHeapBytes();
           applier = new EntryApplier(machine, context.getBackgroundExecutor());
-          appliedIndex = result.get().appliedIndex();
+          appliedIndex = snapshotIndex + positions.length;
           machine.preloadBundles();
           onLoaded.run();
         });
@@ -109,13 +149,17 @@ final class ReplicaState {
    * Returns nothing if a newer snapshot has replaced the one at {@code snapshotIndex}, or has freed
    * the entries after it. Whoever published that snapshot reloads.
    */
-  private Optional<Loaded> loadState(long snapshotIndex, long[] positions) throws IOException {
+  private Optional<Loaded> loadState(long snapshotIndex, long[] positions, long maxHeapBytes)
+      throws IOException {
     NodeServices services = context.getServices();
     int shardCount = services.directory().getDescriptor().shardCount();
     try {
       StateMachine loaded;
       if (snapshotIndex == 0) {
         loaded = services.stateMachineFactory().createEmpty(shard, shardCount);
+      } else if (maxHeapBytes != Long.MAX_VALUE
+          && isSnapshotLongerThan(maxHeapBytes / MAX_HEAP_BYTES_PER_BYTE)) {
+        return Optional.of(new Loaded(null, 0));
       } else {
         try (InputStream input = services.snapshots().open(shard)) {
           long foundIndex = SnapshotFormat.readHeader(input).prefix().index();
@@ -127,13 +171,32 @@ final class ReplicaState {
           input.transferTo(OutputStream.nullOutputStream());
         }
       }
+      long peakBytes = loaded.getStatistics().estimateHeapBytes();
+      long unmeasuredBytes = 0;
       for (int offset = 0; offset < positions.length; offset++) {
-        EntryApplier.applyEntry(
-            loaded, snapshotIndex + 1 + offset, readEntry(services.wal(), positions[offset]));
+        if (peakBytes > maxHeapBytes) {
+          return Optional.of(new Loaded(null, peakBytes));
+        }
+        LogEntry entry = readEntry(services.wal(), positions[offset]);
+        EntryApplier.applyEntry(loaded, snapshotIndex + 1 + offset, entry);
+        unmeasuredBytes += entry.getSizeBytes();
+        if (unmeasuredBytes > StateSizeEstimate.LOG_BYTES_PER_ESTIMATE) {
+          unmeasuredBytes = 0;
+          peakBytes = Math.max(peakBytes, loaded.getStatistics().estimateHeapBytes());
+        }
       }
-      return Optional.of(new Loaded(loaded, snapshotIndex + positions.length));
+      return Optional.of(new Loaded(loaded, peakBytes));
     } catch (NoSuchFileException e) {
       return Optional.empty();
+    }
+  }
+
+  private boolean isSnapshotLongerThan(long byteCount) throws IOException {
+    try (InputStream input = context.getServices().snapshots().open(shard)) {
+      input.skipNBytes(byteCount + 1);
+      return true;
+    } catch (EOFException e) {
+      return false;
     }
   }
 

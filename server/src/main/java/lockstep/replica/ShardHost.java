@@ -318,6 +318,7 @@ public final class ShardHost {
 
   void countLogBytes(int bytes) {
     usage.countLogBytes(bytes);
+    context.countLoggedBytes(shard, bytes);
   }
 
   void finishCheckpoint() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedPosition the lowest write-ahead log position that it needs
  * @param followerPosition the lowest position that its live followers need
  * @param heapBytes estimated memory of its state and its cached entries
+ * @param replayExcessBytes further memory that loading the state again would need for a while
  * @param logBytes size of its entries since its last snapshot
  * @param load null unless the node leads the shard and has measured its load
  * @param isSettled whether it has no replica, or one that serves as a voter
@@ -18,6 +19,7 @@ public record ShardUsage(
     long followerPosition,
     long stateBytes,
     long heapBytes,
+    long replayExcessBytes,
     long logBytes,
     @Nullable ShardLoad load,
     boolean isCheckpointing,

@@ -12,10 +12,12 @@ final class StateSizeEstimate {
   /**
    * Growth of the log after which the size is estimated early, so that a shortage is seen in time.
    */
-  private static final long LOG_BYTES_PER_ESTIMATE = 128 << 10;
+  static final long LOG_BYTES_PER_ESTIMATE = 128 << 10;
 
   private long stateBytes;
   private long heapBytes;
+  private long peakHeapBytes;
+  private long peakHeapBytesSinceCapture;
   private long logBytesAtEstimate;
   private long tickCount;
 
@@ -25,6 +27,15 @@ final class StateSizeEstimate {
 
   long getHeapBytes() {
     return heapBytes;
+  }
+
+  /** Returns how much more heap than the current state a replay from the snapshot would need. */
+  long getReplayExcessBytes() {
+    return Math.max(0, peakHeapBytes - heapBytes);
+  }
+
+  void handleCheckpoint() {
+    peakHeapBytes = peakHeapBytesSinceCapture;
   }
 
   /** {@code logBytes} is the size of the entries applied since its last snapshot. */
@@ -37,5 +48,12 @@ final class StateSizeEstimate {
       heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();
       logBytesAtEstimate = logBytes;
     }
+    boolean isCheckpointing = replica != null && replica.getCheckpointer().isBusy();
+    peakHeapBytesSinceCapture =
+        Math.max(heapBytes, isCheckpointing ? peakHeapBytesSinceCapture : 0);
+    peakHeapBytes =
+        replica == null
+            ? 0
+            : Math.max(Math.max(peakHeapBytes, heapBytes), replica.takeLoadPeakHeapBytes());
   }
 }

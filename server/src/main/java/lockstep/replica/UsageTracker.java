@@ -13,7 +13,7 @@ final class UsageTracker {
   private final StateSizeEstimate size = new StateSizeEstimate();
   private long pinnedPosition;
   private long logBytes;
-  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, null, false, false);
+  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, null, false, false);
 
   ShardUsage getUsage() {
     return usage;
@@ -25,6 +25,7 @@ final class UsageTracker {
 
   void handleCheckpoint() {
     logBytes = 0;
+    size.handleCheckpoint();
   }
 
   /** The pin moves only to durable records, so nothing is deleted before its successor is safe. */
@@ -45,6 +46,7 @@ final class UsageTracker {
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
             size.getStateBytes(),
             size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
+            size.getReplayExcessBytes(),
             logBytes,
             maintenance == null ? null : maintenance.getLoad(),
             identityPosition >= syncedPosition

@@ -35,6 +35,7 @@ final class DiskSpaceSampler implements LongSupplier, Closeable {
           new DefaultThreadFactory("lockstep-disk-space", true),
           new ThreadPoolExecutor.DiscardPolicy());
   private volatile long freeBytes;
+  private volatile long fileSystemFreeBytes;
   private boolean hasFailed;
 
   DiskSpaceSampler(Path directory, @Nullable Long quotaBytes) throws IOException {
@@ -58,6 +59,10 @@ final class DiskSpaceSampler implements LongSupplier, Closeable {
     return freeBytes;
   }
 
+  long getFileSystemFreeBytes() {
+    return fileSystemFreeBytes;
+  }
+
   private void takeSample() {
     try {
       freeBytes = measureFreeBytes();
@@ -72,14 +77,14 @@ final class DiskSpaceSampler implements LongSupplier, Closeable {
   }
 
   private long measureFreeBytes() throws IOException {
+    fileSystemFreeBytes = store.getUsableSpace();
     if (quotaBytes == null) {
-      return store.getUsableSpace();
+      return fileSystemFreeBytes;
     }
     try (Stream<Path> files = Files.list(directory)) {
       // A file that is deleted meanwhile has length 0.
       return Math.min(
-          store.getUsableSpace(),
-          quotaBytes - files.mapToLong(file -> file.toFile().length()).sum());
+          fileSystemFreeBytes, quotaBytes - files.mapToLong(file -> file.toFile().length()).sum());
     }
   }
 

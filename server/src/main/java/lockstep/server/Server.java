@@ -213,6 +213,7 @@ public final class Server implements Closeable {
               network,
               disk,
               diskSpace,
+              diskSpace::getFileSystemFreeBytes,
               memory,
               new SecureRandom(),
               new ShardStateMachineFactory(configuration.shardOptions(), evaluator),

@@ -19,11 +19,14 @@ public record ShardStatistics(
     int pendingTransactionCount,
     long outboxMessageCount,
     int bundleCount) {
+  public static final int OBJECT_OVERHEAD_BYTES = 40;
+  public static final int VALUE_OVERHEAD_BYTES = 64;
+
   /** Returns {@link #stateBytes} plus the approximate size of the JVM objects that hold them. */
   public long estimateHeapBytes() {
     return stateBytes
-        + 40 * objectCount
-        + 64 * (bufferedValueCount + retainedResultCount)
+        + OBJECT_OVERHEAD_BYTES * objectCount
+        + VALUE_OVERHEAD_BYTES * (bufferedValueCount + retainedResultCount)
         + 256 * (heldDeliveryCount + outboxMessageCount)
         + 1024L * (sessionCount + channelCount + pendingTransactionCount);
   }

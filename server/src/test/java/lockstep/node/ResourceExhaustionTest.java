@@ -2,6 +2,7 @@ package lockstep.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clojure.java.api.Clojure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import lockstep.admin.RecoveryRequest;
+import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.Polling;
 import lockstep.admin.client.ShardAdmin;
 import lockstep.client.LockstepClient;
@@ -132,6 +135,134 @@ class ResourceExhaustionTest {
           assertThat(atoms.get(index).getValue()).isEqualTo(LARGE_VALUE);
         }
       }
+    }
+  }
+
+  private static TestCluster startSmallServer() throws IOException {
+    return TestCluster.start(
+        options ->
+            options
+                .setInProcess(false)
+                .setNodeCount(1)
+                .setShardCount(1)
+                .addJvmOptions("-Xmx256m", "-XX:+UseG1GC"));
+  }
+
+  @Test
+  void multimethodDoesNotRetainItsDispatchValues() throws IOException {
+    try (TestCluster cluster = startSmallServer();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      Object update =
+          Clojure.var("clojure.core", "load-string")
+              .invoke(
+                  """
+          (ns messages)
+          (defmulti count-message identity)
+          (defmethod count-message :default [_] 1)
+          (fn [total] (+ total (count-message (str total (.repeat "x" 500000)))))
+          """);
+      AtomHandle<Long> total = client.atom("total");
+      total.create(0L);
+      for (long expected = 1; expected <= 700; expected++) {
+        assertThat(Clojure.var("clojure.core", "swap!").invoke(total, update)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void capturesOfStalledBackupsDoNotExhaustTheHeap() throws IOException {
+    List<AdminConnection> backups = new ArrayList<>();
+    try (TestCluster cluster = startSmallServer();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      List<AtomHandle<String>> atoms =
+          IntStream.range(0, 60).mapToObj(index -> client.<String>atom("large/" + index)).toList();
+      for (int round = 0; round < 10; round++) {
+        for (AtomHandle<String> atom : atoms) {
+          if (round > 0) {
+            atom.delete();
+          }
+          retryWhileRefused(() -> atom.create(LARGE_VALUE));
+        }
+        AdminConnection backup =
+            cluster
+                .getAdmin()
+                .connect(cluster.getAdmin().getStatus().descriptor().findNode(0).address());
+        backups.add(backup);
+        backup
+            .startStep(
+                new RecoveryRequest.Pause(List.of(0), RecoveryRequest.MAX_PAUSE_MILLIS), TIMEOUT)
+            .await();
+        backup.startStep(new RecoveryRequest.Capture(), TIMEOUT).await();
+      }
+      cluster.requireNoFailure(0);
+      assertThat(atoms.get(0).getValue()).isEqualTo(LARGE_VALUE);
+      backups.forEach(AdminConnection::close);
+    }
+  }
+
+  @Test
+  void checkpointsAShardThatHasShrunk() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setNodeCount(1)
+                        .setShardCount(1)
+                        .setProperty("min-wal-size", "512MiB")
+                        .setProperty("max-state-size", "32MiB"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      List<AtomHandle<String>> atoms =
+          IntStream.range(0, 20).mapToObj(index -> client.<String>atom("large/" + index)).toList();
+      atoms.forEach(atom -> atom.create(LARGE_VALUE));
+      cluster.restart(0);
+      cluster.awaitHealthy();
+      atoms.forEach(AtomHandle::delete);
+      Polling.waitUntil(
+          "a snapshot",
+          TIMEOUT,
+          () ->
+              cluster
+                          .getDataDirectory(0)
+                          .toFile()
+                          .list((parent, name) -> name.startsWith("snapshot-"))
+                          .length
+                      > 0
+                  ? null
+                  : "there is none");
+    }
+  }
+
+  @Test
+  void readOnlyTransactionsStayWithinTheDiskQuota() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setNodeCount(1)
+                        .setShardCount(64)
+                        .setProperty("wal-segment-size", "1MiB")
+                        .setProperty("disk-reserve", "128MiB")
+                        .setProperty("disk-quota", "160MiB"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      AtomHandle<String> document = client.atom("document");
+      document.create(LARGE_VALUE);
+      Path otherFile =
+          Files.write(cluster.getDataDirectory(0).resolve("other"), new byte[40 << 20]);
+      Polling.waitUntil(
+          "a shortage",
+          TIMEOUT,
+          () ->
+              findRefusal(() -> document.reset(LARGE_VALUE)) == null ? "a write succeeded" : null);
+      for (int round = 0; round < 40; round++) {
+        List<CompletableFuture<String>> reads =
+            IntStream.range(0, 8)
+                .mapToObj(index -> client.transactAsync(document::getValue))
+                .toList();
+        assertThat(reads.stream().allMatch(read -> read.join().equals(LARGE_VALUE))).isTrue();
+        assertThat(measureDirectory(cluster.getDataDirectory(0))).isLessThan(160L << 20);
+      }
+      Files.delete(otherFile);
+      retryWhileRefused(() -> client.atom("after").create(LARGE_VALUE));
     }
   }
 

@@ -3,6 +3,7 @@ package lockstep.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.Guard;
@@ -45,6 +46,26 @@ class MeterTest {
       Guard.step();
     }
     return "initialized";
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void runThatWaitsWithoutUsingCpuIsReportedAsStalled() {
+    CompletableFuture<Long> stallMillis = new CompletableFuture<>();
+    Meter meter = Meter.getCurrent();
+    meter.setStallListener(
+        new StallListener() {
+          @Override
+          public void onStall(long cpuMillis) {
+            stallMillis.complete(cpuMillis);
+          }
+
+          @Override
+          public void onStallEnd() {}
+        });
+    meter.startRun(new Budget(Long.MAX_VALUE, 100, Long.MAX_VALUE));
+    assertThat(stallMillis.join()).isPositive();
+    meter.endRun();
   }
 
   @Test

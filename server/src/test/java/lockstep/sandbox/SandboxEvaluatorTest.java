@@ -12,6 +12,7 @@ import clojure.java.api.Clojure;
 import clojure.lang.ExceptionInfo;
 import clojure.lang.IFn;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -31,7 +32,9 @@ import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectKind;
 import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -110,6 +113,66 @@ class SandboxEvaluatorTest {
         .isEqualTo(FailureKind.LIMIT_EXCEEDED);
     assertThat(limited.evaluator.evaluate(captured.call(), createInput(1L)))
         .isEqualTo(new Evaluation.NeedsBundle(captured.call().bundleId()));
+  }
+
+  /** Returns the outcome of {@code update} on an atom with {@code validator}, after 10 loads. */
+  private static Evaluation evaluateWithValidator(
+      SandboxFixture fixture, Object update, Object validator) {
+    CapturedCall updateCall = encodeSwap(update);
+    CapturedCall validatorCall = SandboxFixture.ENCODER.encode(validator);
+    TransactionInput plainInput = createInput(1L);
+    StoredObject object =
+        new StoredObject(
+            ObjectKind.ATOM, SandboxFixture.CODEC.encode(1L), validatorCall.call(), null);
+    TransactionInput input =
+        (TransactionInput)
+            Proxy.newProxyInstance(
+                TransactionInput.class.getClassLoader(),
+                new Class<?>[] {TransactionInput.class},
+                (proxy, method, arguments) ->
+                    method.getName().equals("getObject")
+                        ? object
+                        : method.invoke(plainInput, arguments));
+    Evaluation evaluation = fixture.evaluator.evaluate(updateCall.call(), input);
+    for (int count = 0; count < 10 && evaluation instanceof Evaluation.NeedsBundle needs; count++) {
+      fixture.loadBundle(
+          needs.id().equals(updateCall.call().bundleId()) ? updateCall : validatorCall);
+      evaluation = fixture.evaluator.evaluate(updateCall.call(), input);
+    }
+    return evaluation;
+  }
+
+  @Test
+  void functionAndValidatorDoNotEvictEachOther() {
+    Object update = compile("(def zones (zipmap (range 20000) (iterate inc 1))) #(zones %)");
+    Object validator = compile("#(contains? zones %)");
+    SandboxFixture small =
+        new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
+    assertThat(getResult(evaluateWithValidator(small, update, validator))).isEqualTo(2L);
+
+    SandboxFixture single = new SandboxFixture(new SandboxLimits(100_000_000, 60_000, 1 << 28, 1));
+    assertThat(getFailure(evaluateWithValidator(single, update, validator)).message())
+        .contains("loaded together");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void localRefCannotBlockItsRun() {
+    Object function =
+        compile("#(let [r (ref 1)] (dosync (ensure r) (+ (ref-history-count r) (alter r inc))))");
+    assertThat(getResult(sandbox.run(function))).isEqualTo(2L);
+  }
+
+  @Test
+  void callsShareOnlyTheHeapThatTheStateLeaves() {
+    Object allocateForever = compile("(fn [] (loop [] (count (str (rand))) (recur)))");
+    MemoryBudget memory = new MemoryBudget(1L << 30, 0);
+    SandboxFixture unlimited =
+        new SandboxFixture(
+            new SandboxLimits(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 4), memory);
+    memory.openAccount(MemoryBudget.Use.STATE).setBytes(Runtime.getRuntime().maxMemory() / 2);
+    assertThat(getFailure(unlimited.run(allocateForever)).message())
+        .contains("33,554,432 allocated bytes");
   }
 
   @Test

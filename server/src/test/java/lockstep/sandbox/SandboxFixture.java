@@ -33,7 +33,7 @@ final class SandboxFixture {
           SandboxLimits.DEFAULTS.maxAllocatedBytes(),
           SandboxLimits.DEFAULTS.maxLoadedBundles());
 
-  private static final CallEncoder ENCODER =
+  static final CallEncoder ENCODER =
       new CallEncoder(
           new CodeVerifier() {
             @Override

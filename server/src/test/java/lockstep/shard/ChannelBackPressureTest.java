@@ -15,6 +15,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.StoredFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -113,6 +114,19 @@ class ChannelBackPressureTest {
     assertThat(client.getFailure(forwardTask(client, task, results, 1000, 1)))
         .isEqualTo(FailureKind.LIMIT_EXCEEDED);
     assertThat(client.getReturned(forwardTask(client, task, results, 1, TASK_BYTES)))
+        .isEqualTo("committed");
+  }
+
+  @Test
+  void criticalShortageEndsTheAllowanceOfAcknowledgements() {
+    List<DeliveryId> held = List.of(takeTask(), takeTask());
+    startShortage(Shortage.Resource.HEAP);
+    assertThat(worker.getReturned(forwardTask(worker, held.get(0), tasks, 1, TASK_BYTES + 200)))
+        .isEqualTo("committed");
+    fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, Shortage.Resource.HEAP, true));
+    assertThat(worker.getFailure(forwardTask(worker, held.get(1), tasks, 1, TASK_BYTES + 200)))
+        .isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(worker.getReturned(forwardTask(worker, held.get(1), tasks, 1, TASK_BYTES)))
         .isEqualTo("committed");
   }
 

@@ -21,6 +21,7 @@ import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader with a heap of 100 MiB, which leaves 4 MiB for results and as much for requests. */
 class LeaderMemoryTest {
@@ -100,6 +101,40 @@ class LeaderMemoryTest {
     client.reconnect();
     fixture.settle();
     assertThat(client.results.get(sequence)).isInstanceOf(Result.Returned.class);
+  }
+
+  /** Returns what a client learns of its write after 60 s of silence with a full pool. */
+  private Result resolveAfterSilence(boolean isConnectionClosed) {
+    List<TestClient> clients = Stream.generate(() -> fixture.connect(0)).limit(12).toList();
+    fixture.settle();
+    for (TestClient client : clients) {
+      client.connection.losesOutput = true;
+      IntStream.range(0, 15).forEach(index -> writeLargeValue(client));
+      fixture.settle();
+      if (isConnectionClosed) {
+        client.connection.close();
+      } else {
+        client.connection.freeze();
+      }
+    }
+    fixture.advanceTime(Duration.ofSeconds(60));
+    clients.get(0).reconnect();
+    fixture.settle();
+    return clients.get(0).results.get(1L);
+  }
+
+  @Test
+  void pausedClientKeepsItsResultsWhileThePoolIsFull() {
+    assertThat(resolveAfterSilence(false)).isInstanceOf(Result.Returned.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a client without a connection for 5 s loses its session while the pool of results is full",
+      withExceptions = AssertionError.class)
+  void disconnectedClientKeepsItsResultsWhileThePoolIsFull() {
+    assertThat(resolveAfterSilence(true)).isInstanceOf(Result.Returned.class);
   }
 
   @Test

@@ -1,12 +1,23 @@
 package lockstep.sandbox.guard;
 
+import java.util.function.LongSupplier;
+
 /** The resources that one metered run may use if its input is small. */
-public record Budget(long maxSteps, long maxCpuMillis, long maxAllocatedBytes) {
+public record Budget(
+    long maxSteps, long maxCpuMillis, long maxAllocatedBytes, LongSupplier stateBytes) {
+  /** For a process that stores no replicas; otherwise {@code stateBytes} gives their size. */
+  public Budget(long maxSteps, long maxCpuMillis, long maxAllocatedBytes) {
+    this(maxSteps, maxCpuMillis, maxAllocatedBytes, () -> 0);
+  }
+
   private static final int LOAD_TIME_FACTOR = 10;
 
   /** Loading blocks no event loop, and its verdict is cached, so it gets more time than a call. */
   public Budget forLoading() {
     return new Budget(
-        maxSteps, Math.min(maxCpuMillis, Integer.MAX_VALUE) * LOAD_TIME_FACTOR, maxAllocatedBytes);
+        maxSteps,
+        Math.min(maxCpuMillis, Integer.MAX_VALUE) * LOAD_TIME_FACTOR,
+        maxAllocatedBytes,
+        stateBytes);
   }
 }

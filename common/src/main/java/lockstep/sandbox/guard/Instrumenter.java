@@ -37,6 +37,9 @@ import org.objectweb.asm.tree.VarInsnNode;
 public final class Instrumenter extends ClassVisitor {
   private static final String GUARD = Type.getInternalName(Guard.class);
   private static final String REFLECTION_GUARD = "lockstep/sandbox/runtime/ReflectionGuard";
+  private static final String MULTIMETHOD_CACHES = "lockstep/sandbox/runtime/MultimethodCaches";
+  private static final Set<String> LOCK_FREE_CLASSES =
+      Set.of("clojure/lang/LockingTransaction", "clojure/lang/MultiFn", "clojure/lang/Ref");
 
   /** Classes that only dispatch to collections and functions, which have their own steps. */
   private static final List<String> DISPATCH_CLASS_PREFIXES =
@@ -225,8 +228,20 @@ public final class Instrumenter extends ClassVisitor {
   }
 
   private void guardCall(MethodNode method, MethodInsnNode call, int firstFreeLocal) {
-    if (isMultimethodLocking(call)) {
+    if (isNeedlessLocking(call)) {
+      if (call.name.equals("tryLock")) {
+        // Drops the unit and the timeout, and succeeds.
+        method.instructions.insertBefore(call, new InsnNode(Opcodes.POP));
+        method.instructions.insertBefore(call, new InsnNode(Opcodes.POP2));
+        method.instructions.insert(call, new InsnNode(Opcodes.ICONST_1));
+      }
       method.instructions.set(call, new InsnNode(Opcodes.POP));
+      return;
+    }
+    if (className.equals("clojure/lang/MultiFn")
+        && method.name.equals("findAndCacheBestMethod")
+        && call.name.equals("assoc")) {
+      redirectCall(call, MULTIMETHOD_CACHES, getOperands(call));
       return;
     }
     if (isReflectiveAccess(call)) {
@@ -288,11 +303,11 @@ public final class Instrumenter extends ClassVisitor {
 
   /**
    * A stack overflow can leave a multimethod's lock held, which would block every later call. The
-   * lock is not needed here: methods never change after linking, and the cache is immutable.
+   * lock is not needed here: methods never change after linking, and the cache is immutable. A
+   * local ref belongs to one run, which could only deadlock itself on the ref's lock.
    */
-  private boolean isMultimethodLocking(MethodInsnNode call) {
-    return className.equals("clojure/lang/MultiFn")
-        && (call.name.equals("lock") || call.name.equals("unlock"));
+  private boolean isNeedlessLocking(MethodInsnNode call) {
+    return LOCK_FREE_CLASSES.contains(className) && call.name.matches("lock|tryLock|unlock");
   }
 
   /** No call can observe these readings, and recording one would cost every dosync a map entry. */

@@ -23,7 +23,11 @@ final class Watchdog {
   /** Bounds the delay if a run misses {@link #isIdle}, which it reads with no fence. */
   private static final long MAX_IDLE_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long SHARED_ALLOCATION_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  /** Consecutive samples of a waiting thread after which its waiting counts as CPU time. */
+  private static final int MAX_WAITING_SAMPLE_COUNT = 1000;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long MIN_SHARED_ALLOCATION_BYTES = 32 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final List<Observation> OBSERVATIONS = new CopyOnWriteArrayList<>();
 
@@ -111,10 +115,11 @@ final class Watchdog {
     }
     long totalBytes = longRuns.stream().mapToLong(run -> run.allocatedBytes).sum();
     for (Observation run : longRuns) {
-      run.checkLimits(
-          totalBytes > SHARED_ALLOCATION_BYTES
-              ? SHARED_ALLOCATION_BYTES / longRuns.size()
-              : Long.MAX_VALUE);
+      // The garbage collector can need twice the size of a large value to store it.
+      long freeBytes = HEAP_BYTES - 2 * run.meter.getBudget().stateBytes().getAsLong();
+      long sharedBytes =
+          Math.min(HEAP_BYTES / 3, Math.max(freeBytes / 2, MIN_SHARED_ALLOCATION_BYTES));
+      run.checkLimits(totalBytes > sharedBytes ? sharedBytes / longRuns.size() : Long.MAX_VALUE);
     }
     Guard.setCountedMeters(longRuns.stream().map(run -> run.meter).toArray(Meter[]::new));
     return hasRun || !longRuns.isEmpty();
@@ -139,6 +144,7 @@ final class Watchdog {
     private long startAllocatedBytes;
     private long cpuNanos;
     private long allocatedBytes;
+    private int waitingSampleCount;
     private long overrunNumber;
     private long overrunCpuNanos;
     private long overrunNanos;
@@ -162,6 +168,14 @@ final class Watchdog {
         startNanos = System.nanoTime();
         startCpuNanos = threadCpuNanos;
         startAllocatedBytes = threadAllocatedBytes;
+      }
+      boolean isWaiting =
+          runNumber == previousRunNumber
+              && threadCpuNanos - startCpuNanos == cpuNanos
+              && meter.getThread().getState() != Thread.State.RUNNABLE;
+      waitingSampleCount = isWaiting ? waitingSampleCount + 1 : 0;
+      if (waitingSampleCount > MAX_WAITING_SAMPLE_COUNT) {
+        startCpuNanos -= SAMPLE_PERIOD_NANOS;
       }
       cpuNanos = threadCpuNanos - startCpuNanos;
       allocatedBytes = threadAllocatedBytes - startAllocatedBytes;
@@ -199,7 +213,9 @@ final class Watchdog {
         if (System.nanoTime() - overrunNanos > STALL_TIMEOUT_NANOS) {
           meter.reportStall(runNumber, TimeUnit.NANOSECONDS.toMillis(cpuNanos - overrunCpuNanos));
         }
-        startJdkAbort(meter, runNumber);
+        if (waitingSampleCount == 0) {
+          startJdkAbort(meter, runNumber);
+        }
       }
     }
   }

@@ -34,6 +34,8 @@ public final class SimulatedCluster {
   /** State machines for another workload. Only checked ones allow {@link #compareReplicas}. */
   public record CustomMachines(StateMachineFactory factory, boolean isChecked) {}
 
+  public static final long DEFAULT_HEAP_BYTES = 64L << 30;
+
   private static final int PORT = 7400;
   private static final Pattern ABANDONED_FILE = Pattern.compile("quarantine-.*|snapshot-.*\\.tmp");
   private static final long MAX_POLL_INTERVAL = 500 * MILLISECOND;
@@ -60,6 +62,16 @@ public final class SimulatedCluster {
       ClusterProfile profile,
       long progressTimeout,
       @Nullable CustomMachines customMachines) {
+    this(scheduler, network, profile, progressTimeout, customMachines, DEFAULT_HEAP_BYTES);
+  }
+
+  public SimulatedCluster(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      ClusterProfile profile,
+      long progressTimeout,
+      @Nullable CustomMachines customMachines,
+      long heapBytes) {
     this.scheduler = scheduler;
     this.profile = profile;
     this.progressTimeout = progressTimeout;
@@ -81,7 +93,7 @@ public final class SimulatedCluster {
               profile.minWalBytes(),
               profile.logCacheBytes(),
               profile.maxDirectClients(),
-              ResourceLimits.createDefaults(64L << 30));
+              ResourceLimits.createDefaults(heapBytes));
       servers.add(
           new SimulatedServer(scheduler, network, profile, comparator, options, customMachines));
     }

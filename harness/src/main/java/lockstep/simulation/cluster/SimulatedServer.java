@@ -210,6 +210,7 @@ public final class SimulatedServer {
             network.attachProcess(host, started),
             disk.mount(started),
             () -> freeDiskBytes,
+            () -> freeDiskBytes,
             options.limits().createMemoryBudget(),
             scheduler.getRandom().split(),
             customMachines != null

@@ -53,6 +53,12 @@ final class ScriptedNodes {
   }
 
   ScriptedNodes(int nodeCount, int replicaCount, int shardCount, Duration replacementDelay) {
+    this(
+        nodeCount, replicaCount, shardCount, replacementDelay, SimulatedCluster.DEFAULT_HEAP_BYTES);
+  }
+
+  ScriptedNodes(
+      int nodeCount, int replicaCount, int shardCount, Duration replacementDelay, long heapBytes) {
     ClusterProfile profile =
         new ClusterProfile(
             nodeCount,
@@ -69,7 +75,7 @@ final class ScriptedNodes {
             /* socketBufferBytes= */ 256 << 10,
             /* maxSyncLatency= */ MILLISECOND,
             /* maxWakeUpDelay= */ 20 * MICROSECOND);
-    cluster = new SimulatedCluster(scheduler, network, profile, TIMEOUT);
+    cluster = new SimulatedCluster(scheduler, network, profile, TIMEOUT, null, heapBytes);
     cluster.createCluster();
   }
 
@@ -91,10 +97,16 @@ final class ScriptedNodes {
 
     /** Returns the count after the increment. */
     CompletableFuture<Long> increment(int shard) {
+      return increment(shard, 0);
+    }
+
+    CompletableFuture<Long> increment(int shard, int paddingBytes) {
       Key key = new Key(shard, getKeyName(shard), null);
       Program program =
           new Program(
-              ++lastOperationId, List.of(new Program.Write(key, Program.ValidatorChange.KEEP)), 0);
+              ++lastOperationId,
+              List.of(new Program.Write(key, Program.ValidatorChange.KEEP)),
+              paddingBytes);
       Call call = new Call(null, Program.CODEC.encode(program));
       CompletableFuture<Long> count = new CompletableFuture<>();
       core.submit(

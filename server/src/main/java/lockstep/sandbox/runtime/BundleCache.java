@@ -1,8 +1,10 @@
 package lockstep.sandbox.runtime;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.function.LinkedBundle;
 import lockstep.memory.MemoryAccount;
@@ -28,6 +30,9 @@ final class BundleCache {
     /** Racy: a lost update only changes how many keys a run may guess. */
     int latestKeyCount;
 
+    /** The bundle that a run needs together with this one. Guarded by the cache. */
+    private @Nullable BundleId awaitedId;
+
     Entry(
         BundleId id,
         long heapBytes,
@@ -39,6 +44,9 @@ final class BundleCache {
       this.refusal = refusal;
     }
   }
+
+  /** The entries that one run pins may take this many times the size of the pool. */
+  private static final int MAX_PINNED_FACTOR = 2;
 
   private final int maxEntryCount;
   private final Runnable onRemoval;
@@ -60,15 +68,34 @@ final class BundleCache {
     return entry;
   }
 
-  /** An entry that exceeds the limit by itself replaces all others. */
+  /**
+   * Keeps the addition of {@code missingId} from evicting {@code usedEntries}, which one run needs
+   * with it. Returns false if they are too many or too large.
+   */
+  synchronized boolean tryPinUntilAdded(Set<Entry> usedEntries, BundleId missingId) {
+    long usedBytes = usedEntries.stream().mapToLong(entry -> entry.heapBytes).sum();
+    if (usedEntries.size() >= maxEntryCount
+        || (usedEntries.size() > 1
+            && usedBytes > MAX_PINNED_FACTOR * account.getPool().getLimitBytes())) {
+      return false;
+    }
+    usedEntries.forEach(entry -> entry.awaitedId = missingId);
+    return true;
+  }
+
+  /** An entry that exceeds the limit by itself replaces all others that are not pinned for it. */
   synchronized void add(Entry entry) {
     Entry previous = entries.get(entry.id);
     if (previous != null) {
       remove(previous);
     }
+    List<Entry> pinnedEntries =
+        evictionQueue.stream().filter(other -> entry.id.equals(other.awaitedId)).toList();
+    evictionQueue.removeAll(pinnedEntries);
     int chancesLeft = evictionQueue.size();
-    while (entries.size() >= maxEntryCount
-        || (!entries.isEmpty() && entry.heapBytes > account.getPool().getFreeBytes())) {
+    while (!evictionQueue.isEmpty()
+        && (entries.size() >= maxEntryCount
+            || entry.heapBytes > account.getPool().getFreeBytes())) {
       Entry oldest = evictionQueue.element();
       if (oldest.wasUsed && chancesLeft-- > 0) {
         oldest.wasUsed = false;
@@ -77,6 +104,8 @@ final class BundleCache {
         remove(oldest);
       }
     }
+    pinnedEntries.forEach(pinned -> pinned.awaitedId = null);
+    evictionQueue.addAll(pinnedEntries);
     entries.put(entry.id, entry);
     evictionQueue.add(entry);
     account.addBytes(entry.heapBytes);

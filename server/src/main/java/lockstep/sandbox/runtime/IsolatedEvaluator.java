@@ -7,9 +7,12 @@ import clojure.lang.Var;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.StalledCalls;
@@ -19,6 +22,7 @@ import lockstep.function.LinkedBundle;
 import lockstep.function.MutableData;
 import lockstep.function.StoredBindings;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.SerialExecutor;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
@@ -66,8 +70,11 @@ public final class IsolatedEvaluator implements Evaluator {
       Executor backgroundExecutor,
       StalledCalls stalledCalls) {
     this.stalledCalls = stalledCalls;
-    this.callBudget = budget;
-    this.loadBudget = budget.forLoading();
+    LongSupplier stateBytes = memory.getPool(MemoryBudget.Use.STATE)::getUsedBytes;
+    this.callBudget =
+        new Budget(
+            budget.maxSteps(), budget.maxCpuMillis(), budget.maxAllocatedBytes(), stateBytes);
+    this.loadBudget = callBudget.forLoading();
     this.backgroundExecutor = backgroundExecutor;
     this.largeLoadExecutor = new SerialExecutor(backgroundExecutor);
     this.valueCache = new DecodedValueCache(memory.openAccount(MemoryBudget.Use.DECODED_VALUES));
@@ -175,6 +182,13 @@ public final class IsolatedEvaluator implements Evaluator {
     if (hasTimedOut && thrown != null) {
       run.unloadModifiedBundles();
       return new Evaluation.Expired();
+    }
+    if (evaluation instanceof Evaluation.NeedsBundle needs
+        && !cache.tryPinUntilAdded(run.listEntries(), needs.id())) {
+      run.unloadModifiedBundles();
+      return createFailure(
+          FailureKind.LIMIT_EXCEEDED,
+          "The code of the function and of its objects' validators is too large to be loaded together. Refer to less data in them, or give the servers a larger heap.");
     }
     // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
     if (evaluation instanceof Evaluation.NeedsBundle
@@ -409,6 +423,15 @@ public final class IsolatedEvaluator implements Evaluator {
     @Override
     public void onStallEnd() {
       stalledCalls.endStall(this);
+    }
+
+    Set<BundleCache.Entry> listEntries() {
+      Set<BundleCache.Entry> entries =
+          new HashSet<>(validatorEntries == null ? List.of() : validatorEntries);
+      if (ownEntry != null) {
+        entries.add(ownEntry);
+      }
+      return entries;
     }
 
     /** Returns whether a bundle's mutable constants changed. Its next call loads it afresh. */

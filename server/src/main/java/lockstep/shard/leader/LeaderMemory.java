@@ -124,12 +124,8 @@ final class LeaderMemory {
             .anyMatch(name -> state.objects.getRecordBytes(name) > MIN_THROTTLED_BYTES);
   }
 
-  /** Returns whether {@code session} should not get its whole timeout if its client is silent. */
-  boolean isWorthReclaiming(Session session) {
-    MemoryPool pool = results.getPool();
-    return pool.isExhausted()
-        || (session.getRetainedBytes() > MIN_THROTTLED_BYTES
-            && pool.getFreeBytes() < pool.getLimitBytes() / 2);
+  boolean isResultPoolFull() {
+    return results.getPool().isExhausted();
   }
 
   /**

@@ -10,6 +10,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.StoredFailure;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
+import lockstep.shard.ShardStatistics;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.expiry.ExpiryTable;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +88,16 @@ final class ShortageChecks {
       return resultRefusal;
     }
     long growthBytes = 0;
+    // How much less than the estimate of the heap this counts, so that workers can drain a backlog.
+    long allowanceBytes = 0;
+    boolean isCritical = false;
     for (int index : completed.acknowledgedDeliveries()) {
       growthBytes -= BYTES_PER_ACKNOWLEDGEMENT;
+      allowanceBytes += BYTES_PER_ACKNOWLEDGEMENT;
       int shard = view.getDeliveries().get(index).channel().getShard(log.state.shardCount);
       if (shortages.containsKey(shard)) {
         growthBytes -= BYTES_PER_VALUE + view.getDeliveryBytes(index);
+        allowanceBytes += BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
       }
     }
     Shortage cause = null;
@@ -101,6 +107,8 @@ final class ShortageChecks {
       Shortage shortage = shortages.get(shard);
       if (shortage != null) {
         growthBytes += BYTES_PER_VALUE + put.value().length;
+        allowanceBytes -= BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
+        isCritical |= shortage.isCritical();
         cause = shortage;
         causeShard = shard;
       }
@@ -113,6 +121,10 @@ final class ShortageChecks {
             countBytes(write.name(), write.object())
                 + countTtlBytes(log, write)
                 - countBytes(write.name(), view.getObject(write.name()));
+        isCritical |= shortage.isCritical();
+        if (write.object() != null && view.getObject(write.name()) == null) {
+          allowanceBytes += ShardStatistics.OBJECT_OVERHEAD_BYTES;
+        }
         if (write.object() != null
             && (cause == null || cause.resource() != Shortage.Resource.DISK)) {
           cause = shortage;
@@ -120,6 +132,7 @@ final class ShortageChecks {
         }
       }
     }
+    growthBytes += isCritical ? allowanceBytes : 0;
     // A value of the same size takes no more heap, but it does lengthen the log on disk.
     return cause != null
             && (growthBytes > 0 || (growthBytes == 0 && cause.resource() == Shortage.Resource.DISK))

@@ -1,17 +1,17 @@
-package lockstep.sandbox.runtime;
+package lockstep.memory;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /** Runs tasks on another executor, one at a time and in order, without blocking its threads. */
-final class SerialExecutor implements Executor {
+public final class SerialExecutor implements Executor {
   private final Executor delegate;
 
   /** The running task, followed by the waiting ones. */
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
-  SerialExecutor(Executor delegate) {
+  public SerialExecutor(Executor delegate) {
     this.delegate = delegate;
   }
 

@@ -1,0 +1,45 @@
+package lockstep.sandbox.runtime;
+
+import clojure.lang.IPersistentMap;
+import clojure.lang.Keyword;
+import clojure.lang.PersistentVector;
+import clojure.lang.RT;
+import clojure.lang.Symbol;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the cache of each multimethod, which outlives the calls and counts against no pool. */
+public final class MultimethodCaches {
+  private static final int MAX_ENTRY_COUNT = 256;
+  private static final int MAX_ELEMENT_COUNT = 4;
+  private static final int MAX_TEXT_LENGTH = 128;
+
+  private MultimethodCaches() {}
+
+  /** Replaces the {@code assoc} with which {@code MultiFn} adds to its cache. */
+  public static IPersistentMap assoc(
+      IPersistentMap cache, @Nullable Object dispatchValue, Object method) {
+    boolean isSmall =
+        (dispatchValue instanceof PersistentVector vector && vector.meta() == null)
+            ? vector.count() <= MAX_ELEMENT_COUNT && hasOnlySmallScalars(vector.toArray())
+            : hasOnlySmallScalars(dispatchValue);
+    return isSmall && cache.count() < MAX_ENTRY_COUNT ? cache.assoc(dispatchValue, method) : cache;
+  }
+
+  private static boolean hasOnlySmallScalars(@Nullable Object... values) {
+    for (Object value : values) {
+      boolean isSmall =
+          (value instanceof String || value instanceof Keyword || value instanceof Symbol)
+              ? value.toString().length() <= MAX_TEXT_LENGTH && RT.meta(value) == null
+              : value == null
+                  || value instanceof Class<?>
+                  || value instanceof Enum<?>
+                  || value instanceof Boolean
+                  || value instanceof Long
+                  || value instanceof Integer;
+      if (!isSmall) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
