@@ -54,7 +54,8 @@ public final class VerifyCommand implements Callable<Integer> {
     SCENARIOS.put("lost-majority", LostMajorityScenario::new);
     SCENARIOS.put("disk-damage", DiskDamageScenario::new);
     SCENARIOS.put("kill-all", KillAllScenario::new);
-    SCENARIOS.put("random-faults", RandomFaultsScenario::new);
+    SCENARIOS.put("random-faults", () -> new RandomFaultsScenario(false));
+    SCENARIOS.put("each-fault", () -> new RandomFaultsScenario(true));
     SCENARIOS.put("membership", MembershipScenario::new);
   }
 

@@ -33,13 +33,19 @@ class VerifyCommandTest {
   @ValueSource(
       strings = {
         "hot-counter",
+        "hot-counter --direct",
+        "lost-replies --duration-s 2",
         "lost-replies --duration-s 2 --direct",
         "churn --duration-s 30",
         "worker-failure",
+        "worker-failure --direct",
         "gateway-failure",
         "lost-majority --duration-s 2",
         "disk-damage",
         "kill-all --duration-s 2",
+        "kill-all --duration-s 2 --direct",
+        "each-fault --seed 1",
+        "each-fault --seed 2 --direct",
         "random-faults --seed 1 --duration-s 15",
         "membership --duration-s 30"
       })

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import lockstep.harness.HarnessMain;
 import lockstep.local.JavaExecutable;
@@ -45,7 +47,7 @@ class PlantedBugsTest {
     for (PlantedBug bug : PlantedBugs.listBugs()) {
       Future<String> output =
           executor.submit(
-              () -> runSimulator(bug, Files.createTempDirectory(directory, "bug"), threadCount));
+              () -> findBug(bug, Files.createTempDirectory(directory, "bug"), threadCount));
       tests.add(
           dynamicTest(
               bug.description(),
@@ -61,9 +63,35 @@ class PlantedBugsTest {
     return tests.stream();
   }
 
-  private static String runSimulator(PlantedBug bug, Path classDirectory, int threadCount)
+  /** Returns the simulator's output, and requires that its failing seed passes without the bug. */
+  private static String findBug(PlantedBug bug, Path directory, int threadCount)
       throws IOException, InterruptedException {
+    Path classDirectory = Files.createDirectory(directory.resolve("classes"));
     bug.compileInto(classDirectory);
+    String output =
+        runSimulator(
+            bug,
+            classDirectory,
+            threadCount,
+            List.of("--max-failures=1", "--seeds=" + MAX_SEED_COUNT));
+    Matcher failure = Pattern.compile("seed (\\d+) failed: ").matcher(output);
+    if (failure.lookingAt()) {
+      assertThat(
+              runSimulator(
+                  bug,
+                  directory,
+                  threadCount,
+                  List.of("--first-seed=" + failure.group(1), "--seeds=1")))
+          .as("the same seed without the bug")
+          .isNotEmpty()
+          .doesNotContain(" failed: ");
+    }
+    return output;
+  }
+
+  private static String runSimulator(
+      PlantedBug bug, Path classDirectory, int threadCount, List<String> seedOptions)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -89,7 +117,7 @@ class PlantedBugsTest {
                 "--rates=1000",
                 "--shards=8",
                 "--clients=8")
-            : List.of("--max-failures=1", "--seeds=" + MAX_SEED_COUNT));
+            : seedOptions);
     Process simulator =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);

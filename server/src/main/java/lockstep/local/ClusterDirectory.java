@@ -201,8 +201,10 @@ record ClusterDirectory(Path path) {
       int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT);
       try {
         for (int port = basePort; port < basePort + portCount; port++) {
+          PortReservations.reservePort(port);
           Server.requireFreePort(new Address(HOST, port));
           if (servesHttp) {
+            PortReservations.reservePort(port + LocalClusterOptions.HTTP_PORT_OFFSET);
             Server.requireFreePort(new Address(HOST, port + LocalClusterOptions.HTTP_PORT_OFFSET));
           }
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -125,25 +126,60 @@ class ClientLimitsTest {
       // Decoded, the requests alone would take more than the server's heap.
       List<ClientMessage> reads =
           Collections.nCopies(
-              1_000_000, new ClientMessage.Read(name.getShard(2), 1, CommitReceipt.NONE, name));
-      flooder.sendRepeatedly(reads, 5);
-      // A refusal shows that the flood has reached the server's limit before the others are served.
+              500_000, new ClientMessage.Read(name.getShard(2), 1, CommitReceipt.NONE, name));
+      flooder.sendRepeatedly(reads, 20);
+      do {
+        for (int count = 0; count < 100; count++) {
+          long expected = counter.getValue() + 1;
+          assertThat(counter.update(value -> value + 1)).isEqualTo(expected);
+        }
+        assertThat(cluster.getLogFile(0)).content().doesNotContain("because its frame");
+      } while (!Files.readString(cluster.getLogFile(0)).contains("it does not read its replies"));
       flooder.getConnection().setReadingPaused(false);
-      ServerMessage reply = flooder.receive();
-      while (reply instanceof ServerMessage.ReadReply) {
-        reply = flooder.receive();
-      }
-      assertThat(((ServerMessage.ReadRefused) reply).reason())
-          .contains("reads of this client already wait");
+      flooder.awaitClose();
+    }
+  }
+
+  /** With this heap no pool is full, so the stall timeout is long. */
+  @Test
+  void readsAFloodAgainOnceItsClientReads() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setInProcess(false)
+                        .setNodeCount(1)
+                        .setShardCount(1)
+                        .addJvmOptions("-Xmx8g"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList());
+        ProtocolClient flooder = new ProtocolClient(cluster.getAddresses().get(0))) {
+      ObjectName name = ObjectName.of("document");
+      client.atom("document").create("x".repeat(10_000));
+      flooder.awaitHandshake();
       flooder.getConnection().setReadingPaused(true);
-      flooder.sendRepeatedly(reads, 5);
+      flooder.sendRepeatedly(
+          Collections.nCopies(100_000, new ClientMessage.Read(0, 1, CommitReceipt.NONE, name)), 1);
+      ObjectName absentName = ObjectName.of("absent");
+      flooder.sendRepeatedly(
+          Collections.nCopies(
+              100_000, new ClientMessage.Read(0, 1, CommitReceipt.NONE, absentName)),
+          10);
+      flooder.send(List.of(createAttach(1, 1, 0)));
+      AtomHandle<Long> counter = client.atom("counter");
+      counter.create(0L);
       for (long expected = 1; expected <= 100; expected++) {
         assertThat(counter.update(value -> value + 1)).isEqualTo(expected);
       }
-      // The server stops reading the flood, and closes the connection after the stall timeout.
-      if (flooder.getConnection().getQueuedBytes() == 0) {
-        assertThat(cluster.getLogFile(0)).content().contains("it does not read its replies");
+
+      flooder.getConnection().setReadingPaused(false);
+      String refusalReason = null;
+      for (ServerMessage reply = flooder.receive();
+          !(reply instanceof ServerMessage.Attached);
+          reply = flooder.receive()) {
+        refusalReason =
+            reply instanceof ServerMessage.ReadRefused refusal ? refusal.reason() : refusalReason;
       }
+      assertThat(refusalReason).contains("reads of this client already wait");
     }
   }
 

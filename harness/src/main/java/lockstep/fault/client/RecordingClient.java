@@ -4,6 +4,7 @@ import clojure.lang.IFn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * An unexpected error ends the process. Thread-safe.
  */
 final class RecordingClient {
+  /** The time in which a healthy cluster must resolve all unknown outcomes of one client. */
+  private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int CHANNEL_SIZE = 1_000_000;
   private static final long MAX_RESOLUTION_NANOS = TimeUnit.MINUTES.toNanos(3);
   private static final IFn GET_HANDLE = loadFunction("get-handle");
@@ -359,9 +363,10 @@ final class RecordingClient {
    */
   int finishOperations() throws InterruptedException {
     awaitOperations();
+    long deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
     for (Unresolved entry : unresolved) {
       try {
-        recordOutcome(entry.operation(), entry.exception());
+        awaitOutcome(entry, deadlineNanos);
       } catch (OutcomeUnknownException stillUnknown) {
         throw new IllegalStateException(entry.operation() + " has no outcome", stillUnknown);
       } catch (LockstepException failure) {
@@ -370,5 +375,19 @@ final class RecordingClient {
     }
     client.close();
     return unresolved.size();
+  }
+
+  /** One call waits for the client's timeout, which can be shorter than its delay to reconnect. */
+  private void awaitOutcome(Unresolved entry, long deadlineNanos) {
+    while (true) {
+      try {
+        recordOutcome(entry.operation(), entry.exception());
+        return;
+      } catch (OutcomeUnknownException stillUnknown) {
+        if (System.nanoTime() > deadlineNanos) {
+          throw stillUnknown;
+        }
+      }
+    }
   }
 }

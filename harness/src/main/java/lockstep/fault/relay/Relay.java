@@ -108,6 +108,10 @@ public final class Relay implements Closeable {
     cutsTunnels = true;
   }
 
+  public void exemptTunnelsFromCuts() {
+    cutsTunnels = false;
+  }
+
   /** Ends the cut. What it held back is delivered. */
   public void endCut() {
     setCut((source, destination) -> false);

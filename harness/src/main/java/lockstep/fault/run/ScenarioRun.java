@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class ScenarioRun {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
+  /** A killed client's state lasts up to twice as long, and must end before a wait for it does. */
+  private static final Duration SHORT_SESSION_TIMEOUT = RECOVERY_TIMEOUT.dividedBy(3);
+
   private final ScenarioSettings settings;
   private final Report report;
   private final Path directory;
@@ -90,6 +93,14 @@ public final class ScenarioRun {
   /** Starts a cluster all of whose traffic passes through {@code relay}. */
   public LocalCluster startCluster(int nodeCount, Relay relay) throws IOException {
     return startCluster(createClusterOptions(nodeCount).setAddressMapper(relay::addServer));
+  }
+
+  /** As {@link #startCluster(int, Relay)}, for a scenario that kills clients with pending calls. */
+  public LocalCluster startClusterWithShortSessions(int nodeCount, Relay relay) throws IOException {
+    return startCluster(
+        createClusterOptions(nodeCount)
+            .setAddressMapper(relay::addServer)
+            .setProperty("session-timeout-ms", Long.toString(SHORT_SESSION_TIMEOUT.toMillis())));
   }
 
   private LocalCluster getCluster() {

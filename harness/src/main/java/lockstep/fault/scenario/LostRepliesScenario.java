@@ -47,7 +47,9 @@ public final class LostRepliesScenario implements Scenario {
     for (int round = 0; round < roundCount; round++) {
       Thread.sleep(roundMillis);
       int leader = cluster.findLeader(Keys.getObjectName(round));
-      Relay.Cut replies = (source, destination) -> source == leader && destination == Relay.CLIENTS;
+      Relay.Cut replies =
+          (source, destination) ->
+              (source == leader || !settings.isDirect()) && destination == Relay.CLIENTS;
       relay.setCut(replies);
       Thread.sleep(REPLY_LOSS_MILLIS);
       withheldResultCount += countRetainedResults(cluster.getStatus(), leader);
@@ -64,6 +66,7 @@ public final class LostRepliesScenario implements Scenario {
 
     Operations resent = run.finishAndCheck().operations().selectClients(List.of(resender));
     report.checkCondition(relay.getDiscardedByteCount() > 0, "no reply was lost");
+    report.checkCondition(withheldResultCount > 0, "no killed leader had a result to repeat");
     report.checkCondition(
         resent.selectCommitted().getCount() == resent.getCount(), "a swap got no result");
     report.addFigure(

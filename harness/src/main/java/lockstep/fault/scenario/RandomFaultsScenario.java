@@ -38,19 +38,32 @@ public final class RandomFaultsScenario implements Scenario {
     PAUSE_CLIENTS
   }
 
+  private final boolean injectsEachFault;
+
+  /**
+   * With {@code injectsEachFault}, the run has one round for each kind of fault, and no duration.
+   */
+  public RandomFaultsScenario(boolean injectsEachFault) {
+    this.injectsEachFault = injectsEachFault;
+  }
+
   @Override
   public void execute(ScenarioRun run) throws Exception {
     ScenarioSettings settings = run.getSettings();
     run.getReport().addFigure("seed %d", settings.seed());
     Relay relay = run.addResource(new Relay());
-    LocalCluster cluster = run.startCluster(settings.selectSize(3, 5), relay);
+    LocalCluster cluster = run.startClusterWithShortSessions(settings.selectSize(3, 5), relay);
     Injector injector = new Injector(run, cluster, relay);
     startLifecycleClients(run);
     long endTime =
         System.nanoTime() + TimeUnit.SECONDS.toNanos(settings.selectDurationSeconds(20, 240));
     int roundCount = 0;
-    for (; System.nanoTime() < endTime; roundCount++) {
-      injector.runRound();
+    Fault[] faults = Fault.values();
+    for (;
+        injectsEachFault ? roundCount < faults.length : System.nanoTime() < endTime;
+        roundCount++) {
+      injector.runRound(
+          faults[injectsEachFault ? roundCount : injector.random.nextInt(faults.length)]);
     }
     run.getReport().addFigure("%d rounds of faults", roundCount);
     run.runAction(Activity.RunWorkQueue.class, ClientCommand.Action.STOP);
@@ -94,8 +107,7 @@ public final class RandomFaultsScenario implements Scenario {
     }
 
     /** Starts and ends with a healthy cluster, so that no shard loses two disks. */
-    void runRound() throws IOException, InterruptedException {
-      Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+    void runRound(Fault fault) throws IOException, InterruptedException {
       int nodeCount = cluster.getNodeCount();
       int node = random.nextInt(nodeCount);
       int otherNode = (node + 1 + random.nextInt(nodeCount - 1)) % nodeCount;
@@ -147,6 +159,14 @@ public final class RandomFaultsScenario implements Scenario {
         }
       }
       Thread.sleep(durationMillis);
+      if (fault == Fault.CUT_ONE_PEER) {
+        // A tunnel is identified when it opens, so the ones that exist must open again.
+        relay.extendCutsToTunnels();
+        relay.resetConnections(
+            (source, destination) -> source == node && destination != Relay.CLIENTS);
+        Thread.sleep(durationMillis);
+        relay.exemptTunnelsFromCuts();
+      }
       relay.endCut();
       if (fault == Fault.FREEZE) {
         cluster.resume(node);
