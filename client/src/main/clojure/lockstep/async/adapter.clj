@@ -95,7 +95,9 @@
             (if @selected?
               (throw e)
               (abort-alts handler e))))
-        (.set parked-clause handler))))
+        (do (when-let [pending (and (nil? on-error) (callers/find-awaited-promise handler))]
+              (callers/withdraw-on-interrupt! pending #(withdraw-clauses! handler)))
+            (.set parked-clause handler)))))
 
 (defn start-alts
   "Like do-alts, but leaves no Lockstep clause active if any port throws. Returns its result and,
@@ -124,6 +126,13 @@
   "The handler of a put! without a callback."
   @#'a/fhnop)
 
+(defn- start-take
+  "A <!! that was direct-linked waits here, where an interrupt withdraws its take."
+  [channel callback]
+  (if (and (not (::on-error (meta callback))) (callers/find-awaited-promise callback))
+    (ChannelPort$Completed. (ChannelPort/takeBlocking channel))
+    (ChannelPort/take channel (wrap-single-callback callback))))
+
 (defn- start-put [channel value handler]
   (if (identical? handler ignoring-handler)
     (ChannelPort/put channel value nil false)
@@ -137,7 +146,7 @@
     (if (alts-clause? handler)
       (start-clause channel handler #(ChannelPort/selectTake channel %))
       (box-result (if (impl/blockable? handler)
-                    (ChannelPort/take channel (wrap-single-callback (impl/commit handler)))
+                    (start-take channel (impl/commit handler))
                     (ChannelPort/poll channel)))))
 
   impl/WritePort

@@ -5,7 +5,9 @@
   (:import [clojure.lang IDeref]
            [java.lang.reflect Field]
            [java.util.concurrent CountDownLatch]
-           [java.util.concurrent.atomic AtomicReferenceArray]))
+           [java.util.concurrent.atomic AtomicReferenceArray]
+           [java.util.function BooleanSupplier]
+           [lockstep.client.channel WithdrawingLatch]))
 
 (set! *warn-on-reflection* true)
 
@@ -30,28 +32,44 @@
 (defn- get-captured-value [closure local-name]
   (some-> (find-field closure local-name) (.get closure)))
 
-(defn- create-promise-thrower
-  "Returns a function of an error that makes deref of the promise throw it, or nil."
-  [pending]
-  (let [latch (get-captured-value pending "d")
-        value-field (find-field pending "v")]
-    (when (and value-field (instance? CountDownLatch latch))
-      (fn [error]
-        (.set value-field pending (reify IDeref (deref [_] (throw error))))
-        (.countDown ^CountDownLatch latch)))))
-
-(defn find-error-handler
-  "Returns a function that throws an error in the caller that waits for callback, or nil if
-  callback is not that of a waiting operation of core.async.
+(defn- find-captured-value
+  "Returns the local called local-name that satisfies predicate, if callback is that of a waiting
+  operation of core.async.
 
   Code that was direct-linked before lockstep.async.waiting loaded calls the unwrapped operations,
   whose callbacks accept no error. They have captured a go block's state or a promise."
-  [callback]
+  [callback local-name predicate]
   (when (and callback
              (re-find #"^clojure\.(core\.async[$.]|lang\.AFunction\$)" (.getName (class callback))))
-    (let [state (get-captured-value callback "state")]
-      (if (instance? AtomicReferenceArray state)
-        #(throw-in-go-block state %)
-        (or (create-promise-thrower (get-captured-value callback "p"))
-            ;; The wrappers of with-meta and do-alts.
-            (some #(find-error-handler (get-captured-value callback %)) ["this$0" "fret"]))))))
+    (let [value (get-captured-value callback local-name)]
+      (if (predicate value)
+        value
+        ;; The wrappers of with-meta and do-alts, and the handler of a clause.
+        (some #(find-captured-value (get-captured-value callback %) local-name predicate)
+              ["this$0" "fret" "cb"])))))
+
+(defn find-awaited-promise
+  "Returns the promise on which the thread that made callback, or a clause's handler, will block."
+  [callback]
+  (find-captured-value callback "p" #(and (find-field % "v")
+                                          (instance? CountDownLatch (get-captured-value % "d")))))
+
+(defn withdraw-on-interrupt!
+  "Makes an interrupt of the thread that awaits the promise call withdraw. If that returns false, the
+  thread still gets the promise's value."
+  [pending withdraw]
+  (.set (find-field pending "d")
+        pending
+        (WithdrawingLatch/wrapLatch (get-captured-value pending "d")
+                                    (reify BooleanSupplier (getAsBoolean [_] (withdraw))))))
+
+(defn find-error-handler
+  "Returns a function that throws an error in the caller that waits for callback, or nil if
+  callback is not that of a waiting operation of core.async."
+  [callback]
+  (if-let [state (find-captured-value callback "state" #(instance? AtomicReferenceArray %))]
+    #(throw-in-go-block state %)
+    (when-let [pending (find-awaited-promise callback)]
+      (fn [error]
+        (.set (find-field pending "v") pending (reify IDeref (deref [_] (throw error))))
+        (.countDown ^CountDownLatch (get-captured-value pending "d"))))))

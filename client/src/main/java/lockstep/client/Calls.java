@@ -177,7 +177,7 @@ final class Calls {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private static void requireSameCluster(LockstepClient client, @Nullable Object value) {
+  static void requireSameCluster(LockstepClient client, @Nullable Object value) {
     LockstepClient owner = findClient(value);
     if (owner != null && owner != client && !owner.isSameCluster(client)) {
       throw new LockstepException(

@@ -344,6 +344,11 @@ public final class LockstepClient implements Store, Closeable {
     }
 
     @Override
+    public void requireResolvable(Handle handle) {
+      Calls.requireSameCluster(LockstepClient.this, handle);
+    }
+
+    @Override
     public Store getStore() {
       return LockstepClient.this;
     }

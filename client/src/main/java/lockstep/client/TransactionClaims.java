@@ -2,17 +2,19 @@ package lockstep.client;
 
 import clojure.lang.Util;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import lockstep.client.channel.CallerContext;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.HeldDeliveries;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.function.CapturedCall;
 import lockstep.handle.LockstepException;
+import lockstep.handle.Procedure;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.value.Handle;
@@ -29,13 +31,10 @@ final class TransactionClaims {
   /** Beyond this many, a captured delivery is claimed only if the body does use it. */
   private static final int MAX_CAPTURED_DELIVERY_COUNT = 256;
 
-  /** A report has a channel, a value and its index among the marked values for each use. */
-  private static final int REPORTED_USE_LENGTH = 3;
-
-  /** The predicted values, for the arguments of {@link lockstep.handle.Procedure#DOSYNC}. */
+  /** The predicted values, for the arguments of {@link Procedure#DOSYNC}. */
   final List<Object> predictedValues = new ArrayList<>(1);
 
-  /** The values of the other deliveries, as {@link lockstep.handle.Procedure#RESUBMIT} has them. */
+  /** The values of the other deliveries, as {@link Procedure#RESUBMIT} has them. */
   final List<Object> furtherValues = new ArrayList<>();
 
   private final HeldDeliveries heldDeliveries;
@@ -60,6 +59,12 @@ final class TransactionClaims {
   /** Returns whether a consumer's handler is working on one of the deliveries. */
   boolean includesHandledValue() {
     return HeldDeliveries.includesHandledValue(deliveries);
+  }
+
+  /** Returns whether the client holds values of {@code channel}, and none is claimed yet. */
+  boolean mayClaimLater(ObjectName channel) {
+    return heldDeliveries.holdsAny(channel)
+        && deliveries.stream().noneMatch(delivery -> delivery.getId().channel().equals(channel));
   }
 
   /** Claims a delivery for each channel and value in {@code pairs}. */
@@ -127,8 +132,8 @@ final class TransactionClaims {
     uses.addAll(checks);
     Set<List<?>> claimedUses = new HashSet<>();
     boolean isComplete = true;
-    for (int offset = 0; offset < uses.size(); offset += REPORTED_USE_LENGTH) {
-      List<?> use = uses.subList(offset, offset + REPORTED_USE_LENGTH);
+    for (int offset = 0; offset < uses.size(); offset += Procedure.REPORTED_USE_LENGTH) {
+      List<?> use = uses.subList(offset, offset + Procedure.REPORTED_USE_LENGTH);
       boolean isCheck = offset >= acknowledgements.size();
       if (isCheck && claimedUses.contains(use)) {
         continue;
@@ -138,9 +143,12 @@ final class TransactionClaims {
       Object value =
           markedIndex instanceof Long index
               ? call.markedValues().get(index.intValue())
-              : findOriginal(call, channel, use.get(1));
-      if (value == null
-          || !(claimValue(channel, value) || (isCheck && addPlaceholder(channel, value)))) {
+              : findOriginal(call, channel, use.get(1), encoder);
+      boolean isClaimed = value != null && claimValue(channel, value);
+      if (!isClaimed) {
+        TransactionClients.requireNoOtherHolder(call, channel);
+      }
+      if (value == null || !(isClaimed || (isCheck && addPlaceholder(channel, value)))) {
         isComplete = false;
       } else {
         claimedUses.add(use);
@@ -154,18 +162,27 @@ final class TransactionClaims {
    * Returns an unclaimed delivered object of {@code call} that equals {@code copy}, or else that.
    */
   private @Nullable Object findOriginal(
-      CapturedCall call, RemoteChannel<?> channel, @Nullable Object copy) {
-    for (List<Object> values : List.of(call.markedValues(), call.bundledDeliveredValues())) {
-      for (Object value : values) {
-        if ((Util.equiv(value, copy) || Objects.deepEquals(value, copy))
-            && channel.getName().equals(heldDeliveries.findSourceChannel(value))
-            && deliveries.stream()
-                .noneMatch(claimed -> Util.identical(claimed.getValue(), value))) {
-          return value;
-        }
-      }
-    }
-    return copy;
+      CapturedCall call,
+      RemoteChannel<?> channel,
+      @Nullable Object copy,
+      Function<Object, byte[]> encoder) {
+    // A copy of a value that holds an array or NaN is not equal to it.
+    return copy == null
+        ? null
+        : Stream.concat(
+                call.markedValues().stream().filter(value -> Util.equiv(value, copy)),
+                call.bundledDeliveredValues().stream()
+                    .filter(
+                        value ->
+                            Util.equiv(value, copy)
+                                || Arrays.equals(encoder.apply(value), encoder.apply(copy))))
+            .filter(value -> channel.getName().equals(heldDeliveries.findSourceChannel(value)))
+            .filter(
+                value ->
+                    deliveries.stream()
+                        .noneMatch(claimed -> Util.identical(claimed.getValue(), value)))
+            .findFirst()
+            .orElse(copy);
   }
 
   private boolean claimValue(RemoteChannel<?> channel, Object value) {

@@ -117,12 +117,11 @@ final class TransactionRequest implements ResultHandler {
     Body body =
         new Body(function, isBlocking, CallSeeds.createSeed(), Var.getThreadBindingFrame(), null);
     List<?> acknowledgements = prediction.acknowledgements();
-    LockstepClient client =
-        givenClient != null ? givenClient : findClient(acknowledgements, RemoteChannel.class);
+    LockstepClient client = givenClient != null ? givenClient : findChannelClient(acknowledgements);
     CapturedCall captured = null;
     if (client == null) {
       captured = body.encode(List.of());
-      client = selectClient(captured);
+      client = TransactionClients.selectClient(captured);
     }
     if (client == null) {
       return null;
@@ -141,22 +140,10 @@ final class TransactionRequest implements ResultHandler {
     return new TransactionRequest(client, body, prediction, claims, captured, 1);
   }
 
-  /** Prefers the client of a channel, since only that client holds its deliveries. */
-  private static @Nullable LockstepClient selectClient(CapturedCall captured) {
-    LockstepClient client = findClient(captured.handles(), RemoteChannel.class);
-    if (client == null) {
-      client = findClient(captured.handles(), Handle.class);
-    }
-    if (client == null) {
-      client = findClient(captured.unlistedHandles(), Handle.class);
-    }
-    return client != null ? client : Calls.findClient(captured.store());
-  }
-
-  private static @Nullable LockstepClient findClient(List<?> values, Class<?> handleType) {
+  private static @Nullable LockstepClient findChannelClient(List<?> values) {
     for (int index = 0; index < values.size(); index++) {
-      if (handleType.isInstance(values.get(index))) {
-        return Calls.findClient(values.get(index));
+      if (values.get(index) instanceof RemoteChannel<?> channel) {
+        return Calls.findClient(channel);
       }
     }
     return null;
@@ -185,6 +172,8 @@ final class TransactionRequest implements ResultHandler {
     addNames(call.handles(), ReferenceHandle.class, keys);
     List<ObjectName> putChannels = new ArrayList<>();
     addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
+    // A requeue must not wait for room before a run has reported its acknowledgement.
+    putChannels.removeIf(claims::mayClaimLater);
     Call submitted = claims.furtherValues.isEmpty() ? call.call() : encodeResubmission(call.call());
     return new Operation.Transact(submitted, keys, claims.listDeliveryIds(), putChannels);
   }

@@ -86,6 +86,9 @@ public enum Procedure {
   /** Index of the first delivered value in the arguments of {@link #DOSYNC}. */
   public static final int FIRST_DELIVERY_INDEX = 2;
 
+  /** A run reports a channel, a value and a marked index for each use that matched no delivery. */
+  public static final int REPORTED_USE_LENGTH = 3;
+
   private static final int FIRST_ARGUMENT_INDEX = 2;
   private static final Procedure[] PROCEDURES = values();
 

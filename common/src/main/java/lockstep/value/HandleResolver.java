@@ -10,5 +10,8 @@ import lockstep.protocol.ObjectName;
 public interface HandleResolver {
   Handle resolveHandle(ObjectKind kind, ObjectName name);
 
+  /** Throws if the name of {@code handle} would resolve to another object. */
+  default void requireResolvable(Handle handle) {}
+
   StoreMarker getStore();
 }

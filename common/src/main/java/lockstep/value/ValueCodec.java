@@ -28,6 +28,19 @@ public final class ValueCodec {
     return encodeAndClassify(value).bytes();
   }
 
+  /** As {@link #encode}, and applies {@link HandleResolver#requireResolvable} to each handle. */
+  public byte[] encodeAndCheckHandles(@Nullable Object value) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      new ValueWriter(output, codeResolver) {
+        @Override
+        protected void onHandle(Handle handle) {
+          handleResolver.requireResolvable(handle);
+        }
+      }.writeValue(value);
+      return output.toByteArray();
+    }
+  }
+
   /** As {@link #encode}. */
   public CodedValue encodeAndClassify(@Nullable Object value) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {

@@ -77,6 +77,23 @@
       (is (instance? InterruptedException (await-value outcome)))
       (check-next-values-arrive tasks))))
 
+(deftest an-interrupt-withdraws-a-blocking-put
+  (let [channel (doto (open-auto-ack 1) (lsa/put! :first))
+        [^Thread thread outcome] (start-blocked-thread #(catch-type (lsa/put! channel :second)))]
+    (.interrupt thread)
+    (is (= :lockstep/unavailable (await-value outcome)))
+    (is (= [:first nil true] [(a/poll! channel) (a/poll! channel) (lsa/put! channel :third)]))))
+
+(deftest closing-puts-the-inputs-that-a-transducer-holds
+  (doseq [close-channel! [(fn [_]) a/close!]]
+    (let [name (create-name)
+          channel (lsa/auto-ack (lsa/chan *client* name 1))]
+      (with-open [producer (connect-client)]
+        (let [pairs (lsa/chan producer name 1 (partition-all 2))]
+          (is (= [true true true] (mapv #(a/>!! pairs %) [1 2 3])))
+          (close-channel! (lsa/chan producer name))))
+      (is (= [[1 2] [3] nil] (repeatedly 3 #(a/poll! channel)))))))
+
 (deftest alts-throws-if-do-alts-drops-the-metadata-of-its-callback
   (let [client (connect-client)
         source (lsa/chan client (create-name))

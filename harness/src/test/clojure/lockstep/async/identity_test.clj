@@ -71,7 +71,7 @@
 (defn- finish-bound-job! [] (finish-job! *job*))
 
 (deftest acknowledgement-finishes-the-object-at-any-depth
-  (doseq [task [{:id 1} 5 (byte-array 1)]
+  (doseq [task [{:id 1} 5 (byte-array 1) {:photo (byte-array 1) :weight ##NaN}]
           [label finish-second!]
           {"beside the first" (fn [jobs _] (ls/dosync (finish-job! (last jobs))))
            "in a large collection" (fn [jobs _]
@@ -178,3 +178,38 @@
           task (take-value channel)]
       (lsa/delete! (lsa/chan deleting-client channel-name))
       (is (= :lockstep/delivery-revoked (catch-type (lsa/ack! channel task)))))))
+
+(defn- forward-task! [[output channel] task]
+  (when (lsa/held? channel task)
+    (lsa/put! output task)))
+
+(deftest transaction-runs-on-the-client-that-holds-its-value
+  (doseq [value [{:id 1} :tick]]
+    (let [channels [(lsa/chan *other-client* (create-name) 4) (open-channel value)]
+          task (take-value (peek channels))]
+      (is (true? (ls/dosync (forward-task! channels task)))))))
+
+(deftest transaction-on-the-values-of-two-clients-is-refused
+  (let [channel (open-channel {:id 1})
+        other-channel (doto (lsa/chan *other-client* (create-name) 1) (lsa/put! {:id 2}))
+        [task other-task] (map take-value [channel other-channel])]
+    (is (= :lockstep/function-rejected
+           (catch-type (ls/dosync [(lsa/held? channel task) (lsa/held? other-channel other-task)]))))))
+
+(defn- acknowledge! [channel task]
+  (lsa/ack! channel task))
+
+(defn- requeue! [channel task]
+  (lsa/put! channel task)
+  (lsa/ack! channel task))
+
+(deftest requeue-in-a-helper-needs-no-room
+  (doseq [transact! [#(ls/dosync (requeue! %1 %2))
+                     #(ls/dosync (lsa/put! %1 %2) (acknowledge! %1 %2))]]
+    (let [channel (doto (lsa/chan *client* (create-name) 1) (lsa/put! :tick))
+          task (take-value channel)]
+      (lsa/put! channel :tick)
+      (dotimes [_ 10]
+        (transact! channel task)
+        (take-value channel))
+      (is (= [1 1] ((juxt :buffered :held) (lsa/get-stats channel)))))))

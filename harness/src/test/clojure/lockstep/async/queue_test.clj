@@ -122,7 +122,7 @@
                                            (.close ^java.io.Closeable @consumer)
                                            (deliver failure [value (class error) attempt]))}))
       (is (= [task TimeoutException 1] (await-value failure)))
-      (deliver redelivered (take-value channel))
+      (deliver redelivered (a/<!! channel))
       (is (= (into [false nil] (repeat 3 :lockstep/delivery-revoked)) (await-value late-results)))
       (is (= [0 2 true] [@counter (lsa/delivery-count channel @redelivered)
                          (lsa/held? channel @redelivered)])))))

@@ -69,6 +69,17 @@
            (catch-error-type (ls/dosync (alter local inc) (alter stock inc)))))
     (is (= [1 0 1] [@local @stock @counter]))))
 
+(deftest an-agent-action-of-a-committed-local-body-reaches-the-cluster
+  (let [local (ref 0)
+        counter (create-atom 0)
+        result (promise)
+        awaiting-executor (reify java.util.concurrent.Executor
+                            (execute [_ action] (doto (Thread. action) .start .join)))]
+    (ls/dosync (alter local inc)
+               (send-via awaiting-executor (agent nil)
+                         (fn [_] (deliver result (try (swap! counter inc) (catch Exception e e))))))
+    (is (= 1 @result))))
+
 (deftest a-captured-lazy-value-cannot-read-a-ref-outside-the-transaction
   (let [stock (create-ref 0)]
     (doseq [counts [(map deref [stock]) (delay [@stock])]]

@@ -110,7 +110,9 @@
               other-client (ls/connect (.getServerList other-cluster))]
     (let [local (ls/ref client "shared-name" 1)
           foreign (ls/ref other-client "shared-name" 2)]
-      (is (= :lockstep/function-rejected (catch-error-type (ls/dosync (+ @local @foreign))))))))
+      (is (= :lockstep/function-rejected (catch-error-type (ls/dosync (+ @local @foreign)))))
+      (is (= :lockstep/function-rejected
+             (catch-error-type (a/>!! (lsa/chan client (generate-name) 1) {:stock foreign})))))))
 
 (defn finish! [channel task]
   (lsa/ack! channel task))

@@ -1,5 +1,5 @@
 (ns lockstep.project.direct-linking
-  "The script of DirectLinkingTest: prints how waiting operations end when their client closes."
+  "The script of DirectLinkingTest: prints how direct-linked operations end when they fail."
   (:require [clojure.core.async :as a]))
 
 (set! *warn-on-reflection* true)
@@ -16,14 +16,34 @@
             (fn [_ sink] (a/<!! (a/go (catch-type (a/>! sink 1)))))
             (fn [source sink] (a/<!! (a/go (catch-type (a/alts! [source [sink 1]])))))])))
 
+(def ^:private takes
+  (binding [*compiler-options* {:direct-linking true}]
+    (eval '{:take #(a/<!! %)
+            :alts #(a/alts!! [(a/chan) %] :priority true)
+            :failing-alts #(a/alts!! [% nil] :priority true)})))
+
 (require '[lockstep.async :as lsa] '[lockstep.async.fixtures :refer [await-value wait-until]]
          '[lockstep.core :as ls])
 
 (defn- start-blocked-thread [f]
   (let [outcome (promise)
         thread (doto (Thread. ^Runnable #(deliver outcome (f))) (.setDaemon true) .start)]
-    (wait-until #(= Thread$State/WAITING (.getState thread)))
+    (wait-until #(or (= Thread$State/WAITING (.getState thread))
+                     (and (= Thread$State/TIMED_WAITING (.getState thread))
+                          (re-find #"takeBlocking" (apply str (.getStackTrace thread))))))
     outcome))
+
+(with-open [^java.io.Closeable client (ls/connect (first *command-line-args*))]
+  (doseq [[label take-from] takes]
+    (let [channel (lsa/chan client (name label) 1)
+          thread (doto (Thread. ^Runnable #(try (take-from channel) (catch Exception _))) .start)]
+      (wait-until #(not= Thread$State/RUNNABLE (.getState thread)))
+      (doto thread .interrupt .join)
+      ;; A clause that is still active gets one of the values, though it may need several rounds.
+      (println label "consumed"
+               (count (filter nil? (repeatedly 200 #(do (a/>!! channel 1)
+                                                        (lsa/get-stats channel)
+                                                        (a/poll! channel)))))))))
 
 (let [outcomes (with-open [^java.io.Closeable client (ls/connect (first *command-line-args*))]
                  (let [source (lsa/chan client "source")

@@ -12,6 +12,18 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class ClientThreadsTest {
   @Test
+  void handlerTimesOutAfterTheEventLoopHasEnded() throws Exception {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1))) {
+      String output =
+          ClojureProcess.runMain(
+              ClojureProcess.TEST_CLASS_PATH,
+              "@lockstep/project/handler_timeout.clj",
+              cluster.getServerList());
+      assertThat(output.lines()).contains("error: java.util.concurrent.TimeoutException");
+    }
+  }
+
+  @Test
   void loadingStartsNoThreadAndClosingLeavesNone() throws Exception {
     try (TestCluster cluster = TestCluster.start(LocalClusterOptions::enableTls)) {
       String output =

@@ -3,23 +3,47 @@ package lockstep.project;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class DirectLinkingTest {
-  @Test
-  void operationsThatWereLinkedBeforeLockstepLoadedThrow() throws Exception {
+  private static String output;
+
+  @BeforeAll
+  @Timeout(300)
+  static void runScript() throws Exception {
     try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1))) {
-      String output =
+      output =
           ClojureProcess.runMain(
               ClojureProcess.TEST_CLASS_PATH,
               "@lockstep/project/direct_linking.clj",
               cluster.getServerList());
-      assertThat(output.lines().filter(line -> line.startsWith("outcome")))
-          .as(output)
-          .hasSize(6)
-          .allMatch(line -> line.matches("outcome :lockstep/(unavailable|outcome-unknown)"));
     }
+  }
+
+  @Test
+  void operationsThatWereLinkedBeforeLockstepLoadedThrow() {
+    assertThat(output.lines().filter(line -> line.startsWith("outcome")))
+        .as(output)
+        .hasSize(6)
+        .allMatch(line -> line.matches("outcome :lockstep/(unavailable|outcome-unknown)"));
+  }
+
+  @Test
+  void interruptedTakesConsumeNothing() {
+    assertThat(output.lines()).contains(":take consumed 0", ":alts consumed 0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "an alts! that was direct-linked before lockstep.async loaded, and that a local port makes"
+              + " throw, still takes a later value",
+      withExceptions = AssertionError.class)
+  void altsThatALocalPortMakesThrowConsumesNothing() {
+    assertThat(output.lines()).contains(":failing-alts consumed 0");
   }
 }

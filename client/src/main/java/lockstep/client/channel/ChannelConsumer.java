@@ -78,6 +78,11 @@ public final class ChannelConsumer implements Closeable {
     }
   }
 
+  void handleClientClose() {
+    stop();
+    processor.handleClientClose(executor);
+  }
+
   /** Stops taking, and gives back the values that no handler is running on. */
   synchronized void stop() {
     if (!isStopping) {

@@ -1,18 +1,21 @@
 package lockstep.client.channel;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.OutcomeUnknownException;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.ErrorType;
@@ -59,6 +62,11 @@ final class ChannelWriter {
     this.transducer = transducer;
   }
 
+  /** Returns a writer that shares the state of the transducer. */
+  ChannelWriter copyWriter() {
+    return new ChannelWriter(channels, name, transducer);
+  }
+
   boolean wasClosed() {
     return wasClosed;
   }
@@ -100,16 +108,53 @@ final class ChannelWriter {
         this::describePut);
   }
 
+  /**
+   * Waits for a put. An interrupt withdraws it, unless it has passed through a transducer.
+   *
+   * @param acceptsRefusal see {@link RefusalListener}
+   */
+  boolean putAndWait(Object value, PutOptions options, boolean acceptsRefusal) {
+    CompletableFuture<Supplier<Boolean>> outcome = new CompletableFuture<>();
+    PendingResult<Boolean> pending = runtime.createPendingResult();
+    var unused = outcome.thenAccept(pending::complete);
+    PutListener listener =
+        acceptsRefusal ? new RefusalListener(outcome::complete) : outcome::complete;
+    Cancellable request = put(value, options, /* isCallerWaiting= */ true, listener);
+    pending.setInterruptActions(
+        request::cancel,
+        () ->
+            pending.complete(
+                () -> {
+                  throw runtime.createException(
+                      ClientRuntime.createInterruptFailure(
+                          outcome.thenApply(ChannelWriter::convertToResult)),
+                      describePut(),
+                      this::isAccepted);
+                }));
+    return pending.await();
+  }
+
+  private static Result convertToResult(Supplier<Boolean> outcome) {
+    try {
+      return outcome.get() ? new Result.Done() : new Result.Closed();
+    } catch (OutcomeUnknownException e) {
+      throw e;
+    } catch (LockstepException e) {
+      return new Result.NotApplied();
+    }
+  }
+
   /** {@code isCallerWaiting} tells whether the caller starts nothing else until this has ended. */
-  void put(Object value, PutOptions options, boolean isCallerWaiting, PutListener listener) {
+  Cancellable put(Object value, PutOptions options, boolean isCallerWaiting, PutListener listener) {
     requireValue(value);
     requireAdmission(isCallerWaiting);
     channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
-      submit(new Operation.Put(name, encode(value, options)), createHandler(listener));
-    } else {
-      putTransformed(transducer, value, options, null, listener);
+      return submit(new Operation.Put(name, encode(value, options)), createHandler(listener));
     }
+    putTransformed(transducer, value, options, null, listener);
+    // The outputs may hold the values of earlier puts.
+    return () -> {};
   }
 
   /**
@@ -123,8 +168,8 @@ final class ChannelWriter {
     return pending.await();
   }
 
-  private void submit(Operation operation, ResultHandler handler) {
-    channels.core.submit(operation, null, ClientCore.NO_TIMEOUT, handler);
+  private Cancellable submit(Operation operation, ResultHandler handler) {
+    return channels.core.submit(operation, null, ClientCore.NO_TIMEOUT, handler);
   }
 
   /** Checks and encodes {@code value} now, for a later put in reserved room. */
@@ -337,18 +382,42 @@ final class ChannelWriter {
     return isClosed;
   }
 
-  /** Puts the transducer's final outputs, and closes the channel. */
+  /**
+   * Puts the transducer's final outputs, even if the buffer is full, and restarts it. Returns
+   * whether there were any.
+   */
+  boolean flushTransducer() {
+    PutTransducer putTransducer = Objects.requireNonNull(transducer);
+    synchronized (putTransducer) {
+      try {
+        List<byte[]> outputs = encodeAll(putTransducer.restart(), PutOptions.DEFAULTS);
+        if (!outputs.isEmpty()) {
+          for (List<byte[]> batch : PutBatches.split(outputs)) {
+            submit(
+                new Operation.PutAll(name, batch, 0, true), createHandler(this::reportIfDropped));
+          }
+        }
+        return !outputs.isEmpty();
+      } catch (RuntimeException e) {
+        reportError(e);
+        return false;
+      }
+    }
+  }
+
+  /** Puts the final outputs of this client's transducers, and closes the channel. */
   PendingResult<Result> close() {
     channels.parkedClauses.removeInactive(name);
+    boolean hasOtherOutputs = channels.transducers.flushChannel(name, transducer);
     if (transducer == null) {
-      return submitClose(false);
+      return submitClose(hasOtherOutputs);
     }
     synchronized (transducer) {
       List<byte[]> outputs = encodeAll(transducer.complete(), PutOptions.DEFAULTS);
       if (!outputs.isEmpty()) {
         putAll(outputs, null, this::reportIfDropped);
       }
-      return submitClose(!outputs.isEmpty());
+      return submitClose(hasOtherOutputs || !outputs.isEmpty());
     }
   }
 

@@ -25,6 +25,7 @@ public final class Channels {
   final ParkedClauses parkedClauses;
   final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
+  final TransducerRegistry transducers = new TransducerRegistry();
   final Object token = new Object();
   private final HeldDeliveries heldDeliveries;
   private final OrderedExecutor orderedExecutor;
@@ -45,7 +46,7 @@ public final class Channels {
 
   /** Returns a handle, with no I/O. A channel that does not exist behaves as a closed one. */
   public <T> RemoteChannel<T> getChannel(ObjectName name) {
-    return new RemoteChannel<>(this, name, null, false);
+    return new RemoteChannel<>(this, name, new ChannelWriter(this, name, null), false);
   }
 
   /** Creates the channel unless it exists, in which case it keeps its buffer. */
@@ -94,10 +95,14 @@ public final class Channels {
     ClientRuntime.throwIfRefused(isClosed ? RequestFailure.CLIENT_CLOSED : null, subject);
   }
 
-  /** Stops all consumers, without waiting for their handlers. */
+  /**
+   * Puts the transducers' final outputs, and stops all consumers without waiting for their
+   * handlers.
+   */
   public void close() {
     isClosed = true;
-    consumers.forEach(ChannelConsumer::stop);
+    transducers.flushAllChannels();
+    consumers.forEach(ChannelConsumer::handleClientClose);
     heldDeliveries.close();
   }
 }

@@ -51,7 +51,10 @@ final class DeliveryProcessor<T> {
     this.handler = handler;
     this.options = options;
     deadLetterGate = new DeadLetterGate(channel.channels.core);
-    timer = options.timeout() == null ? null : new HandlerTimer(options.timeout());
+    timer =
+        options.timeout() == null
+            ? null
+            : new HandlerTimer(channel.channels.core, options.timeout());
     if (channel.equals(options.findDeadLetterChannel())) {
       throw new IllegalArgumentException(
           channel + " cannot be its own dead-letter channel; use another, or unlimited attempts");
@@ -61,6 +64,12 @@ final class DeliveryProcessor<T> {
   /** Runs on a thread of {@code executor}, and continues there if the handler is asynchronous. */
   void process(TakeOutcome.Taken taken, Executor executor, Progress progress) {
     new Attempt(taken, executor, progress).start();
+  }
+
+  void handleClientClose(Executor executor) {
+    if (timer != null) {
+      timer.handleClientClose(executor);
+    }
   }
 
   /** The work on one delivery, from its decoding to its verdict. */

@@ -7,20 +7,23 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import lockstep.client.core.ClientCore;
 
 /**
  * The timeouts of one consumer's running handlers. They expire in the order of their starts, so
- * they share one timer. That is the JDK's, because the client's event loop ends with the client.
- * Thread-safe.
+ * they share one timer of the event loop. Thread-safe.
  */
 final class HandlerTimer {
+  private final ClientCore core;
   private final long timeoutNanos;
 
   // Guarded by this object's monitor.
   private final Map<Runnable, Long> startNanos = new LinkedHashMap<>();
   private boolean isScheduled;
+  private boolean isClientClosed;
 
-  HandlerTimer(Duration timeout) {
+  HandlerTimer(ClientCore core, Duration timeout) {
+    this.core = core;
     timeoutNanos = timeout.toNanos();
   }
 
@@ -38,9 +41,20 @@ final class HandlerTimer {
     return startNanos.remove(action) != null;
   }
 
+  /** Continues on the JDK's timer, because the event loop ends with the client. */
+  synchronized void handleClientClose(Executor executor) {
+    isClientClosed = true;
+    expireTimeouts(executor);
+  }
+
   private void scheduleExpiry(long delayNanos, Executor executor) {
-    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(() -> expireTimeouts(executor));
+    Runnable expiry = () -> expireTimeouts(executor);
+    if (isClientClosed) {
+      CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(expiry);
+    } else {
+      core.schedule(delayNanos, expiry);
+    }
   }
 
   private synchronized void expireTimeouts(Executor executor) {

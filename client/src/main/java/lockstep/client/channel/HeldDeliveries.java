@@ -181,6 +181,16 @@ public final class HeldDeliveries {
     return delivery;
   }
 
+  public synchronized boolean holdsAny(ObjectName channel) {
+    return deliveriesByChannel.containsKey(channel);
+  }
+
+  /** Returns whether the caller is a handler of one of this client's consumers. */
+  public boolean isCallerHandler() {
+    Delivery<?> handled = CallerContext.captureContext().handledDelivery;
+    return handled != null && handled.getChannel().channels.token.equals(clientToken);
+  }
+
   /** Returns the channel if this very object stands for a delivery to this client. */
   public @Nullable ObjectName findSourceChannel(Object value) {
     DeliveredValues.Origin origin = DeliveredValues.findOrigin(value);

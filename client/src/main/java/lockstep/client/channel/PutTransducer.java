@@ -13,31 +13,37 @@ import org.jspecify.annotations.Nullable;
  * The state of a transducer that a channel handle applies to its puts. Callers hold its monitor.
  */
 final class PutTransducer {
-  private final IFn reducer;
+  private final IFn transducer;
+  private IFn reducer;
   private final @Nullable IFn exceptionHandler;
   private final List<Object> outputs = new ArrayList<>();
   private boolean isComplete;
+  private boolean hasInput;
 
   PutTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
     this.exceptionHandler = exceptionHandler;
-    this.reducer =
-        (IFn)
-            transducer.invoke(
-                new AFn() {
-                  @Override
-                  public Object invoke(Object result) {
-                    return result;
-                  }
+    this.transducer = transducer;
+    this.reducer = createReducer();
+  }
 
-                  @Override
-                  public Object invoke(Object result, @Nullable Object output) {
-                    if (output == null) {
-                      throw new AssertionError("a transducer cannot put nil on a channel");
-                    }
-                    outputs.add(output);
-                    return result;
-                  }
-                });
+  private IFn createReducer() {
+    return (IFn)
+        transducer.invoke(
+            new AFn() {
+              @Override
+              public Object invoke(Object result) {
+                return result;
+              }
+
+              @Override
+              public Object invoke(Object result, @Nullable Object output) {
+                if (output == null) {
+                  throw new AssertionError("a transducer cannot put nil on a channel");
+                }
+                outputs.add(output);
+                return result;
+              }
+            });
   }
 
   /** Returns whether the transducer has terminated early or been completed. */
@@ -47,6 +53,7 @@ final class PutTransducer {
 
   /** Returns the outputs for {@code input}, including the final ones if it terminates. */
   List<Object> transform(Object input) {
+    hasInput = true;
     if (RT.isReduced(runStep(() -> reducer.invoke(outputs, input)))) {
       return complete();
     }
@@ -60,6 +67,18 @@ final class PutTransducer {
       runStep(() -> reducer.invoke(outputs));
     }
     return removeOutputs();
+  }
+
+  /** Returns the final outputs and continues with a new state, if this state may hold an input. */
+  List<Object> restart() {
+    if (isComplete || !hasInput) {
+      return List.of();
+    }
+    List<Object> finalOutputs = complete();
+    reducer = createReducer();
+    isComplete = false;
+    hasInput = false;
+    return finalOutputs;
   }
 
   private @Nullable Object runStep(Supplier<Object> step) {

@@ -62,18 +62,17 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private final boolean isAutoAck;
   private volatile boolean isPromise;
 
-  RemoteChannel(
-      Channels channels, ObjectName name, @Nullable PutTransducer transducer, boolean isAutoAck) {
+  RemoteChannel(Channels channels, ObjectName name, ChannelWriter writer, boolean isAutoAck) {
     this.channels = channels;
     this.name = name;
     this.isAutoAck = isAutoAck;
-    this.writer = new ChannelWriter(channels, name, transducer);
+    this.writer = writer;
   }
 
   /** Returns a handle that acknowledges each value as it is taken. A crash can lose the value. */
   @Override
   public RemoteChannel<T> withAutoAck() {
-    return new RemoteChannel<>(channels, name, writer.transducer, true);
+    return new RemoteChannel<>(channels, name, writer, true);
   }
 
   @Override
@@ -87,8 +86,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
    * @param exceptionHandler gets what the transducer throws; a result other than null is put
    */
   public RemoteChannel<T> withTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
-    return new RemoteChannel<>(
-        channels, name, new PutTransducer(transducer, exceptionHandler), isAutoAck);
+    ChannelWriter transducing =
+        new ChannelWriter(channels, name, new PutTransducer(transducer, exceptionHandler));
+    channels.transducers.addWriter(name, transducing);
+    return new RemoteChannel<>(channels, name, transducing, isAutoAck);
   }
 
   @Override
@@ -190,7 +191,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Like {@link #put(Object)}, with a delay or an ordering key. */
   public boolean put(T value, PutOptions options) {
-    return startPut(value, options, /* isCallerWaiting= */ true).await();
+    LocalTransaction.checkClusterAccess(this);
+    return writer.putAndWait(value, options, /* acceptsRefusal= */ false);
   }
 
   /** Like {@link #put}. Puts from one thread reach the channel in order. */
@@ -199,15 +201,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   public CompletableFuture<Boolean> putAsync(T value, PutOptions options) {
-    return startPut(value, options, /* isCallerWaiting= */ false).toFuture();
-  }
-
-  private PendingResult<Boolean> startPut(
-      Object value, PutOptions options, boolean isCallerWaiting) {
     LocalTransaction.checkClusterAccess(this);
     PendingResult<Boolean> pending = channels.runtime.createPendingResult();
-    writer.put(value, options, isCallerWaiting, pending::complete);
-    return pending;
+    writer.put(value, options, /* isCallerWaiting= */ false, pending::complete);
+    return pending.toFuture();
   }
 
   /** Puts {@code value} if that needs no waiting, and returns whether it did. */
@@ -219,13 +216,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   @Override
   public boolean putInTransaction(Object value, PutOptions options) {
     LocalTransaction.checkClusterAccess(this);
-    PendingResult<Boolean> pending = channels.runtime.createPendingResult();
-    writer.put(
-        value,
-        options,
-        /* isCallerWaiting= */ true,
-        new ChannelWriter.RefusalListener(pending::complete));
-    return pending.await();
+    return writer.putAndWait(value, options, /* acceptsRefusal= */ true);
   }
 
   /** Waits for a value. Returns null once the channel is closed and has none left. */

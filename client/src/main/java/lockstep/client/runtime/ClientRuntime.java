@@ -77,7 +77,7 @@ public final class ClientRuntime {
   /** Encodes {@code value}, or throws {@link LockstepException}. */
   public byte[] encodeValue(@Nullable Object value, Supplier<String> subject) {
     try {
-      return codec.encode(value);
+      return codec.encodeAndCheckHandles(value);
     } catch (UnencodableValueException | ValueLimitException e) {
       throw createEncodingException(e, subject.get());
     }
@@ -252,6 +252,11 @@ public final class ClientRuntime {
             ? ErrorType.LIMIT_EXCEEDED
             : ErrorType.UNAVAILABLE;
     return new LockstepException(type, message);
+  }
+
+  /** Returns the failure of an unanswered operation whose caller was interrupted. */
+  public static RequestFailure createInterruptFailure(CompletableFuture<Result> resolution) {
+    return new RequestFailure(RequestFailure.Kind.OUTCOME_UNKNOWN, INTERRUPT_MESSAGE, resolution);
   }
 
   /** Throws the exception for {@code refusal}, unless that is null. */

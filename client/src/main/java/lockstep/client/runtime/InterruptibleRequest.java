@@ -23,9 +23,7 @@ final class InterruptibleRequest implements ResultHandler {
   synchronized void interrupt(Cancellable request) {
     if (!isFinished) {
       resolution = new CompletableFuture<>();
-      handler.handleFailure(
-          new RequestFailure(
-              RequestFailure.Kind.OUTCOME_UNKNOWN, ClientRuntime.INTERRUPT_MESSAGE, resolution));
+      handler.handleFailure(ClientRuntime.createInterruptFailure(resolution));
       request.cancel();
     }
   }

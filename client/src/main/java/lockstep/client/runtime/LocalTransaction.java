@@ -5,10 +5,12 @@ import clojure.lang.LockingTransaction;
 import clojure.lang.RT;
 import clojure.lang.Util;
 import clojure.lang.Var;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
+import lockstep.value.Reflection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +31,21 @@ public final class LocalTransaction {
   private static final Pattern POOL_CLASS_NAME =
       Pattern.compile("java\\.util\\.(TimerThread|concurrent\\.(ThreadPoolExecutor|ForkJoinPool))");
 
-  private final Thread thread = Thread.currentThread();
+  private static final ThreadLocal<?> CLOJURE_TRANSACTION =
+      (ThreadLocal<?>) readField(LockingTransaction.class, "transaction", null);
+  private static final int COMMITTED_STATUS =
+      (Integer) readField(LockingTransaction.class, "COMMITTED", null);
+
   private final String reason;
   private volatile @Nullable LockstepException refusal;
   private volatile boolean isCommitted;
   private volatile boolean hasEnded;
+
+  /**
+   * Clojure's status of the latest run. It shows the commit before the watches of local refs and
+   * the actions of agents run, which is before {@link #run} returns.
+   */
+  private volatile AtomicInteger status = new AtomicInteger();
 
   private LocalTransaction(String reason) {
     this.reason = reason;
@@ -62,6 +74,8 @@ public final class LocalTransaction {
 
   /** Fails even if {@code body} catches the refusal, as a shipped function does. */
   private @Nullable Object invokeBody(IFn body) {
+    Object info = readField(LockingTransaction.class, "info", CLOJURE_TRANSACTION.get());
+    status = (AtomicInteger) readField(LockingTransaction.Info.class, "status", info);
     Object result = body.invoke();
     LockstepException caughtRefusal = refusal;
     if (caughtRefusal != null) {
@@ -74,7 +88,7 @@ public final class LocalTransaction {
   public static void checkClusterAccess(Object target) {
     LocalTransaction transaction =
         CURRENT.deref() instanceof LocalTransaction bound ? bound : findInheritedTransaction();
-    if (transaction != null && transaction.includesCaller()) {
+    if (transaction != null && transaction.isUncommitted()) {
       LockstepException exception =
           new LockstepException(
               ErrorType.FUNCTION_REJECTED,
@@ -101,8 +115,11 @@ public final class LocalTransaction {
                 frames.anyMatch(frame -> POOL_CLASS_NAME.matcher(frame.getClassName()).matches()));
   }
 
-  /** The watches of local refs run after the commit, but before {@link #run} returns. */
-  private boolean includesCaller() {
-    return !isCommitted && (Thread.currentThread() != thread || LockingTransaction.isRunning());
+  private boolean isUncommitted() {
+    return !isCommitted && status.get() != COMMITTED_STATUS;
+  }
+
+  private static Object readField(Class<?> type, String name, @Nullable Object instance) {
+    return Objects.requireNonNull(Reflection.getValue(Reflection.getField(type, name), instance));
   }
 }

@@ -27,9 +27,20 @@ public final class PendingResult<T extends @Nullable Object> {
   /** Completes this result at once. Only the thread that started the operation uses it. */
   @Nullable Runnable onInterrupt;
 
+  private Runnable onGracePeriodStart = () -> {};
+
   PendingResult(Executor callbackExecutor, ClientMemoryBudget.Share memory) {
     this.memory = memory;
     this.callbackExecutor = callbackExecutor;
+  }
+
+  /**
+   * Makes an interrupt of {@link #await} run {@code withdrawal} at once, and {@code failure}, which
+   * must complete this result, after the grace period.
+   */
+  public void setInterruptActions(Runnable withdrawal, Runnable failure) {
+    onGracePeriodStart = withdrawal;
+    onInterrupt = failure;
   }
 
   /** Ends the operation with what {@code outcome} returns or throws. */
@@ -53,6 +64,7 @@ public final class PendingResult<T extends @Nullable Object> {
       try {
         completion.get();
       } catch (InterruptedException e) {
+        onGracePeriodStart.run();
         if (!awaitGracePeriod()) {
           onInterrupt.run();
         }

@@ -14,6 +14,7 @@ import lockstep.evaluation.TransactionInput;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
+import lockstep.handle.Procedure;
 import lockstep.handle.PutOptions;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
@@ -214,7 +215,9 @@ final class ChannelEffects {
   Result.@Nullable Failed findFailure() {
     if (revokedChannel != null && unmatchedChecks.isEmpty()) {
       return new Result.Failed(
-          FailureKind.DELIVERY_REVOKED, describeRevoked(revokedChannel), encodeReport(List.of()));
+          FailureKind.DELIVERY_REVOKED,
+          describeRevoked(revokedChannel),
+          encodeReport(List.of(), List.of()));
     }
     if (unmatchedAcknowledgements.isEmpty() && unmatchedChecks.isEmpty()) {
       return null;
@@ -226,15 +229,38 @@ final class ChannelEffects {
                 ? " checks on " + unmatchedChecks.get(0)
                 : " acknowledges on " + unmatchedAcknowledgements.get(0))
             + "; acknowledge each value once, as it was taken",
-        encodeReport(unmatchedAcknowledgements));
+        encodeReport(unmatchedAcknowledgements, unmatchedChecks));
   }
 
-  private byte[] encodeReport(List<@Nullable Object> acknowledgements) {
+  /**
+   * Returns a report if an unmatched acknowledgement is on a channel where the run lacks room,
+   * which its delivery would give it. The run has guessed the result of its put, so the values are
+   * listed as checks, which the client need not hold.
+   */
+  Result.@Nullable Failed findRequeueReport() {
+    for (int offset = 0;
+        offset < unmatchedAcknowledgements.size();
+        offset += Procedure.REPORTED_USE_LENGTH) {
+      if (unmatchedAcknowledgements.get(offset) instanceof ChannelHandle channel
+          && unreservedChannels.contains(channel.getName())) {
+        List<@Nullable Object> checks = new ArrayList<>(unmatchedAcknowledgements);
+        checks.addAll(unmatchedChecks);
+        return new Result.Failed(
+            FailureKind.DELIVERY_REVOKED,
+            describeRevoked(channel),
+            encodeReport(List.of(), checks));
+      }
+    }
+    return null;
+  }
+
+  private byte[] encodeReport(
+      List<@Nullable Object> acknowledgements, List<@Nullable Object> checks) {
     return runtime.encodeValue(
         Tuple.create(
             PersistentVector.create(acknowledgements),
             RunEnvironment.getCurrent().getClockSamples(),
-            PersistentVector.create(unmatchedChecks),
+            PersistentVector.create(checks),
             refusedIndexes));
   }
 

@@ -91,6 +91,13 @@ final class Transaction {
     List<ObjectName> missingKeys = workingSet.getMissingKeys();
     List<ObjectName> channels =
         channelEffects == null ? List.of() : channelEffects.unreservedChannels;
+    Result.Failed requeueReport =
+        channelEffects != null && missingKeys.isEmpty() && !channels.isEmpty()
+            ? channelEffects.findRequeueReport()
+            : null;
+    if (requeueReport != null) {
+      return new Evaluation.Failed(requeueReport);
+    }
     if (!missingKeys.isEmpty() || !channels.isEmpty()) {
       return new Evaluation.NeedsKeys(missingKeys, channels);
     }

@@ -1,0 +1,92 @@
+package lockstep.async;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clojure.java.api.Clojure;
+import clojure.lang.IFn;
+import clojure.lang.Keyword;
+import lockstep.client.LockstepClient;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.handle.ChannelHandle;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of deliveries and transducers. */
+class OpenDeliveryIssuesTest {
+  private static TestCluster cluster;
+  private static LockstepClient client;
+  private static LockstepClient otherClient;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(options -> options.setNodeCount(1));
+    client = LockstepClient.connect(cluster.getServerList());
+    otherClient = LockstepClient.connect(cluster.getServerList());
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    client.close();
+    otherClient.close();
+    cluster.close();
+  }
+
+  private static RemoteChannel<Object> openChannel(LockstepClient owner, String name) {
+    return owner.getChannels().openChannel(name, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "the inputs that a stateful transducer holds are lost if its process ends without closing"
+              + " the client, or another client closes the channel",
+      withExceptions = AssertionError.class)
+  void putThroughAStatefulTransducerIsDurable() throws Exception {
+    IFn partitionPairs = (IFn) Clojure.var("clojure.core/partition-all").invoke(2L);
+    openChannel(client, "pairs").withTransducer(partitionPairs, null).put("first");
+    RemoteChannel<Object> channel = openChannel(otherClient, "pairs");
+    channel.close();
+    assertThat(channel.take()).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a revoked holder of a keyword that is neither a handler nor the taking thread is refused"
+              + " once, and then stands for the client's next delivery of that keyword",
+      withExceptions = AssertionError.class)
+  void unidentifiedHolderOfARevokedKeywordStaysRefused() {
+    Keyword permit = Keyword.intern("permit");
+    RemoteChannel<Object> channel = openChannel(client, "permits");
+    channel.put(permit);
+    Object revoked = channel.takeAsync().join().getValue();
+    openChannel(otherClient, "permits").delete();
+    openChannel(client, "permits").put(permit);
+    channel.takeAsync().join();
+    assertThat(new boolean[] {channel.isHeld(revoked), channel.isHeld(revoked)})
+        .containsOnly(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a transaction that only checks or captures a held value of a full channel puts on it"
+              + " without waiting for room",
+      withExceptions = AssertionError.class)
+  void checkOfAHeldValueGivesNoRoom() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "full");
+    channel.put("held");
+    Object task = channel.take().getValue();
+    channel.put("buffered");
+    ChannelHandle handle = channel;
+    client
+        .transactAsync(() -> handle.isHeld(task) && handle.putInTransaction("excess"))
+        .exceptionally(timeout -> false)
+        .join();
+    assertThat(channel.getStatistics().bufferedCount()).isEqualTo(1);
+  }
+}
