@@ -37,6 +37,7 @@ final class ClientSession {
   private final ClientScheduler scheduler;
   private final RandomGenerator random;
   final Takers takers;
+  final PutBarriers putBarriers;
   final WatchSubscriptions watches;
 
   /** For each bundle, the request before which it was sent. The two are resent together. */
@@ -65,6 +66,7 @@ final class ClientSession {
     this.scheduler = commands.scheduler;
     this.random = random;
     this.nonce = createNonce(random);
+    this.putBarriers = new PutBarriers(this, scheduler);
     this.takers = new Takers(this, scheduler, commands.budget.deliveries);
     this.watches = new WatchSubscriptions(this, scheduler, commands.budget);
   }
@@ -75,6 +77,14 @@ final class ClientSession {
 
   long getId() {
     return id;
+  }
+
+  RequestWindow getWindow() {
+    return window;
+  }
+
+  boolean isClosing() {
+    return isClosing;
   }
 
   long getNextSequence() {
@@ -238,8 +248,10 @@ final class ClientSession {
     if (window.isReleaseDue()) {
       sendRelease();
     }
+    Request precedingPut = request.getPrecedingPut();
     if (!window.tryDeferRefused(request, reply.result(), scheduler)) {
-      request.complete(reply.result());
+      window.endDeletedWrites(request, reply.result());
+      request.completeAfter(precedingPut, reply.result());
     }
     sendAdmissible();
   }

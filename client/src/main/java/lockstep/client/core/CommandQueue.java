@@ -96,6 +96,7 @@ final class CommandQueue {
   }
 
   void add(ClientCommand command) {
+    command.threadId = scheduler.loop.getCallingThreadId();
     ClientCommand previous;
     do {
       previous = newest.get();

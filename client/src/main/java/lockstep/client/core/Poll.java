@@ -24,18 +24,17 @@ final class Poll extends ClientCommand implements Cancellable {
   @Override
   void start(Router router) {
     ClientSession session = router.getShard(channel).getSession();
-    Runnable submitOnce =
-        () -> {
-          if (request == null) {
-            submit(session);
-          }
-        };
-    // The poll would overtake a value that is under way to a withdrawn take.
-    if (!session.takers.tryAwaitWithdrawals(channel, submitOnce)) {
+    session.putBarriers.startInOrder(this, channel, () -> awaitWithdrawals(session));
+  }
+
+  /** The poll would overtake a value that is under way to a withdrawn take. */
+  private void awaitWithdrawals(ClientSession session) {
+    WithdrawnTakes withdrawnTakes = session.takers.findWithdrawnTakes(channel);
+    if (withdrawnTakes == null) {
       submit(session);
-    } else if (deadline != ClientScheduler.NEVER) {
-      commands.scheduler.loop.schedule(
-          Math.max(deadline - commands.scheduler.getTime(), 0), submitOnce);
+    } else {
+      withdrawnTakes.deferAction(
+          createResumption(session, commands.scheduler, () -> submit(session)));
     }
   }
 
@@ -43,10 +42,7 @@ final class Poll extends ClientCommand implements Cancellable {
   public void cancel() {
     commands.addAction(
         () -> {
-          if (request != null
-              && request.session != null
-              && request.sequence == 0
-              && request.isHandlerPending()) {
+          if (request != null && request.session != null && request.isUnsent()) {
             isCancelled = true;
             request.session.cancel(request);
           }

@@ -2,6 +2,7 @@ package lockstep.client.core;
 
 import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class Request extends ClientCommand implements Cancellable {
 
   private @Nullable Request precedingPut;
   private long precedingPutSequence;
+
+  /** The next put on the channel, if its success arrived before the result of this one. */
+  private @Nullable Request succeededPut;
 
   Request(
       CommandQueue commands,
@@ -76,9 +80,29 @@ final class Request extends ClientCommand implements Cancellable {
   @Override
   void start(Router router) {
     ShardClient shard = router.selectShard(operation);
-    if (!failsFast || !shard.tryRefuse(this)) {
-      shard.getSession().submit(this);
+    if (failsFast && shard.tryRefuse(this)) {
+      return;
     }
+    ClientSession target = shard.getSession();
+    if (operation instanceof Operation.DeleteChannel
+        || operation instanceof Operation.GetStatistics
+        || operation instanceof Operation.Peek) {
+      target.putBarriers.startInOrder(this, getChannel(), () -> target.submit(this));
+      return;
+    }
+    target.submit(this);
+    if (operation instanceof Operation.Offer
+        || (operation instanceof Operation.Reserve && !canPark)) {
+      target.putBarriers.refuseIfFull(this, getChannel());
+    }
+  }
+
+  private ObjectName getChannel() {
+    return ((Operation.ChannelOperation) operation).channel();
+  }
+
+  boolean isUnsent() {
+    return sequence == 0 && handler != null;
   }
 
   /**
@@ -111,6 +135,10 @@ final class Request extends ClientCommand implements Cancellable {
             session.cancel(this);
           }
         });
+  }
+
+  @Nullable Request getPrecedingPut() {
+    return precedingPut;
   }
 
   void setPrecedingPut(@Nullable Request put) {
@@ -152,6 +180,35 @@ final class Request extends ClientCommand implements Cancellable {
     } else if (pendingHandler != null) {
       handler = null;
       commands.complete(this, () -> pendingHandler.handleResult(result));
+      completeSucceededPuts();
+    }
+  }
+
+  /**
+   * Like {@link #complete}, but keeps puts in order. A new leader answers parked puts at once, and
+   * those that succeeded earlier only when they are sent again.
+   */
+  void completeAfter(@Nullable Request put, Result result) {
+    if (put != null
+        && put.handler != null
+        && put.succeededPut == null
+        && canPark
+        && operation.isPut()
+        && result instanceof Result.Done) {
+      put.succeededPut = this;
+    } else {
+      complete(result);
+    }
+  }
+
+  private void completeSucceededPuts() {
+    Request put = succeededPut;
+    succeededPut = null;
+    while (put != null) {
+      Request nextPut = put.succeededPut;
+      put.succeededPut = null;
+      put.complete(new Result.Done());
+      put = nextPut;
     }
   }
 
@@ -172,6 +229,7 @@ final class Request extends ClientCommand implements Cancellable {
     if (pendingHandler != null) {
       handler = null;
       commands.complete(this, () -> pendingHandler.handleFailure(failure));
+      completeSucceededPuts();
     }
   }
 

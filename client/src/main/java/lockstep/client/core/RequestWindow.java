@@ -8,7 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import lockstep.protocol.ClientMessage.SequenceRange;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,18 @@ final class RequestWindow {
 
   static final int MAX_UNANSWERED_COUNT = Limits.MAX_UNRELEASED_REQUESTS - RELEASE_THRESHOLD_COUNT;
 
+  /** Like {@link ParkingQueue#MAX_BYTES}, for the count of requests. */
+  private static final int MAX_COUNT_FOR_TRANSACTION = MAX_UNANSWERED_COUNT / 16 * 15;
+
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+
+  /**
+   * Any transaction may turn out to wait for room in a channel. These would take the last of the
+   * window, which takes and acknowledgements need to make that room.
+   */
+  private final ArrayDeque<Request> heldTransactions = new ArrayDeque<>(0);
+
+  private int unansweredTransactionCount;
 
   /** Its requests are older than those of {@link #waiting}. */
   private final ParkingQueue parkingQueue = new ParkingQueue();
@@ -55,19 +69,82 @@ final class RequestWindow {
         || unansweredBytes >= Limits.MAX_UNANSWERED_REQUEST_BYTES) {
       return null;
     }
+    if (!heldTransactions.isEmpty() && hasRoomForTransaction(heldTransactions.element())) {
+      return assignSequence(heldTransactions.remove());
+    }
     Request request = parkingQueue.poll();
     if (request != null) {
       return assignSequence(request);
     }
     while ((request = waiting.poll()) != null) {
-      if (!deferredWrites.tryDefer(request) && !parkingQueue.tryAdd(request)) {
+      if (!deferredWrites.tryDefer(request)
+          && !parkingQueue.tryAdd(request)
+          && !tryHoldTransaction(request)) {
         return assignSequence(request);
       }
     }
     return null;
   }
 
+  private static boolean canBeHeld(Request request) {
+    return request.operation instanceof Operation.Transact transact
+        && transact.deliveries().isEmpty()
+        && (transact.putChannels().isEmpty() || transact.isOrdered());
+  }
+
+  private boolean hasRoomForTransaction(Request request) {
+    return unansweredTransactionCount == 0
+        || (unanswered.size() < MAX_COUNT_FOR_TRANSACTION
+            && unansweredBytes + request.encodedBytes < ParkingQueue.MAX_BYTES);
+  }
+
+  private boolean tryHoldTransaction(Request request) {
+    return canBeHeld(request)
+        && (!heldTransactions.isEmpty() || !hasRoomForTransaction(request))
+        && heldTransactions.add(request);
+  }
+
+  @Nullable Request findQueuedWrite(ObjectName channel, long threadId) {
+    return parkingQueue.findQueuedWrite(channel, threadId);
+  }
+
+  /** Returns the sequence number of the oldest unanswered write to {@code channel}, or 0. */
+  long findOldestUnansweredWrite(ObjectName channel) {
+    return unanswered.values().stream()
+        .filter(request -> isWriteTo(channel, request))
+        .mapToLong(request -> request.sequence)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static boolean isWriteTo(ObjectName channel, Request request) {
+    return request.operation instanceof Operation.ChannelOperation operation
+        && DeferredWrites.isWrite(operation)
+        && operation.channel().equals(channel);
+  }
+
+  /**
+   * If the {@code answered} request is a deletion, ends the unsent writes that it has overtaken.
+   */
+  void endDeletedWrites(Request answered, Result answer) {
+    if (answered.operation instanceof Operation.DeleteChannel deletion
+        && answer instanceof Result.Done
+        && hasUnsent()) {
+      Result result =
+          new Result.Failed(
+              FailureKind.NOT_FOUND, "channel " + deletion.channel() + " was deleted");
+      for (Request request : listUnsent()) {
+        if (request.submissionNumber < answered.submissionNumber
+            && isWriteTo(deletion.channel(), request)) {
+          removeUnsent(request);
+          request.complete(result);
+        }
+      }
+    }
+  }
+
   private Request assignSequence(Request request) {
+    unansweredTransactionCount += canBeHeld(request) ? 1 : 0;
     request.sequence = nextSequence++;
     unanswered.put(request.sequence, request);
     deferredWrites.recordSent(request);
@@ -89,6 +166,7 @@ final class RequestWindow {
     highestAnswered = Math.max(highestAnswered, sequence);
     unansweredBytes -= request.encodedBytes;
     parkingQueue.countUnanswered(request, -1);
+    unansweredTransactionCount -= canBeHeld(request) ? 1 : 0;
     retainedCount++;
     retainedBytes += result.countPayloadBytes();
     return request;
@@ -99,7 +177,8 @@ final class RequestWindow {
     if (!deferredWrites.handleResult(request, result, scheduler)) {
       return false;
     }
-    parkingQueue.removeSiblingsIf(request, deferredWrites::tryDefer);
+    parkingQueue.removeWritesIf(
+        ((Operation.ChannelOperation) request.operation).channel(), deferredWrites::tryDefer);
     return true;
   }
 
@@ -140,7 +219,10 @@ final class RequestWindow {
   }
 
   boolean hasUnsent() {
-    return !waiting.isEmpty() || !parkingQueue.isEmpty() || deferredWrites.hasSuspendedChannels();
+    return !waiting.isEmpty()
+        || !heldTransactions.isEmpty()
+        || !parkingQueue.isEmpty()
+        || deferredWrites.hasSuspendedChannels();
   }
 
   /** Returns a view, in sequence order. */
@@ -152,13 +234,16 @@ final class RequestWindow {
   List<Request> listUnsent() {
     List<Request> unsent = new ArrayList<>(parkingQueue.listRequests());
     unsent.addAll(waiting);
+    unsent.addAll(heldTransactions);
     unsent.addAll(deferredWrites.listRequests());
     unsent.sort(Comparator.comparingLong(request -> request.submissionNumber));
     return unsent;
   }
 
   void removeUnsent(Request request) {
-    if (!parkingQueue.remove(request) && !deferredWrites.remove(request)) {
+    if (!parkingQueue.remove(request)
+        && !deferredWrites.remove(request)
+        && !heldTransactions.remove(request)) {
       waiting.remove(request);
     }
   }
@@ -167,6 +252,7 @@ final class RequestWindow {
   List<Request> removeExpiredUnsent(ClientScheduler scheduler, long now) {
     List<Request> expired = new ArrayList<>();
     parkingQueue.removeExpired(scheduler, now, expired);
+    scheduler.removeExpired(heldTransactions, now, expired);
     scheduler.removeExpired(waiting, now, expired);
     deferredWrites.scanDeadlines(scheduler, now, expired);
     return expired;

@@ -37,15 +37,26 @@ final class Take extends ClientCommand implements Withdrawable {
 
   @Override
   void start(Router router) {
-    takers = router.getShard(channel).getSession().takers;
-    takers.add(this);
+    ClientSession session = router.getShard(channel).getSession();
+    session.putBarriers.startInOrder(this, channel, () -> joinTakers(session));
+  }
+
+  private void joinTakers(ClientSession session) {
+    if (session.isClosing()) {
+      fail(RequestFailure.CLIENT_CLOSED);
+    } else if (isPending()) {
+      takers = session.takers;
+      takers.add(this);
+    }
   }
 
   @Override
   public void cancel() {
     commands.addAction(
         () -> {
-          if (takers != null && isPending()) {
+          if (takers == null) {
+            complete(TakeHandler::handleEmpty);
+          } else if (isPending()) {
             takers.cancel(this);
           }
         });
@@ -55,7 +66,9 @@ final class Take extends ClientCommand implements Withdrawable {
   public void withdraw(Mode mode) {
     commands.addAction(
         () -> {
-          if (takers != null && isPending() && withdrawalMode == null) {
+          if (takers == null) {
+            complete(TakeHandler::handleEmpty);
+          } else if (isPending() && withdrawalMode == null) {
             withdrawalMode = mode;
             takers.withdraw(this);
           } else if (mode == Mode.ABANDON) {

@@ -82,10 +82,9 @@ final class Takers {
     }
   }
 
-  /** See {@link WithdrawnTakes#tryDefer}. */
-  boolean tryAwaitWithdrawals(ObjectName channel, Runnable action) {
+  @Nullable WithdrawnTakes findWithdrawnTakes(ObjectName channel) {
     Taker taker = takers.get(channel);
-    return taker != null && taker.withdrawnTakes.tryDefer(action);
+    return taker == null || taker.withdrawnTakes.isEmpty() ? null : taker.withdrawnTakes;
   }
 
   private void renewDemand(ObjectName channel) {

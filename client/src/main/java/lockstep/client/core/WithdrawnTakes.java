@@ -29,13 +29,13 @@ final class WithdrawnTakes {
     addedCount++;
   }
 
-  /**
-   * Runs {@code action} once the present takes have ended or asked to undo their deliveries.
-   * Returns false, and does nothing, if there are none.
-   */
-  boolean tryDefer(Runnable action) {
-    return (!takes.isEmpty() || !matches.isEmpty())
-        && deferredActions.add(new DeferredAction(addedCount, action));
+  /** Runs {@code action} once the present takes have ended or asked to undo their deliveries. */
+  void deferAction(Runnable action) {
+    deferredActions.add(new DeferredAction(addedCount, action));
+  }
+
+  boolean isEmpty() {
+    return takes.isEmpty() && matches.isEmpty();
   }
 
   /**

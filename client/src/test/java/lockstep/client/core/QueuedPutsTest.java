@@ -1,0 +1,160 @@
+package lockstep.client.core;
+
+import static lockstep.client.core.ClientCore.NO_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import lockstep.protocol.Call;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.junit.jupiter.api.Test;
+
+/** Operations of a client whose own puts and transactions wait for room. */
+class QueuedPutsTest {
+  private static final ObjectName CHANNEL = ObjectName.of("tasks");
+  private static final DeliveryId DELIVERY = new DeliveryId(CHANNEL, 1, 1);
+  private static final Operation LARGE_PUT =
+      new Operation.Put(CHANNEL, new byte[Limits.MAX_VALUE_BYTES]);
+  private static final Operation BARRIER = new Operation.CancelReservation(CHANNEL, 0);
+  private static final Result DONE = new Result.Done();
+
+  private final ScriptedCluster cluster = ScriptedCluster.connect(1);
+  private final ClientCore client = cluster.client;
+  private final ScriptedCluster.Server leader = cluster.servers.get(0);
+  private final RecordingHandler handler = new RecordingHandler();
+  private final RecordingHandler putHandler = new RecordingHandler();
+
+  private void submitWaiting(Operation operation, int count) {
+    for (int index = 0; index < count; index++) {
+      client.submit(operation, null, NO_TIMEOUT, putHandler);
+    }
+    leader.acceptAttach();
+    assertThat(leader.drainOperations()).hasSizeLessThan(count);
+  }
+
+  /** Sends puts 1 and 2, and queues a third. */
+  private void queueOnePut() {
+    submitWaiting(LARGE_PUT, 3);
+  }
+
+  private List<Operation> submitOperation(Operation operation) {
+    client.submit(operation, null, NO_TIMEOUT, handler);
+    return leader.drainOperations();
+  }
+
+  private static Operation createTransaction(
+      int byteCount, List<DeliveryId> deliveries, List<ObjectName> putChannels) {
+    return new Operation.Transact(
+        new Call(null, new byte[byteCount]), List.of(), deliveries, putChannels);
+  }
+
+  @Test
+  void waitOfAnAltsPassesQueuedPutsAndBlocksNoPut() {
+    queueOnePut();
+    ObjectName other = ObjectName.of("other");
+    assertThat(submitOperation(new Operation.AwaitNotice(CHANNEL, 1))).hasSize(1);
+    assertThat(submitOperation(new Operation.AwaitNotice(other, 1))).hasSize(1);
+    assertThat(submitOperation(new Operation.Put(other, new byte[1]))).hasSize(1);
+  }
+
+  @Test
+  void transactionsThatPutLeaveRoomForAHandlersCalls() {
+    submitWaiting(createTransaction(100_000, List.of(), List.of(CHANNEL)), 200);
+    assertThat(submitOperation(createTransaction(1, List.of(), List.of()))).hasSize(1);
+  }
+
+  @Test
+  void transactionsWithUnpredictedPutsLeaveRoomForTakesAndAcknowledgements() {
+    submitWaiting(createTransaction(100_000, List.of(), List.of()), 200);
+    assertThat(submitOperation(new Operation.AddDemand(CHANNEL, 1, 1))).hasSize(1);
+    assertThat(submitOperation(new Operation.Ack(DELIVERY))).hasSize(1);
+    assertThat(submitOperation(createTransaction(1, List.of(DELIVERY), List.of()))).hasSize(1);
+  }
+
+  @Test
+  void pollAndTakeFollowTheQueuedPutsOfTheirThread() {
+    queueOnePut();
+    client.take(CHANNEL, handler);
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    assertThat(leader.drainOperations()).containsExactly(BARRIER);
+    List.of(1L, 2L, 3L).forEach(sequence -> leader.reply(sequence, DONE));
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(
+            Operation.Put.class, Operation.AddDemand.class, Operation.Poll.class);
+  }
+
+  @Test
+  void pollPassesPutsThatWaitForRoom() {
+    queueOnePut();
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    leader.drain();
+    leader.reply(3, DONE);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Poll(CHANNEL));
+  }
+
+  @Test
+  void pollPassesThePutsOfAnotherThread() {
+    queueOnePut();
+    CompletableFuture.runAsync(
+            () -> client.poll(CHANNEL, NO_TIMEOUT, handler), task -> new Thread(task).start())
+        .join();
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Poll(CHANNEL));
+  }
+
+  @Test
+  void delayedPollTimesOutAndDelayedTakeCanBeWithdrawn() {
+    queueOnePut();
+    client.take(CHANNEL, handler).withdraw(Withdrawable.Mode.ACCEPT);
+    client.poll(CHANNEL, TimeUnit.MILLISECONDS.toNanos(100), handler);
+    cluster.advanceMillis(200);
+    assertThat(handler.events).containsExactly("empty", RequestFailure.Kind.UNAVAILABLE);
+    leader.reply(3, DONE);
+    assertThat(leader.drainOperations()).containsExactly(BARRIER);
+  }
+
+  @Test
+  void offerBehindPutsThatWaitForRoomFails() {
+    queueOnePut();
+    submitOperation(new Operation.Offer(CHANNEL, new byte[1]));
+    leader.reply(3, DONE);
+    assertThat(handler.events).containsExactly(new Result.WouldBlock());
+  }
+
+  @Test
+  void deletionEndsQueuedPuts() {
+    queueOnePut();
+    submitOperation(new Operation.DeleteChannel(CHANNEL));
+    leader.reply(3, DONE);
+    Result notFound = new Result.Failed(FailureKind.NOT_FOUND, "absent");
+    leader.reply(1, notFound);
+    leader.reply(2, notFound);
+    leader.reply(4, DONE);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.DeleteChannel(CHANNEL));
+    assertThat(putHandler.events).hasSize(3).hasOnlyElementsOfType(Result.Failed.class);
+  }
+
+  @Test
+  void putsCompleteInOrderAfterALeaderChange() {
+    List<Long> completed = new ArrayList<>();
+    for (long number : List.of(1L, 2L, 3L)) {
+      client.submit(
+          new Operation.Put(CHANNEL, new byte[1]),
+          null,
+          NO_TIMEOUT,
+          ResultHandler.onCompletion(() -> completed.add(number)));
+    }
+    leader.acceptAttach();
+    ScriptedCluster.Server successor = cluster.servers.get(1);
+    successor.announceLeadership(2);
+    successor.acceptAttach();
+    List.of(2L, 3L, 1L).forEach(sequence -> successor.reply(sequence, DONE));
+    assertThat(completed).containsExactly(1L, 2L, 3L);
+  }
+}
