@@ -98,13 +98,13 @@
 (defn put!
   "Inside ls/dosync, puts value when the transaction commits. Elsewhere it puts at once, blocking
   while the buffer is full. Returns true, or false if the channel is closed. Unlike >!!, it throws
-  :lockstep/limit-exceeded if a server is short of disk or heap.
+  :lockstep/limit-exceeded if a server that is short of disk or heap refuses the put.
 
   Options:
     :delay-ms  the value joins the end of the queue after at least that long (at most 365 days)
     :key       values with an equal key are held one at a time, by all takers together, in the
-               order in which they joined the queue. A key is a string, keyword, integer or UUID,
-               or a collection of those"
+               order in which they joined the queue. A key is a string, keyword, symbol, integer,
+               boolean, character, enum constant or UUID, or a collection of those"
   ([^ChannelHandle channel value]
    (check-channel channel)
    (.putInTransaction channel value))

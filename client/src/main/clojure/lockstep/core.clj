@@ -40,7 +40,8 @@
   if none answers within the timeout.
 
   Options:
-    :timeout-ms  how long connecting, and each operation, waits for the cluster (default 30000)
+    :timeout-ms  how long connecting, and each operation but a put or a take, waits for the
+                 cluster (default 30000)
     :tls         the path of a client credential from `lockstep certificates`, for mutual TLS
     :fail-fast   which operations do not wait for a shard without a majority: those of `consume`
                  handlers (:handlers, the default), :always or :never"
