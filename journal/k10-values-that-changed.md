@@ -6,9 +6,11 @@
 A view of a Java collection decodes as a mutable copy.
 
 **Fix.** Tags 39 and 40 keep the first two. Dates have indexes of their own, so stored values keep theirs.
+An unmodifiable, synchronized or checked wrapper is encoded as the collection behind it, so it keeps that comparator and identity. A case-insensitive
+`TreeMap` behind one had become case-sensitive (`JavaConstantsTest.unmodifiableViewKeepsItsCollection` failed without the fix).
 
-**Open: views.** The released manual promises a mutable copy, and programs rely on it: `create(List.of())` followed by an update that adds to
-the list. Refusing views, or keeping them unmodifiable, would break those. Restoring the link needs the private fields of some thirty JDK classes,
+**Open: other views,** such as `subList` and `keySet`, and wrappers of a collection that a lambda sorts. The released manual promises a mutable copy, and programs rely on it: `create(List.of())` followed by an update that adds to
+the list. Refusing views, or keeping them unmodifiable, would break those. Restoring the link needs the private fields of their JDK classes,
 many of which are not serializable and so cannot be read from JDK 24 on without a warning.
 
 **Open: constructors.** Each decoding of a stored Java record runs its canonical constructor, so one that is not idempotent changes the fields again.

@@ -78,6 +78,9 @@ final class BundleBuilder implements Reachability.Listener {
   private final Set<String> keywordNamespaces = new HashSet<>();
   private @Nullable Var specRegistry;
 
+  /** Checks the records that unhinted interop may use. With null, none of them is shipped. */
+  private @Nullable CodeVerifier guessVerifier;
+
   BundleBuilder(
       CodeResolver codeResolver, Function<String, @Nullable Class<?>> shippableClassFinder) {
     this.shippableClassFinder = shippableClassFinder;
@@ -86,10 +89,32 @@ final class BundleBuilder implements Reachability.Listener {
 
   /** Returns the bundle whose first definitions are {@code callRoots}, in that order. */
   CapturedBundle buildBundle(List<Object> callRoots, CodeVerifier verifier) {
+    guessVerifier = verifier;
+    return assembleBundle(callRoots, verifier);
+  }
+
+  /** A record that cannot be shipped fails only the calls that do use its members. */
+  @Override
+  public boolean acceptsGuessedRecord(Class<?> record, Set<String> calledNames) {
+    if (guessVerifier == null) {
+      return false;
+    }
+    BundleBuilder trial = new BundleBuilder(codeResolver, shippableClassFinder);
+    calledNames.forEach(trial.reachability::reachCalledName);
+    try {
+      trial.assembleBundle(List.of(record), guessVerifier);
+      return true;
+    } catch (RuntimeException refusal) {
+      return false;
+    }
+  }
+
+  private CapturedBundle assembleBundle(List<Object> callRoots, CodeVerifier verifier) {
     callRoots.forEach(this::addDefinition);
     queue.runAll();
     if (specRegistry != null) {
-      boolean isSpecTrial = callRoots.get(0) instanceof SpecCapture.Group;
+      // No trial selects specs, whose own trials would make guesses again.
+      boolean isSpecTrial = callRoots.get(0) instanceof SpecCapture.Group || guessVerifier == null;
       captureSpecRegistry(specRegistry, isSpecTrial, verifier);
     }
     resolveRedefinedClasses();

@@ -45,6 +45,12 @@ final class Reachability {
 
     /** Returns the Clojure record classes that could implement a reached interface. */
     List<Class<?>> listRecordClasses();
+
+    /**
+     * Returns whether to ship {@code record}, on which unhinted interop may call any of {@code
+     * calledNames}.
+     */
+    boolean acceptsGuessedRecord(Class<?> record, Set<String> calledNames);
   }
 
   private static final Pattern EVAL_SEGMENT = Pattern.compile("\\$eval\\d+(?=\\$)");
@@ -296,7 +302,10 @@ final class Reachability {
               .map(Method::getName)
               .filter(names::contains)
               .anyMatch(name -> !OVERRIDABLE_METHOD_NAMES.get(record).contains(name))) {
-        reachType(record);
+        boolean isReached = classes.containsKey(record) && reachClass(record).isUsedAsType;
+        if (!isReached && listener.acceptsGuessedRecord(record, calledNames)) {
+          reachType(record);
+        }
       }
     }
     for (Class<?> type : types) {

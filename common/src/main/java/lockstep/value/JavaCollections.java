@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.SortedMap;
@@ -61,7 +63,50 @@ final class JavaCollections {
   private static final JdkField ACCESS_ORDER = JdkField.of(LinkedHashMap.class, "accessOrder");
   private static final JdkField ENUM_MAP_TYPE = JdkField.of(EnumMap.class, "keyType");
 
+  /** The field of a wrapper of {@link Collections} that holds the wrapped collection. */
+  private static final ClassValue<Optional<JdkField>> WRAPPED_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<JdkField> computeValue(Class<?> type) {
+          String name = type.getName();
+          if (name.matches(
+              "java\\.util\\.Collections\\$(Checked|Synchronized|Unmodifiable)(Collection|Map)")) {
+            return Optional.of(JdkField.of(type, name.endsWith("Map") ? "m" : "c"));
+          }
+          return name.startsWith("java.util.Collections$")
+              ? get(type.getSuperclass())
+              : Optional.empty();
+        }
+      };
+
   private JavaCollections() {}
+
+  /**
+   * Returns the collection whose kind, comparator and identity {@code collection} is encoded with:
+   * the innermost one that it wraps. It does not enter one that is sorted by a lambda, because most
+   * lambdas cannot be stored.
+   */
+  static Object findBackingCollection(Object collection) {
+    Object wrapped =
+        WRAPPED_FIELDS
+            .get(collection.getClass())
+            .map(field -> field.getValue(collection))
+            .orElse(null);
+    if (wrapped == null || !isSupported(wrapped.getClass())) {
+      return collection;
+    }
+    Comparator<?> comparator = findComparator(wrapped);
+    return comparator != null && comparator.getClass().isHidden()
+        ? collection
+        : findBackingCollection(wrapped);
+  }
+
+  private static @Nullable Comparator<?> findComparator(Object collection) {
+    if (collection instanceof SortedMap<?, ?> map) {
+      return map.comparator();
+    }
+    return collection instanceof SortedSet<?> set ? set.comparator() : null;
+  }
 
   static boolean isSupported(Class<?> type) {
     if (GenericEnumCollection.class.isAssignableFrom(type)) {
@@ -86,15 +131,14 @@ final class JavaCollections {
     if (!ValueWriter.isImmutableJavaCollection(collection)) {
       writer.onMutableValue(collection);
     }
-    Kind kind = getKind(collection);
+    Object backing = findBackingCollection(collection);
+    Kind kind = getKind(backing);
     writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
-    if (collection instanceof SortedMap<?, ?> map) {
-      writer.writeComparator(map.comparator());
-    } else if (collection instanceof SortedSet<?> set) {
-      writer.writeComparator(set.comparator());
+    if (kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET) {
+      writer.writeComparator(findComparator(backing));
     } else if (kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
-      writer.writeValue(findEnumConstant(collection));
-    } else if (collection instanceof Properties properties
+      writer.writeValue(findEnumConstant(backing));
+    } else if (backing instanceof Properties properties
         && !properties.keySet().containsAll(properties.stringPropertyNames())) {
       throw new UnencodableValueException(
           "cannot encode java.util.Properties with defaults; copy them into it");

@@ -238,8 +238,10 @@ public class ValueWriter {
     if (sharedObjects == null) {
       sharedObjects = new SharedObjects();
     }
-    int index = sharedObjects.findIndex(value);
-    if (index >= 0 && (kind != ValueKind.JAVA_COLLECTION || JavaCollections.isMutable(value))) {
+    Object identity =
+        kind == ValueKind.JAVA_COLLECTION ? JavaCollections.findBackingCollection(value) : value;
+    int index = sharedObjects.findIndex(identity);
+    if (index >= 0 && (kind != ValueKind.JAVA_COLLECTION || JavaCollections.isMutable(identity))) {
       output.writeHeader(Tags.SHARED_OBJECT, index);
       return;
     }
@@ -260,7 +262,7 @@ public class ValueWriter {
       case ARRAY -> JavaValues.writeArray(this, value);
       default -> JavaCollections.writeCollection(this, value);
     }
-    sharedObjects.addObject(value);
+    sharedObjects.addObject(identity);
   }
 
   /** A subvec of a {@code vector-of} converts the elements that are added, as its source does. */

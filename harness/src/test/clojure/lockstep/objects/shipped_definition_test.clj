@@ -98,3 +98,20 @@
            (into #{}
                  (map #(try (let [[_ value] %] value) (catch lockstep.wire.MalformedDataException _ :undecodable)))
                  (ls/scan client "{scanned}/"))))))
+
+(defprotocol Service (lookingAt [this]))
+
+(defrecord HttpServer [listenPort socket]
+  java.io.Closeable
+  (close [_] (.close ^java.net.ServerSocket socket)))
+
+(defrecord FileWatcher [path] Service (lookingAt [_] (slurp path)))
+
+(defrecord Harbor [listenPort])
+
+(deftest unhinted-interop-is-refused-only-for-the-records-that-it-uses
+  (is (matches-local? {"listenPort" "a"} #(.toUpperCase (get % "listenPort"))))
+  (is (matches-local? "ab" #(.lookingAt (identity (re-matcher #"a" %)))))
+  (is (matches-local? (->Harbor 1) #(.-listenPort %)))
+  (let [watcher (create-atom (->FileWatcher "path"))]
+    (is (= :lockstep/function-rejected (catch-error-type (swap! watcher #(.lookingAt %)))))))

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import lockstep.client.LockstepClient;
@@ -227,11 +228,22 @@ class JavaConstantsTest {
       withExceptions = AssertionError.class)
   void storedViewFollowsItsCollection() {
     List<Long> numbers = new ArrayList<>(List.of(1L));
+    assertSameResult(List.of(numbers.subList(0, 1), numbers), JavaConstantsTest::clearFirstList);
+  }
+
+  @Test
+  void unmodifiableViewKeepsItsCollection() {
+    Map<String, Long> rates = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    rates.put("north", 1L);
+    Map<String, Long> view = Collections.unmodifiableMap(Collections.synchronizedMap(rates));
+    assertSameResult("NORTH", zone -> view.getOrDefault(zone, 0L));
+    List<Long> numbers = new ArrayList<>(List.of(1L));
     assertSameResult(
-        List.of(numbers, Collections.unmodifiableList(numbers)),
-        value -> {
-          ((List<?>) ((List<?>) value).get(0)).clear();
-          return value;
-        });
+        List.of(numbers, Collections.unmodifiableList(numbers)), JavaConstantsTest::clearFirstList);
+  }
+
+  private static Object clearFirstList(Object lists) {
+    ((List<?>) ((List<?>) lists).get(0)).clear();
+    return lists;
   }
 }

@@ -17,6 +17,12 @@ import org.objectweb.asm.Type;
  */
 final class ValueGuardInserter {
 
+  /** The methods of Clojure's {@code Reflector} that {@link ValueGuards} has too. */
+  private static final Set<String> REFLECTIVE_CALLS =
+      Set.of(
+          "invokeInstanceMethod(Ljava/lang/Object;Ljava/lang/String;[Ljava/lang/Object;)Ljava/lang/Object;",
+          "invokeNoArgInstanceMember(Ljava/lang/Object;Ljava/lang/String;Z)Ljava/lang/Object;");
+
   /** The internal names of the bundle's Java records. */
   private final Set<String> recordNames = new HashSet<>();
 
@@ -71,6 +77,19 @@ final class ValueGuardInserter {
             ValueGuards.class, "checkRecordVersion", "(Ljava/lang/Object;Ljava/lang/String;)V");
       }
       super.visitTypeInsn(opcode, type);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      boolean isReflective =
+          owner.equals("clojure/lang/Reflector") && REFLECTIVE_CALLS.contains(name + descriptor);
+      super.visitMethodInsn(
+          opcode,
+          isReflective ? Type.getInternalName(ValueGuards.class) : owner,
+          name,
+          descriptor,
+          isInterface);
     }
 
     @Override

@@ -1,7 +1,10 @@
 package lockstep.sandbox.runtime;
 
+import clojure.lang.Reflector;
+import java.util.Arrays;
 import lockstep.sandbox.guard.Guard;
 import lockstep.value.GenericRecord;
+import lockstep.value.MissingClassError;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that {@link ValueGuardInserter} adds to shipped code. */
@@ -18,6 +21,27 @@ public final class ValueGuards {
           "Using a stored "
               + className
               + " is refused because the caller's version of that class cannot hold its fields. Use the version that stored it.");
+    }
+  }
+
+  public static @Nullable Object invokeInstanceMethod(
+      @Nullable Object target, String name, Object[] arguments) {
+    requireMember(target, name);
+    return Reflector.invokeInstanceMethod(target, name, arguments);
+  }
+
+  public static @Nullable Object invokeNoArgInstanceMember(
+      @Nullable Object target, String name, boolean requiresField) {
+    requireMember(target, name);
+    return Reflector.invokeNoArgInstanceMember(target, name, requiresField);
+  }
+
+  /** Only the class of a generic record can tell whether it has a further field or method. */
+  private static void requireMember(@Nullable Object target, String name) {
+    if (target instanceof GenericRecord
+        && Arrays.stream(target.getClass().getMethods())
+            .noneMatch(method -> method.getName().equals(name))) {
+      throw new MissingClassError(target.getClass().getName(), "using the member " + name);
     }
   }
 }
