@@ -93,3 +93,11 @@
     (a/>!! (lsa/chan *other-client* name) value)
     (is (= value (first (apply a/alts!! (cond-> [channel] (= :priority (first options)) (conj local))
                                options))))))
+
+(deftest each-waiting-call-counts-as-a-taker
+  (doseq [buffer [nil (a/dropping-buffer 1) (a/sliding-buffer 1)]]
+    (let [channel (lsa/auto-ack (lsa/chan *client* (create-name) buffer))
+          results (a/chan 16)]
+      (dotimes [_ 16] (a/do-alts #(some->> (first %) (a/put! results)) [channel] {}))
+      (dotimes [value 16] (if buffer (a/put! channel value) (is (a/offer! channel value))))
+      (is (= (range 16) (sort (repeatedly 16 #(take-value results))))))))

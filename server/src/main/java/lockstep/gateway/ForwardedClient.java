@@ -6,6 +6,7 @@ import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client as the shards of one loop see it. Its messages are handled in order, within its share
@@ -37,6 +38,7 @@ public final class ForwardedClient implements ClientEndpoint {
   private boolean isRunning;
   private boolean isOpen = true;
   private boolean hasDisconnected;
+  ForwardedClients.@Nullable DisconnectionGroup disconnectionGroup;
 
   ForwardedClient(
       ForwardedClients.Host loop,
@@ -68,6 +70,11 @@ public final class ForwardedClient implements ClientEndpoint {
   @Override
   public boolean hasDisconnected() {
     return hasDisconnected;
+  }
+
+  @Override
+  public int countSimultaneousDisconnections() {
+    return disconnectionGroup == null ? 1 : disconnectionGroup.clientCount;
   }
 
   @Override

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
@@ -16,6 +17,7 @@ import lockstep.shard.ClientEndpoint;
 import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /** The clients whose messages gateways forward to one shard loop. Confined to that loop. */
 public final class ForwardedClients {
@@ -42,6 +44,18 @@ public final class ForwardedClients {
     void runAfterWaitingInputs(int shard, Runnable task);
   }
 
+  /** The clients that disconnected within a second of the first of them. */
+  static final class DisconnectionGroup {
+    private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final long endNanos;
+    int clientCount;
+
+    private DisconnectionGroup(long startNanos) {
+      endNanos = startNanos + DURATION_NANOS;
+    }
+  }
+
   private final Host host;
   private final ClientScheduler scheduler;
 
@@ -50,6 +64,7 @@ public final class ForwardedClients {
 
   private final ClientScheduler.Share slowCallShare;
   private boolean isSlowCallRunning;
+  private @Nullable DisconnectionGroup disconnectionGroup;
   private final Int2ObjectMap<Long2ObjectMap<ForwardedClient>> clientsByGateway =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -137,13 +152,22 @@ public final class ForwardedClients {
               new ForwardedClient(
                   host, scheduler, gatewayNodeId, opened.clientId(), opened.host()));
     } else if (event instanceof ClientEvent.Closed closed) {
-      getClient(gatewayNodeId, closed.clientId()).close(/* hasDisconnected= */ true);
+      disconnectClient(getClient(gatewayNodeId, closed.clientId()));
       clientsByGateway.get(gatewayNodeId).remove(closed.clientId());
     } else {
       for (long clientId : ((ClientEvent.Active) event).clientIds()) {
         getClient(gatewayNodeId, clientId).markActive();
       }
     }
+  }
+
+  private void disconnectClient(ForwardedClient client) {
+    if (disconnectionGroup == null || host.nanoTime() - disconnectionGroup.endNanos > 0) {
+      disconnectionGroup = new DisconnectionGroup(host.nanoTime());
+    }
+    disconnectionGroup.clientCount++;
+    client.disconnectionGroup = disconnectionGroup;
+    client.close(/* hasDisconnected= */ true);
   }
 
   private ForwardedClient getClient(int gatewayNodeId, long clientId) {

@@ -14,6 +14,11 @@ public interface ClientEndpoint {
     return !isOpen();
   }
 
+  /** Returns how many clients disconnected at about the same time as this one, itself included. */
+  default int countSimultaneousDisconnections() {
+    return 1;
+  }
+
   /** Returns when the last frame arrived or, if the connection is closed, when it closed. */
   long getLastActivityNanos();
 

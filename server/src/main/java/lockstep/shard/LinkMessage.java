@@ -111,7 +111,11 @@ public sealed interface LinkMessage {
    * has room.
    */
   @Tag(7)
-  record Probe(long transactionId, Footprint footprint, @Nullable ObjectName fullChannel)
+  record Probe(
+      long transactionId,
+      Footprint footprint,
+      @Nullable ObjectName fullChannel,
+      boolean hasSeveralPutChannels)
       implements LinkMessage {}
 
   /** A parked transaction may begin again; {@code canOverflow} is for its next proposal. */

@@ -256,14 +256,24 @@ class ArbitraryMessagesTest {
       Class<?> raw = (Class<?>) type;
       Supplier<?> generator =
           Map.<Class<?>, Supplier<?>>of(
-                  long.class, this::generateNumber,
-                  int.class, () -> choose(List.of(Integer.MIN_VALUE, -1, 0, 1, Integer.MAX_VALUE)),
-                  boolean.class, random::nextBoolean,
-                  byte[].class, () -> new byte[choose(List.of(0, 1, 5000))],
-                  ObjectName.class, () -> names.get(shard + SHARD_COUNT * random.nextInt(2)),
-                  DeliveryId.class, this::generateDelivery,
-                  ChannelBuffer.class, this::generateBuffer,
-                  Operation.Transact.class, this::generateTransaction)
+                  long.class,
+                  this::generateNumber,
+                  Long.class,
+                  this::generateNumber,
+                  int.class,
+                  () -> choose(List.of(Integer.MIN_VALUE, -1, 0, 1, Integer.MAX_VALUE)),
+                  boolean.class,
+                  random::nextBoolean,
+                  byte[].class,
+                  () -> new byte[choose(List.of(0, 1, 5000))],
+                  ObjectName.class,
+                  () -> names.get(shard + SHARD_COUNT * random.nextInt(2)),
+                  DeliveryId.class,
+                  this::generateDelivery,
+                  ChannelBuffer.class,
+                  this::generateBuffer,
+                  Operation.Transact.class,
+                  this::generateTransaction)
               .get(raw);
       if (generator != null) {
         return generator.get();

@@ -197,12 +197,16 @@ class ChannelTest {
   }
 
   @Test
-  void termsTooShortToFindTheLeaderDoNotCountAsSilence() {
+  void takerThatMissesThreeShortTermsInARowKeepsItsValue() {
     createChannel(ChannelBuffer.Kind.FIXED, 1, "a");
     worker.demand(channel, 1);
     for (int term = 0; term < 20; term++) {
       fixture.failOver(0);
       fixture.advanceTime(Duration.ofSeconds(2));
+      if (term % 3 == 2) {
+        worker.attach();
+        fixture.settle();
+      }
     }
     worker.attach();
     assertThat(shard.getStatistics().heldDeliveryCount()).isOne();

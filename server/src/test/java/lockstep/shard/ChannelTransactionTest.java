@@ -235,4 +235,34 @@ class ChannelTransactionTest {
     fixture.releaseMessages();
     assertThat(producer.call(new Operation.Offer(channel, new byte[1]))).isEqualTo(DONE);
   }
+
+  @Test
+  void pollAndStatisticsSeeAnAcknowledgementThatHasReturned() {
+    List.of("first", "second").forEach(value -> producer.put(channel, value, 0, "key"));
+    worker.demand(channel, 1);
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    long sequence = processTask(worker.deliveries.get(0).id());
+    fixture.settle();
+    assertThat(coordinator.getReturned(sequence)).isEqualTo("a");
+    long statistics = worker.send(new Operation.GetStatistics(channel));
+    long poll = worker.send(new Operation.Poll(channel));
+    fixture.settle();
+    fixture.releaseMessages();
+    assertThat(worker.results.get(poll)).isInstanceOf(Result.Taken.class);
+    assertThat(((Result.Statistics) worker.results.get(statistics)).statistics().heldCount())
+        .isZero();
+  }
+
+  @Test
+  void statisticsDoNotWaitForAnUnreachableCoordinator() {
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    processTask(takeTask());
+    fixture.settle();
+    long statistics = worker.send(new Operation.GetStatistics(channel));
+    fixture.shards.get(0).isDown = true;
+    fixture.advanceTime(Duration.ofMillis(100));
+    assertThat(worker.results.get(statistics)).isInstanceOf(Result.Statistics.class);
+    fixture.shards.get(0).isDown = false;
+    fixture.releaseMessages();
+  }
 }

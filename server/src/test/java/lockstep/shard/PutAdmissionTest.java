@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ChannelBuffer.Kind;
 import lockstep.protocol.ObjectName;
@@ -11,6 +12,8 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A put completes only with room or a taker, and in its turn. */
 class PutAdmissionTest {
@@ -160,5 +163,39 @@ class PutAdmissionTest {
     long offer = offerValue();
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(producer.results.get(offer)).isEqualTo(WOULD_BLOCK);
+  }
+
+  @Test
+  void transactionOnTwoUnbufferedChannelsNeedsNoTakerOnBothAtOnce() {
+    createChannel(Kind.UNBUFFERED, 0);
+    ObjectName other = fixture.createName("other", 0);
+    producer.call(new Operation.CreateChannel(other, new ChannelBuffer(Kind.UNBUFFERED, 0)));
+    producer.put(channel, "1");
+    producer.transact(
+        List.of(),
+        List.of(),
+        List.of(other, channel),
+        run -> run.put(other, "3") + " " + run.put(channel, "2"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    takeValues(2);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(worker.getDeliveredValues()).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DROPPING,c", "SLIDING,d"})
+  void bufferKeepsOneMoreValueForEachWaitingAltsTake(Kind kind, String lastValue) {
+    createChannel(kind, 1);
+    IntStream.range(0, 3).forEach(index -> worker.send(new Operation.AwaitNotice(channel, 1)));
+    List.of("a", "b", "c", "d").forEach(value -> producer.put(channel, value));
+    fixture.checkReplicas();
+    for (String expected : List.of("a", "b")) {
+      assertThat(worker.call(new Operation.Poll(channel)))
+          .isInstanceOfSatisfying(
+              Result.Taken.class,
+              taken -> assertThat(taken.delivery().value()).asString().isEqualTo(expected));
+    }
+    worker.call(new Operation.ReleaseNotices(channel));
+    assertThat(takeValues(2)).containsExactly(lastValue);
   }
 }

@@ -116,4 +116,38 @@ class TakerTimeoutTest {
     other.reconnect();
     assertRedeliveryAfter(500, 50);
   }
+
+  @ParameterizedTest
+  @CsvSource({"25,500", "100,2000", "400,5000"})
+  void grantsManyClientsOfOneHostMoreTimeToReconnect(int clientCount, long keptMillis) {
+    holdValue(250, 5000);
+    holder.connection.simultaneousDisconnectionCount = clientCount;
+    holder.connection.close();
+    assertRedeliveryAfter(keptMillis, 50);
+  }
+
+  private void runShortTerms(int termCount) {
+    for (int term = 0; term < termCount; term++) {
+      fixture.failOver(0);
+      successor.reconnect();
+      fixture.advanceTime(Duration.ofMillis(600));
+    }
+  }
+
+  @Test
+  void expiresOnlyASilentTakerAndItsSessionWhileAllTermsAreShort() {
+    holdValue(250, 5000);
+    for (int round = 0; round < 3; round++) {
+      runShortTerms(11);
+      holder.reconnect();
+      fixture.settle();
+    }
+    assertThat(successor.deliveries).isEmpty();
+    runShortTerms(16);
+    assertThat(successor.getDeliveredValues()).containsExactly("task");
+    runShortTerms(300);
+    assertThat(fixture.shards.get(0).getStatistics().sessionCount()).isEqualTo(2);
+    runShortTerms(500);
+    assertThat(fixture.shards.get(0).getStatistics().sessionCount()).isEqualTo(1);
+  }
 }

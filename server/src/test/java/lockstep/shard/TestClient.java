@@ -34,6 +34,7 @@ final class TestClient {
     private boolean isGatewayLost;
     boolean isCongested;
     boolean losesOutput;
+    int simultaneousDisconnectionCount = 1;
 
     void freeze() {
       silentSinceNanos = fixture.nowNanos;
@@ -58,6 +59,11 @@ final class TestClient {
     @Override
     public String getHost() {
       return host;
+    }
+
+    @Override
+    public int countSimultaneousDisconnections() {
+      return simultaneousDisconnectionCount;
     }
 
     void receive(ServerMessage message) {

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.PutReservation;
@@ -33,8 +32,8 @@ final class ParkedClauses {
   private static final long MIN_SWEEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_SWEEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  /** Bounds the calls of {@code alts!} that one round trip locks. */
-  private static final int MAX_POLLS_PER_NOTICE = 256;
+  /** Bounds one channel's requests for notices, and the calls that one round trip locks. */
+  private static final int MAX_NOTICE_COUNT = 256;
 
   private final ClientCore core;
   private final Executor executor;
@@ -56,10 +55,11 @@ final class ParkedClauses {
   /** Parks {@code clause}, which has found {@code channel} empty. */
   synchronized void addTake(ObjectName channel, TakeClause clause) {
     ChannelClauses clauses = getClauses(channel);
+    clause.number = ++clauses.takeCount;
     clauses.takes.add(clause);
     clauses.wasEmpty = true;
     clauses.wasUnusedAtSweep = false;
-    clauses.awaitNotice();
+    clauses.awaitNotices();
   }
 
   /** Parks {@code clause} and returns true if the shard's last answer was that nothing is left. */
@@ -110,6 +110,7 @@ final class ParkedClauses {
         clauses.removeInactivePuts();
         sweepDelayNanos = MIN_SWEEP_DELAY_NANOS;
       } else {
+        clauses.cancelUnusedRequests();
         clauses.removeInactive();
       }
     }
@@ -118,18 +119,19 @@ final class ParkedClauses {
     }
   }
 
-  /** One request for a notice that a value is ready. */
-  private static final class Notice {
-    @Nullable Cancellable request;
-  }
-
   private final class ChannelClauses {
     final ObjectName channel;
     final ArrayDeque<TakeClause> takes = new ArrayDeque<>();
     final Map<PutClause, Cancellable> puts = new LinkedHashMap<>();
 
-    /** Present from asking for a notice until the takes have been served. */
-    @Nullable Notice notice;
+    /** The unanswered ones that were not cancelled. */
+    final ArrayDeque<NoticeRequest> requests = new ArrayDeque<>(1);
+
+    /** The notices that have arrived and are not served yet. One task serves them all. */
+    int noticeCount;
+
+    long takeCount;
+    int unusedCountAtSweep;
 
     /** Whether a poll would probably find nothing. */
     boolean wasEmpty;
@@ -151,10 +153,7 @@ final class ParkedClauses {
       removeLeadingInactiveTakes();
       if (takes.isEmpty()) {
         wasEmpty = false;
-        if (notice != null) {
-          Objects.requireNonNull(notice.request).cancel();
-          notice = null;
-        }
+        cancelRequests(requests.size());
       }
       removeInactivePuts();
       if (takes.isEmpty() && puts.isEmpty()) {
@@ -191,48 +190,93 @@ final class ParkedClauses {
       clause.resume(outcome);
     }
 
-    void awaitNotice() {
+    /** Asks for one notice for each take, so that the shard knows how many takers wait. */
+    void awaitNotices() {
       removeLeadingInactiveTakes();
-      if (notice != null || takes.isEmpty()) {
-        return;
+      int coveredCount = requests.size() + noticeCount;
+      if (coveredCount < Math.min(takes.size(), MAX_NOTICE_COUNT)) {
+        for (int count = countActiveTakes() - coveredCount; count > 0; count--) {
+          NoticeRequest request = new NoticeRequest();
+          requests.add(request);
+          request.cancellable =
+              core.submit(
+                  new Operation.AwaitNotice(channel, 1), null, ClientCore.NO_TIMEOUT, request);
+        }
       }
-      Notice requested = new Notice();
-      notice = requested;
-      int takeCount = (int) streamActiveTakes().limit(MAX_POLLS_PER_NOTICE).count();
-      requested.request =
-          core.submit(
-              new Operation.AwaitNotice(channel, takeCount),
-              null,
-              ClientCore.NO_TIMEOUT,
-              new ResultHandler() {
-                @Override
-                public void handleResult(Result result) {
-                  executor.execute(() -> handleNotice(requested, result));
-                }
-
-                @Override
-                public void handleFailure(RequestFailure failure) {
-                  // After a session has expired, the takes wait on the next one.
-                  boolean isFinal = failure.kind() != RequestFailure.Kind.OUTCOME_UNKNOWN;
-                  executor.execute(
-                      () -> {
-                        if (isFinal) {
-                          endTakes(requested, new TakeOutcome.Failed(failure));
-                        }
-                        renewNotice(requested);
-                      });
-                }
-              });
     }
 
-    private Stream<TakeClause> streamActiveTakes() {
-      return takes.stream().filter(take -> take.handler.isActive());
+    private int countActiveTakes() {
+      return (int)
+          takes.stream().filter(take -> take.handler.isActive()).limit(MAX_NOTICE_COUNT).count();
     }
 
-    private void handleNotice(Notice received, Result result) {
-      if (result instanceof Result.Notified notified) {
-        int noticeCount = notified.noticeCount();
-        if (serveTakes(received, noticeCount, notified.hasMoreValues()) < noticeCount) {
+    /** Cancels the requests that had no take at this sweep and the last. Takes must be active. */
+    void cancelUnusedRequests() {
+      int unusedCount = Math.max(requests.size() - takes.size(), 0);
+      int cancelledCount = Math.min(unusedCount, unusedCountAtSweep);
+      unusedCountAtSweep = unusedCount - cancelledCount;
+      cancelRequests(cancelledCount);
+    }
+
+    private void cancelRequests(int count) {
+      for (int index = 0; index < count; index++) {
+        Objects.requireNonNull(requests.removeLast().cancellable).cancel();
+      }
+    }
+
+    /** One request for a notice that a value is ready. */
+    private final class NoticeRequest implements ResultHandler {
+      /** A later take may be waiting on a channel that was created after this one ended. */
+      private final long lastTakeNumber = takeCount;
+
+      @Nullable Cancellable cancellable;
+
+      @Override
+      public void handleResult(Result result) {
+        if (RemoteChannel.isClosedResult(result)) {
+          executor.execute(() -> endTakes(new TakeOutcome.Drained()));
+          return;
+        }
+        synchronized (ParkedClauses.this) {
+          requests.remove(this);
+          // Otherwise the channel was deleted, or the shard refused to park the request.
+          wasEmpty = result instanceof Result.Notified notified && !notified.hasMoreValues();
+          if (noticeCount++ > 0) {
+            return;
+          }
+        }
+        executor.execute(ChannelClauses.this::serveNotices);
+      }
+
+      @Override
+      public void handleFailure(RequestFailure failure) {
+        // After a session has expired, the takes wait on the next one.
+        boolean isFinal = failure.kind() != RequestFailure.Kind.OUTCOME_UNKNOWN;
+        executor.execute(() -> endTakes(isFinal ? new TakeOutcome.Failed(failure) : null));
+      }
+
+      private void endTakes(@Nullable TakeOutcome ending) {
+        List<TakeClause> earlierTakes;
+        synchronized (ParkedClauses.this) {
+          if (!requests.contains(this)) {
+            return;
+          }
+          removeLeadingInactiveTakes();
+          earlierTakes = takes.stream().takeWhile(take -> take.number <= lastTakeNumber).toList();
+        }
+        if (ending != null) {
+          earlierTakes.forEach(take -> take.end(ending));
+        }
+        synchronized (ParkedClauses.this) {
+          requests.remove(this);
+          awaitNotices();
+        }
+      }
+    }
+
+    private void serveNotices() {
+      for (int count = finishNotices(0); count > 0; count = finishNotices(count)) {
+        if (serveTakes(count) < count) {
           synchronized (ParkedClauses.this) {
             // The announced value is still there, so the next call must poll.
             wasEmpty = false;
@@ -243,29 +287,23 @@ final class ParkedClauses {
               ClientCore.NO_TIMEOUT,
               ResultHandler.onCompletion(() -> {}));
         }
-      } else if (RemoteChannel.isClosedResult(result)) {
-        endTakes(received, new TakeOutcome.Drained());
-      } else {
-        // The channel was deleted, or the shard refused to park the request.
-        serveTakes(received, 1, /* hasMoreValues= */ true);
       }
-      renewNotice(received);
     }
 
-    private void renewNotice(Notice received) {
+    /** Returns the count of notices that are left after {@code servedCount}. */
+    private int finishNotices(int servedCount) {
       synchronized (ParkedClauses.this) {
-        if (received.equals(notice)) {
-          notice = null;
-          awaitNotice();
-        }
+        noticeCount -= servedCount;
+        awaitNotices();
+        return noticeCount;
       }
     }
 
     /** Lets the oldest takes poll, and returns how many of at most {@code pollCount} did. */
-    private int serveTakes(Notice received, int pollCount, boolean hasMoreValues) {
+    private int serveTakes(int pollCount) {
       int answeredCount = 0;
       while (answeredCount < pollCount) {
-        List<TakeClause> batch = selectTakes(received, pollCount - answeredCount, hasMoreValues);
+        List<TakeClause> batch = selectTakes(pollCount - answeredCount);
         if (batch.isEmpty()) {
           break;
         }
@@ -285,12 +323,8 @@ final class ParkedClauses {
     }
 
     /** A call that is polling another channel will probably win there, so it is chosen last. */
-    private List<TakeClause> selectTakes(Notice received, int maxCount, boolean hasMoreValues) {
+    private List<TakeClause> selectTakes(int maxCount) {
       synchronized (ParkedClauses.this) {
-        if (!received.equals(notice)) {
-          return List.of();
-        }
-        wasEmpty = !hasMoreValues;
         removeLeadingInactiveTakes();
         List<TakeClause> batch = new ArrayList<>();
         for (var iterator = takes.iterator(); iterator.hasNext() && batch.size() < maxCount; ) {
@@ -300,24 +334,6 @@ final class ParkedClauses {
           }
         }
         return batch.isEmpty() && !takes.isEmpty() ? List.of(takes.element()) : batch;
-      }
-    }
-
-    private void endTakes(Notice received, TakeOutcome ending) {
-      TakeClause take;
-      while ((take = findOldestTake(received)) != null) {
-        take.end(ending);
-      }
-    }
-
-    private @Nullable TakeClause findOldestTake(Notice received) {
-      synchronized (ParkedClauses.this) {
-        if (!received.equals(notice)) {
-          return null;
-        }
-        wasEmpty = false;
-        removeLeadingInactiveTakes();
-        return takes.peek();
       }
     }
   }

@@ -25,6 +25,9 @@ final class TakeClause {
   private final RemoteChannel<?> channel;
   final PortHandler handler;
 
+  /** The position among the parked takes of its channel. Guarded by {@link ParkedClauses}. */
+  long number;
+
   /** The clause won with {@code outcome}. */
   private record Selection(TakeOutcome outcome, PortCallback callback) {}
 

@@ -28,6 +28,11 @@ final class ParkingQueue {
   /** Leaves room for waits for a value. */
   private static final int MAX_WRITE_COUNT = Limits.MAX_PARKED_REQUESTS / 32 * 31;
 
+  /**
+   * One wait on a channel is enough for its takes to proceed, so the others leave room for puts.
+   */
+  private static final int MAX_COUNT_FOR_FURTHER_AWAIT = SHARED_REQUEST_COUNT / 2;
+
   private enum Kind {
     WRITE,
     AWAIT,
@@ -83,7 +88,7 @@ final class ParkingQueue {
     } else if (lane.kind == Kind.AWAIT) {
       return parkedCount
           < (parkedCountByLane.containsKey(lane)
-              ? SHARED_REQUEST_COUNT
+              ? MAX_COUNT_FOR_FURTHER_AWAIT
               : Limits.MAX_PARKED_REQUESTS);
     }
     return (parkedCount < SHARED_REQUEST_COUNT && parkedBytes < SHARED_BYTES)

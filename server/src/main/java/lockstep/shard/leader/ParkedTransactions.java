@@ -99,7 +99,11 @@ final class ParkedTransactions {
       ObjectName channel = transaction.fullChannel;
       boolean hasChannel = channel != null && channel.getShard(log.state.shardCount) == shard;
       LinkMessage.Probe probe =
-          new LinkMessage.Probe(transaction.getId(), footprint, hasChannel ? channel : null);
+          new LinkMessage.Probe(
+              transaction.getId(),
+              footprint,
+              hasChannel ? channel : null,
+              transaction.footprint.putChannels().size() > 1);
       if (shard == log.state.shard) {
         localResponder.handleProbe(shard, probe);
       } else {

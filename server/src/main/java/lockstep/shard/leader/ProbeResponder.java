@@ -54,8 +54,20 @@ final class ProbeResponder {
     }
     Channel channel =
         probe.fullChannel() == null ? null : log.state.channels.findChannel(probe.fullChannel());
-    if (channel == null || countRoom(channel) > 0) {
-      sender.sendReply(source, new LinkMessage.ProbeReply(probe.transactionId(), false));
+    boolean canOverflow = false;
+    if (probe.hasSeveralPutChannels()) {
+      // Takers need not wait on all channels at once. Since the permission to overflow applies to
+      // each of them, the transaction first waits for its turn where puts are parked.
+      channel =
+          probe.footprint().putChannels().stream()
+              .map(log.state.channels::findChannel)
+              .filter(other -> other != null && other.getParkedWriteCount() > 0)
+              .findFirst()
+              .orElse(channel);
+      canOverflow = channel != null && channel.isUnbuffered() && channel.isVacant();
+    }
+    if (channel == null || canOverflow || countRoom(channel) > 0) {
+      sender.sendReply(source, new LinkMessage.ProbeReply(probe.transactionId(), canOverflow));
     } else if (waitingCount < MAX_WAITING_PROBES) {
       ProbeQueue queue = queues.computeIfAbsent(channel.getName(), unused -> new ProbeQueue());
       long matchCount =

@@ -261,7 +261,8 @@ final class RequestAdmission {
       log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, request, transact);
-    } else {
+    } else if (!AcknowledgementWaiter.canDefer(operation)
+        || !tryDeferRead(session, sequence, operation)) {
       runOperation(session, sequence, operation, findReleasedKey(operation));
     }
     return true;
@@ -430,15 +431,30 @@ final class RequestAdmission {
     deferRequest(session, sequence, releaseWaiters.addWaiter(releasedKey, resume));
   }
 
+  private boolean tryDeferRead(LeaderSession session, long sequence, Operation operation) {
+    RunningRequest waiter =
+        AcknowledgementWaiter.deferOperation(
+            log.state,
+            releaseWaiters,
+            (Operation.ChannelOperation) operation,
+            () -> resumeOperation(session, sequence, operation));
+    if (waiter != null) {
+      deferRequest(session, sequence, waiter);
+    }
+    return waiter != null;
+  }
+
+  private void resumeOperation(LeaderSession session, long sequence, Operation operation) {
+    session.stopRequest(sequence);
+    runOperation(session, sequence, operation, null);
+  }
+
   private boolean tryDeferWrite(LeaderSession session, long sequence, Operation operation) {
     RunningRequest waiter =
         channelChanges.deferOperation(
             session.getId(),
             (Operation.ChannelOperation) operation,
-            () -> {
-              session.stopRequest(sequence);
-              runOperation(session, sequence, operation, null);
-            });
+            () -> resumeOperation(session, sequence, operation));
     if (waiter != null) {
       deferRequest(session, sequence, waiter);
       session.countRunningRequest(sequence, waiter.getBytes(), 0, log.context.nanoTime());

@@ -20,12 +20,13 @@ import lockstep.shard.state.Command;
  * <p>A closed connection usually means a dead process, so its taker gets only the reconnect
  * timeout. Connections of several hosts that close together, or whose clients return, indicate a
  * network failure instead, and such clients delay each other's handshakes. So that timeout is
- * granted once per host and restarts with each reconnection, up to the taker timeout.
+ * granted once per host, or per {@link #CLIENTS_PER_RECONNECT_TIMEOUT} clients, and restarts with
+ * each reconnection, up to the taker timeout.
  */
 final class SessionExpiry {
   /**
    * Silence that a live client does not reach: two heartbeat intervals, and the time to find a new
-   * leader. No leader logs or acts on the sum before it has measured this much itself.
+   * leader. Less is logged only for a session that has not attached in this term.
    */
   private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -49,6 +50,9 @@ final class SessionExpiry {
    */
   private static final int REROUTING_TIMEOUT_COUNT = 4;
 
+  /** Many clients can share a process or, behind a proxy, an address. */
+  private static final int CLIENTS_PER_RECONNECT_TIMEOUT = 25;
+
   private final LeaderLog log;
   private final SessionGateway gateway;
   private final long sessionTimeoutNanos;
@@ -57,6 +61,7 @@ final class SessionExpiry {
   private final long reroutingTimeoutNanos;
   private final long sessionStepNanos;
   private final long maxTickGapNanos;
+  private final long failureTimeoutNanos;
   private long graceStartNanos;
   private long nowNanos;
 
@@ -69,7 +74,8 @@ final class SessionExpiry {
     takerTimeoutNanos = Math.max(options.takerTimeout().toNanos(), MIN_TIMEOUT_NANOS + tickNanos);
     sessionTimeoutNanos = Math.max(options.sessionTimeout().toNanos(), takerTimeoutNanos);
     reconnectTimeoutNanos = options.reconnectTimeout().toNanos();
-    reroutingTimeoutNanos = REROUTING_TIMEOUT_COUNT * options.failureTimeout().toNanos();
+    failureTimeoutNanos = options.failureTimeout().toNanos();
+    reroutingTimeoutNanos = REROUTING_TIMEOUT_COUNT * failureTimeoutNanos;
     sessionStepNanos = Math.max(takerTimeoutNanos, sessionTimeoutNanos / SESSION_STEP_DIVISOR);
     nowNanos = log.context.nanoTime();
     graceStartNanos = nowNanos;
@@ -101,6 +107,11 @@ final class SessionExpiry {
   /** Returns whether {@code taker} has been silent for the taker timeout. */
   private boolean checkTaker(Taker taker, LeaderSession session) {
     clearSilenceIfActive(session);
+    if (session.client == null
+        && taker.hasExpirableState()
+        && hasMissedShortTerms(session, takerTimeoutNanos)) {
+      return true;
+    }
     long silenceNanos = measureSilence(session);
     if (silenceNanos <= Math.min(takerTimeoutNanos, MIN_SILENCE_NANOS)
         || !taker.hasExpirableState()
@@ -119,12 +130,18 @@ final class SessionExpiry {
             .map(session -> requireNonNull(session.client).getHost())
             .distinct()
             .count();
+    int clientCount =
+        disconnectedSessions.stream()
+            .mapToInt(session -> requireNonNull(session.client).countSimultaneousDisconnections())
+            .max()
+            .orElseThrow();
+    long timeoutNanos =
+        Math.max(
+            hostCount * reconnectTimeoutNanos,
+            clientCount * reconnectTimeoutNanos / CLIENTS_PER_RECONNECT_TIMEOUT);
     long sinceReconnectionNanos = nowNanos - gateway.getLastReconnectionNanos();
     return disconnectedSessions.stream()
-        .filter(
-            session ->
-                Math.min(measureSilence(session), sinceReconnectionNanos)
-                    > hostCount * reconnectTimeoutNanos)
+        .filter(session -> Math.min(measureSilence(session), sinceReconnectionNanos) > timeoutNanos)
         .map(LeaderSession::getId)
         .toList();
   }
@@ -139,7 +156,11 @@ final class SessionExpiry {
   private void checkSession(LeaderSession session) {
     clearSilenceIfActive(session);
     long silenceNanos = measureSilence(session);
-    if (isRerouting(session, silenceNanos)) {
+    if (session.client == null
+        && hasMissedShortTerms(session, MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {
+      gateway.closeSession(session);
+      return;
+    } else if (isRerouting(session, silenceNanos)) {
       return;
     }
     if (silenceNanos > sessionTimeoutNanos
@@ -151,6 +172,18 @@ final class SessionExpiry {
                 > MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {
       gateway.closeSession(session);
     }
+  }
+
+  /**
+   * Sums the silence of an unattached {@code session} at the start of a term, which may be all of
+   * it. Returns whether the sum exceeds {@code timeoutNanos} and the time to find a leader.
+   */
+  private boolean hasMissedShortTerms(LeaderSession session, long timeoutNanos) {
+    long silenceNanos = measureSilence(session);
+    return silenceNanos > failureTimeoutNanos / 2
+        && silenceNanos <= Math.max(MIN_SILENCE_NANOS, reroutingTimeoutNanos)
+        && sumSilence(session, Math.max(failureTimeoutNanos / 2, silenceNanos / 5))
+            > Math.max(timeoutNanos, reroutingTimeoutNanos) + MIN_SILENCE_NANOS;
   }
 
   private void clearSilenceIfActive(LeaderSession session) {

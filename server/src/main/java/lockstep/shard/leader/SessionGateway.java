@@ -2,6 +2,7 @@ package lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -53,6 +54,12 @@ final class SessionGateway {
 
     for (Session session : log.state.sessions.getSessions()) {
       sessions.put(session.getId(), new LeaderSession(session, log.memory, log.context.nanoTime()));
+    }
+    // Each term starts its sweep elsewhere, so that short terms together reach every session.
+    for (int count = Math.floorMod(HashCommon.mix(log.context.getTerm()), sessions.size() + 1);
+        count > 0;
+        count--) {
+      sessions.getAndMoveToLast(sessions.firstLongKey());
     }
   }
 
