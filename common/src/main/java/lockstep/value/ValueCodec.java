@@ -28,6 +28,16 @@ public final class ValueCodec {
     return encodeAndClassify(value).bytes();
   }
 
+  /** A decoded value, with an estimate of the heap that it retains. */
+  public record MeasuredValue(@Nullable Object value, long heapBytes) {}
+
+  /** As {@link #decode}. */
+  public MeasuredValue decodeAndMeasure(byte[] bytes) {
+    MeasuringReader reader = new MeasuringReader(bytes, handleResolver, codeResolver);
+    Object value = reader.readLastValue();
+    return new MeasuredValue(value, Math.max(bytes.length, reader.heapBytes));
+  }
+
   /** As {@link #encode}, and applies {@link HandleResolver#requireResolvable} to each handle. */
   public byte[] encodeAndCheckHandles(@Nullable Object value) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {

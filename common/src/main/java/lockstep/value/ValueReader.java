@@ -238,7 +238,7 @@ public class ValueReader {
     return lastClass;
   }
 
-  final @Nullable Object readTagged(int tag) {
+  @Nullable Object readTagged(int tag) {
     if (tag >= Tags.SMALL_LONG) {
       return (long) (tag - Tags.SMALL_LONG);
     } else if (tag >= Tags.SHORT_STRING) {

@@ -77,3 +77,15 @@
       (wait-until #(#{Thread$State/TIMED_WAITING Thread$State/TERMINATED} (.getState thread)))
       (finally (.releaseReplies *gate*)))
     (is (= [2 true] (await-value outcome)))))
+
+(def ^:private ^:dynamic *label-prefix* "root")
+
+(defrecord Label [id]
+  Object
+  (toString [_] (str *label-prefix* id)))
+
+(deftest requested-class-reads-the-bindings-of-the-caller
+  (doseq [update-async! [#(ls/swap-async! % (fn [label] (str label)))
+                         #(ls/dosync-async (swap! % str))]]
+    (let [label (ls/atom *client* (create-name) (->Label 1))]
+      (is (= "bound1" (await-value (binding [*label-prefix* "bound"] (update-async! label))))))))

@@ -3,7 +3,13 @@ package lockstep.async;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clojure.java.api.Clojure;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
@@ -17,6 +23,7 @@ import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.DeliveryFailure;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
@@ -175,6 +182,39 @@ class JavaChannelTest {
         assertThat(held.isHeld()).isTrue();
       }
       assertThat(held.isHeld()).isTrue();
+    }
+  }
+
+  @Test
+  void altsSkipsAnUndecodableValue() {
+    Clojure.var("clojure.core/require").invoke(Clojure.read("lockstep.async"));
+    RemoteChannel<Object> channel = client.getChannels().openChannel("undecodable-alts", BUFFER);
+    channel.put(new HookedTask(1));
+    channel.put("next");
+    HookedTask.constructionHook =
+        () -> {
+          throw new IllegalStateException("the task lacks a field");
+        };
+    assertThat(Clojure.var("clojure.core.async/alts!!").invoke(List.of(channel)))
+        .isEqualTo(List.of("next", channel));
+  }
+
+  private static long measureChargedBytes(Object value) throws InterruptedException {
+    RemoteChannel<Object> channel = client.getChannels().openChannel("charged", BUFFER);
+    channel.put(value);
+    Delivery<Object> delivery = channel.take();
+    long usedBytes = ClientRuntime.PROCESS_BUDGET.deliveries.getUsedBytes();
+    delivery.ack();
+    return usedBytes - ClientRuntime.PROCESS_BUDGET.deliveries.getUsedBytes();
+  }
+
+  @Test
+  void chargesAHeldValueWithTheHeapThatItRetains() throws Exception {
+    int count = 10_000;
+    ZonedDateTime arrival = Instant.EPOCH.atZone(ZoneId.of("Asia/Jakarta"));
+    for (Object element : List.of(arrival, Clojure.read("[1 2]"))) {
+      assertThat(measureChargedBytes(new ArrayList<>(Collections.nCopies(count, element))) / count)
+          .isBetween(64L, 400L);
     }
   }
 

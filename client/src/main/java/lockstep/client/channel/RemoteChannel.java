@@ -39,6 +39,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.TimeToLive;
+import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -347,12 +348,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Decodes {@code taken}. With {@code isHandled}, it is for a consumer's handler. */
   Delivery<T> createDelivery(TakeOutcome.Taken taken, boolean isHandled) {
     DeliveredValue delivered = taken.delivered();
-    AllocationMeter meter = new AllocationMeter(delivered.value().length);
     byte[] encoded = Envelope.unwrapValue(delivered.value());
-    Object value = decodeValue(encoded);
+    ValueCodec.MeasuredValue decoded = channels.runtime.decodeAndMeasure(encoded);
+    Object value =
+        DeliveredValues.copyCachedNumber(
+            Objects.requireNonNull(decoded.value(), "a channel value is nil"));
     Delivery<T> delivery =
         new Delivery<>(
-            this, delivered, taken.epoch(), Handles.castValue(value), meter.estimateDecodedBytes());
+            this, delivered, taken.epoch(), Handles.castValue(value), decoded.heapBytes());
     delivery.isHandled = isHandled;
     delivery.isHandlerRunning = isHandled;
     if (delivered.id().isPromised()) {
@@ -368,17 +371,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return delivery;
   }
 
-  private Object decodeValue(byte[] encoded) {
-    return DeliveredValues.copyCachedNumber(
-        Objects.requireNonNull(channels.runtime.decodeValue(encoded), "a channel value is nil"));
-  }
-
   /** Returns whether each decoding of {@code encoded} gives this very {@code value}. */
   private boolean isSharedInstance(Object value, byte[] encoded) {
     return value instanceof Keyword
         || value instanceof Enum
         || (encoded.length <= MAX_SHARED_CONSTANT_BYTES
-            && Util.identical(value, decodeValue(encoded)));
+            && Util.identical(value, channels.runtime.decodeValue(encoded)));
   }
 
   /** Submits an ack or a nack that can fail only if the delivery was revoked, which settles it. */

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
 import lockstep.client.runtime.UncaughtErrors;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,8 @@ final class TakeClause {
   /** The position among the parked takes of its channel. Guarded by {@link ParkedClauses}. */
   long number;
 
-  /** The clause won with {@code outcome}. */
-  private record Selection(TakeOutcome outcome, PortCallback callback) {}
+  /** The clause won with what {@code result} returns or throws. */
+  private record Selection(Supplier<@Nullable Object> result, PortCallback callback) {}
 
   TakeClause(RemoteChannel<?> channel, PortHandler handler) {
     this.channel = channel;
@@ -54,7 +55,7 @@ final class TakeClause {
       }
       return null;
     }
-    return new ChannelPort.Completed(ChannelPort.acceptValue(channel, selection.outcome()));
+    return new ChannelPort.Completed(selection.result().get());
   }
 
   /**
@@ -77,14 +78,13 @@ final class TakeClause {
   void end(TakeOutcome outcome) {
     PortCallback callback = ShardProbes.commitIfActive(handler);
     if (callback != null) {
-      finish(new Selection(outcome, callback));
+      finish(new Selection(() -> ChannelPort.acceptValue(channel, outcome), callback));
     }
   }
 
   private void finish(Selection selection) {
     try {
-      PortCallback.deliver(
-          selection.callback(), () -> ChannelPort.acceptValue(channel, selection.outcome()));
+      PortCallback.deliver(selection.callback(), selection.result());
     } catch (Throwable e) {
       // The other clauses of the same round trip have won too.
       UncaughtErrors.reportError(e);
@@ -118,17 +118,16 @@ final class TakeClause {
     }
   }
 
-  private static boolean isReady(TakeOutcome outcome) {
-    return outcome instanceof TakeOutcome.Taken
-        || outcome instanceof TakeOutcome.Drained
+  private static boolean isReadyWithoutValue(TakeOutcome outcome) {
+    return outcome instanceof TakeOutcome.Drained
         || (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit());
   }
 
   /** One poll for a clause. */
   private static final class Attempt {
     final TakeClause clause;
-    private final CompletableFuture<TakeOutcome> future = new CompletableFuture<>();
-    private final Cancellable poll;
+    private CompletableFuture<TakeOutcome> future = new CompletableFuture<>();
+    private Cancellable poll;
     @Nullable Selection selection;
     private boolean isCancelled;
 
@@ -146,16 +145,34 @@ final class TakeClause {
     }
 
     void awaitLocked(List<Attempt> batch) {
+      while (!awaitPoll(batch) && !clause.handler.getGate().hasSuspendedClause()) {
+        future = new CompletableFuture<>();
+        poll = clause.channel.startPoll(ShardProbes.TIMEOUT_NANOS, future::complete);
+      }
+    }
+
+    /** Returns false if the poll got a value that cannot be decoded. */
+    private boolean awaitPoll(List<Attempt> batch) {
       TakeOutcome outcome;
       while ((outcome = ShardProbes.await(future, ShardProbes.ACTIVITY_CHECK_INTERVAL_NANOS))
           == null) {
         batch.forEach(Attempt::cancelIfOtherClauseIsReady);
       }
-      if (isReady(outcome)) {
-        selection = new Selection(outcome, clause.handler.commit());
+      if (outcome instanceof TakeOutcome.Taken taken) {
+        Delivery<?> delivery = ChannelPort.decodeOrSkip(clause.channel, taken);
+        if (delivery == null) {
+          return false;
+        }
+        selection = new Selection(delivery::getValue, clause.handler.commit());
+      } else if (isReadyWithoutValue(outcome)) {
+        selection =
+            new Selection(
+                () -> ChannelPort.acceptValue(clause.channel, future.join()),
+                clause.handler.commit());
       } else if (outcome instanceof TakeOutcome.Failed) {
         clause.channel.channels.probes.markUnresponsive(clause.channel.getName());
       }
+      return true;
     }
 
     boolean wasAnswered() {

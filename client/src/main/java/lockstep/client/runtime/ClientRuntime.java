@@ -83,6 +83,10 @@ public final class ClientRuntime {
     }
   }
 
+  public ValueCodec.MeasuredValue decodeAndMeasure(byte[] bytes) {
+    return codec.decodeAndMeasure(bytes);
+  }
+
   public @Nullable Object decodeValue(byte[] bytes) {
     return codec.decode(bytes);
   }

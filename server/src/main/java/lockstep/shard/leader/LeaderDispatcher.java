@@ -171,8 +171,7 @@ public final class LeaderDispatcher implements ShardLeader {
       implements ChannelListener {
     @Override
     public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
-      gateway.sendMessage(
-          sessionId, new ServerMessage.Delivered(shard, sessionId, deliveryNumber, delivery));
+      gateway.sendDelivery(sessionId, deliveryNumber, delivery);
     }
 
     @Override

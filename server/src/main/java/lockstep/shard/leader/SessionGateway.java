@@ -14,6 +14,7 @@ import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
@@ -158,6 +159,8 @@ final class SessionGateway {
     session.attachId = attach.attachId();
     session.isAttached = true;
     session.attachCount++;
+    session.firstUnsentNumber = Long.MAX_VALUE;
+    session.lastReplayedNumber = log.state.channels.getLastDeliveryNumber(session.getId());
     clearSilence(session);
     long takerEpoch = log.state.channels.getTakerEpoch(session.getId());
     sendMessage(
@@ -264,6 +267,15 @@ final class SessionGateway {
     } else {
       sendMessage(target, reply);
     }
+  }
+
+  void sendDelivery(long sessionId, long number, DeliveredValue delivery) {
+    LeaderSession session = sessions.get(sessionId);
+    if (session != null && hasDisconnected(session) && number > session.lastReplayedNumber) {
+      session.firstUnsentNumber = Math.min(session.firstUnsentNumber, number);
+    }
+    sendMessage(
+        sessionId, new ServerMessage.Delivered(log.state.shard, sessionId, number, delivery));
   }
 
   void sendMessage(long sessionId, ServerMessage message) {
