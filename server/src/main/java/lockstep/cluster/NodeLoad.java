@@ -14,7 +14,8 @@ public record NodeLoad(
     long peakDelayNanos,
     boolean isSlow,
     List<LoopLoad> loops,
-    List<ShardLoad> shards) {
+    List<ShardLoad> shards,
+ NodeCapacity capacity) {
   /** An event loop, with the fraction of its time for shards that the node does not lead. */
   public record LoopLoad(double followerUtilization) {}
 

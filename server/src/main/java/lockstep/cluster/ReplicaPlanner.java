@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the next steps toward a placement in which every shard has its replicas on nodes that
  * stay, in as many zones as possible, and nodes have equal shares. A move adds a replica, then
- * removes one. The plan depends only on the current memberships, so any node can continue it.
+ * removes one, and needs room on its target. The plan depends only on the current memberships and sizes, so any node can continue it.
  */
 public final class ReplicaPlanner {
   /** The senders' budgets limit the rate, so this only needs to keep them in use. */
@@ -30,13 +30,15 @@ public final class ReplicaPlanner {
   /** Replicas per node once the moves in progress and those planned have finished. */
   private final Map<Integer, Integer> counts = new HashMap<>();
 
+  private final CapacityTracker capacity;
   private final List<PlacementChange> changes = new ArrayList<>();
   private int moveCount;
 
   /** Moves in progress can cancel a small difference, so the large ones are removed first. */
   private int minCountDifference;
 
-  private ReplicaPlanner(int replicaCount, List<NodeCondition> conditions) {
+  private ReplicaPlanner(int replicaCount, List<NodeCondition> conditions, CapacityTracker capacity) {
+ this.capacity = capacity;
     this.replicaCount = replicaCount;
     conditions.forEach(node -> nodes.put(node.nodeId(), node));
   }
@@ -48,8 +50,8 @@ public final class ReplicaPlanner {
    * @param loads the utilization of each shard
    */
   public static List<PlacementChange> planChanges(
-      int replicaCount, List<NodeCondition> nodes, List<Route> routes, List<Double> loads) {
-    ReplicaPlanner planner = new ReplicaPlanner(replicaCount, nodes);
+      int replicaCount, List<NodeCondition> nodes, List<Route> routes, List<Double> loads, Map<Integer, NodeCapacity> capacitiesByNode) {
+    ReplicaPlanner planner = new ReplicaPlanner(replicaCount, nodes, new CapacityTracker(capacitiesByNode, routes));
     routes.forEach(route -> getNodeIds(route).forEach(nodeId -> planner.addToCount(nodeId, 1)));
     List<Route> settled = new ArrayList<>();
     for (Route route : routes) {
@@ -94,13 +96,13 @@ public final class ReplicaPlanner {
     return true;
   }
 
-  /** A learner that is down or stalled must not hold up a repair that another node could make. */
+  /** A learner that is down or stalled must not hold up a repair that another node could make. A healthy one can lose its room to shards that grow, or to a move that was not yet known. */
   private boolean isWorthReplacing(int learnerNodeId, Route route) {
     List<Integer> nodeIds = getNodeIds(route);
     return switch (getHealth(learnerNodeId)) {
-      case HEALTHY -> false;
-      case UNSTABLE, DOWN -> needsRepair(route) && findBestMove(nodeIds) != null;
-      case LEAVING -> nodeIds.size() > replicaCount || findBestMove(nodeIds) != null;
+      case HEALTHY -> nodeIds.size() > replicaCount && capacity.isOvercommitted(learnerNodeId);
+      case UNSTABLE, DOWN -> needsRepair(route) && findBestMove(route) != null;
+      case LEAVING -> nodeIds.size() > replicaCount || findBestMove(route) != null;
     };
   }
 
@@ -114,12 +116,13 @@ public final class ReplicaPlanner {
     if (moveCount >= CONCURRENT_MOVES_PER_NODE * nodes.size()) {
       return;
     }
-    Move move = findBestMove(getNodeIds(route));
+    Move move = findBestMove(route);
     if (move != null
         && (needsRepair(route)
             || move.zoneGain() > 0
             || (move.zoneGain() == 0 && move.countDifference() >= minCountDifference))) {
       addChange(route, Kind.ADD_REPLICA, move.target());
+      capacity.addReplica(move.target(), route.shard());
       addToCount(move.target(), 1);
       addToCount(move.source(), route.membership().members().size() < replicaCount ? 0 : -1);
       moveCount++;
@@ -128,19 +131,21 @@ public final class ReplicaPlanner {
 
   private int findMaxCountDifference(List<Route> routes) {
     return routes.stream()
-        .map(route -> findBestMove(getNodeIds(route)))
+        .map(this::findBestMove)
         .mapToInt(move -> move != null && move.zoneGain() == 0 ? move.countDifference() : 0)
         .max()
         .orElse(0);
   }
 
-  private @Nullable Move findBestMove(List<Integer> nodeIds) {
+  private @Nullable Move findBestMove(Route route) {
+ List<Integer> nodeIds = getNodeIds(route);
+ boolean isRepair = needsRepair(route);
     return nodes.values().stream()
         .filter(
             node ->
                 node.health() == Health.HEALTHY
                     && !node.hasShortage()
-                    && !nodeIds.contains(node.nodeId()))
+                    && !nodeIds.contains(node.nodeId()) && capacity.hasRoom(node.nodeId(), route.shard(), isRepair))
         .map(node -> evaluateMove(nodeIds, node.nodeId()))
         .max(Comparator.comparingInt(Move::zoneGain).thenComparingInt(Move::countDifference))
         .orElse(null);

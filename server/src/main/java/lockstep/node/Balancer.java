@@ -1,5 +1,7 @@
 package lockstep.node;
 
+import java.util.Map;
+import lockstep.cluster.NodeCapacity;
 import java.util.List;
 import java.util.concurrent.Executor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
@@ -31,6 +33,9 @@ import lockstep.transport.EventLoop;
 final class Balancer {
   private static final int PAUSE_ROUND_COUNT = 3;
 
+  /** Sizes change all the time, so they alone cause a new plan only once in this many rounds. */
+  private static final int REPLANNING_ROUND_COUNT = 20;
+
   private final EventLoop loop;
   private final Executor backgroundExecutor;
   private final ShardLoops loops;
@@ -47,6 +52,7 @@ final class Balancer {
   private long startNanos;
 
   private boolean isPlanning;
+  private long roundCount;
 
   /** The nodes and routes for which the replica planner last found nothing to do. */
   private List<Object> settledInput = List.of();
@@ -56,6 +62,7 @@ final class Balancer {
       NodeEnvironment environment,
       ShardLoops loops,
       NodeServices services,
+      ResourceGuard resources,
       FailureDetector links) {
     this.loop = environment.controlLoop();
     this.backgroundExecutor = environment.backgroundExecutor();
@@ -68,7 +75,7 @@ final class Balancer {
     lastRoundNanos = startNanos;
     monitor =
         new LoadMonitor(
-            loops, services, load -> links.broadcast(new ControlMessage.Load(load)), startNanos);
+            loops, services, resources, load -> links.broadcast(new ControlMessage.Load(load)), startNanos);
   }
 
   void handleTick(long syncDelayNanos, boolean isRoundDue) {
@@ -114,10 +121,11 @@ final class Balancer {
     List<NodeCondition> nodes = assessNodes();
     List<Route> routes = services.routes().getRoutes();
     List<ShardLoad> loads = monitor.getShardLoads();
+    Map<Integer, NodeCapacity> capacities = monitor.getCapacitiesByNode();
     LeaderPlanner leaderPlanner = createLeaderPlanner(nodes);
     backgroundExecutor.execute(
         () -> {
-          List<PlacementChange> changes = planChanges(nodes, routes, loads, leaderPlanner);
+          List<PlacementChange> changes = planChanges(nodes, routes, loads, capacities, leaderPlanner);
           loop.execute(
               () -> {
                 isPlanning = false;
@@ -130,13 +138,14 @@ final class Balancer {
       List<NodeCondition> nodes,
       List<Route> routes,
       List<ShardLoad> loads,
+      Map<Integer, NodeCapacity> capacities,
       LeaderPlanner leaderPlanner) {
     List<Double> utilizations = loads.stream().map(ShardLoad::utilization).toList();
     List<Object> input = List.of(nodes, routes);
-    if (!input.equals(settledInput)) {
+    if (++roundCount % REPLANNING_ROUND_COUNT == 0 || !input.equals(settledInput)) {
       List<PlacementChange> changes =
           ReplicaPlanner.planChanges(
-              directory.getDescriptor().replicaCount(), nodes, routes, utilizations);
+              directory.getDescriptor().replicaCount(), nodes, routes, utilizations, capacities);
       if (!changes.isEmpty()) {
         return changes;
       }

@@ -83,7 +83,7 @@ final class ControlPlane implements PeerEvents {
     compactor = new WalCompactor(services.wal(), node, options);
     transferBudget = new TransferBudget(loop.nanoTime());
     syncDelay = new SyncDelayMeter(services.wal(), loop::nanoTime);
-    balancer = new Balancer(options, environment, node, services, failureDetector);
+    balancer = new Balancer(options, environment, node, services, resources, failureDetector);
     lastReachableTicks = new AtomicLongArray(directory.getDescriptor().shardCount());
     hasQuarantine = storage.hasQuarantine();
   }

@@ -1,5 +1,7 @@
 package lockstep.node;
 
+import java.util.stream.Collectors;
+import lockstep.cluster.NodeCapacity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,11 +26,12 @@ import org.slf4j.LoggerFactory;
 final class LoadMonitor {
   private static final double UTILIZATION_SMOOTHING = 0.1;
   private static final NodeLoad UNKNOWN_LOAD =
-      new NodeLoad(0, 0, false, List.of(new LoopLoad(0)), List.of());
+      new NodeLoad(0, 0, false, List.of(new LoopLoad(0)), List.of(), NodeCapacity.UNKNOWN);
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadMonitor.class);
 
   private final ShardLoops loops;
   private final PeerDirectory directory;
+  private final ResourceGuard resources;
   private final Consumer<NodeLoad> broadcast;
   private final SlownessDetector detector;
   private final long startNanos;
@@ -42,8 +45,9 @@ final class LoadMonitor {
   private long lastTickNanos;
 
   LoadMonitor(
-      ShardLoops loops, NodeServices services, Consumer<NodeLoad> broadcast, long nowNanos) {
+      ShardLoops loops, NodeServices services, ResourceGuard resources, Consumer<NodeLoad> broadcast, long nowNanos) {
     this.loops = loops;
+    this.resources = resources;
     this.broadcast = broadcast;
     directory = services.directory();
     detector = new SlownessDetector(services.timeouts(), nowNanos);
@@ -56,6 +60,10 @@ final class LoadMonitor {
 
   NodeLoad getLoad(int nodeId) {
     return loadsByNode.getOrDefault(nodeId, UNKNOWN_LOAD);
+  }
+
+  Map<Integer, NodeCapacity> getCapacitiesByNode() {
+    return loadsByNode.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().capacity()));
   }
 
   /** Returns the smoothed load of each shard. */
@@ -111,7 +119,7 @@ final class LoadMonitor {
             loops.getHosts().stream()
                 .map(host -> host.getUsage().load())
                 .filter(Objects::nonNull)
-                .toList());
+                .toList(), resources.getCapacity());
     handleLoad(directory.getOwnNodeId(), load);
     broadcast.accept(load);
   }

@@ -1,5 +1,11 @@
 package lockstep.node;
 
+import lockstep.replica.ShardUsage;
+import lockstep.cluster.NodeCapacity.ReplicaSize;
+import lockstep.cluster.NodeCapacity;
+import lockstep.cluster.CapacityTracker;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -73,6 +79,18 @@ final class ResourceGuard {
     return diskSpace;
   }
 
+  NodeCapacity getCapacity() {
+    List<ReplicaSize> sizes = new ArrayList<>();
+    for (ShardHost host : loops.getHosts()) {
+      ShardUsage usage = host.getUsage();
+      if (usage.stateHeapBytes() > 0) {
+        sizes.add(new ReplicaSize(host.getShard(), usage.stateHeapBytes(), usage.stateBytes()));
+      }
+    }
+    long walBytes = services.wal().getEndPosition() - services.wal().getStartPosition();
+    return new NodeCapacity(options.limits().maxStateBytes(), diskSpace.spareBytes() + walBytes, sizes);
+  }
+
   /** Thread-safe. */
   long getStateHeapBytes() {
     return state.getBytes();
@@ -144,7 +162,7 @@ final class ResourceGuard {
     ResourceLimits limits = options.limits();
     long freeBytes = environment.freeDiskBytes().getAsLong();
     long workingBytes =
-        WalCompactor.MAX_CONCURRENT_CHECKPOINTS * largestShardBytes
+        CapacityTracker.MAX_CONCURRENT_CHECKPOINTS * largestShardBytes
             + 2L * options.walSegmentBytes();
     long spareBytes = freeBytes - limits.diskReserveBytes() - workingBytes;
     // A shortage ends only with a margin, so that it does not start again with the next write.

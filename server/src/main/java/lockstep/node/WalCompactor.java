@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import static lockstep.cluster.CapacityTracker.MAX_CONCURRENT_CHECKPOINTS;
 import java.util.List;
 import lockstep.replica.ShardHost;
 import lockstep.replica.ShardUsage;
@@ -12,8 +13,6 @@ import lockstep.storage.WriteAheadLog;
  * budget is smaller. Runs on the control loop.
  */
 final class WalCompactor {
-  static final int MAX_CONCURRENT_CHECKPOINTS = 2;
-
   /** A shard is checkpointed early at this fraction of the minimum, to bound its reload time. */
   private static final int BUSY_SHARD_DIVISOR = 8;
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pinnedPosition the lowest write-ahead log position that it needs
  * @param followerPosition the lowest position that its live followers need
+ * @param stateHeapBytes estimated memory of its state
  * @param heapBytes estimated memory of its state and its cached entries
  * @param replayExcessBytes further memory that loading the state again would need for a while
  * @param logBytes size of its entries since its last snapshot
@@ -18,6 +19,7 @@ public record ShardUsage(
     long pinnedPosition,
     long followerPosition,
     long stateBytes,
+    long stateHeapBytes,
     long heapBytes,
     long replayExcessBytes,
     long logBytes,

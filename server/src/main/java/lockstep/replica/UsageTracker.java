@@ -13,7 +13,7 @@ final class UsageTracker {
   private final StateSizeEstimate size = new StateSizeEstimate();
   private long pinnedPosition;
   private long logBytes;
-  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, null, false, false);
+  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, 0, null, false, false);
 
   ShardUsage getUsage() {
     return usage;
@@ -44,7 +44,7 @@ final class UsageTracker {
         new ShardUsage(
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
-            size.getStateBytes(),
+            size.getStateBytes(), size.getHeapBytes(),
             size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
             size.getReplayExcessBytes(),
             logBytes,

@@ -1,5 +1,6 @@
 package lockstep.cluster;
 
+import lockstep.cluster.NodeCapacity.ReplicaSize;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class PlannerTest {
   private static final int LOOP_COUNT = 4;
   private static final int SHARD_COUNT = 64;
+  private static final long SHARD_BYTES = 1000;
 
   private final List<Route> routes = new ArrayList<>();
   private final List<NodeCondition> nodes = new ArrayList<>();
@@ -33,6 +35,8 @@ class PlannerTest {
   private final Set<Integer> laggingNodeIds = new HashSet<>();
   private final Map<Integer, Long> uptimesByNode = new HashMap<>();
   private final MoveBudget budget = new MoveBudget();
+  private long maxStateBytes = 1L << 30;
+  private long spareDiskBytes = 1L << 30;
   private int addedReplicaCount;
   private int transferCount;
 
@@ -115,8 +119,7 @@ class PlannerTest {
                             uptimesByNode.getOrDefault(node.nodeId(), Long.MAX_VALUE),
                             0,
                             slowNodeIds.contains(node.nodeId()),
-                            loops,
-                            List.of())))
+                            loops, List.of(), NodeCapacity.UNKNOWN)))
             .toList(),
         routes,
         IntStream.range(0, SHARD_COUNT)
@@ -134,9 +137,21 @@ class PlannerTest {
     }
   }
 
+  private List<PlacementChange> planChanges() {
+    Map<Integer, NodeCapacity> capacities = new HashMap<>();
+    for (NodeCondition node : nodes) {
+      // A learner has received nothing yet.
+      List<ReplicaSize> sizes = routes.stream()
+          .filter(route -> route.membership().getVoters().stream().anyMatch(voter -> voter.nodeId() == node.nodeId()))
+          .map(route -> new ReplicaSize(route.shard(), SHARD_BYTES, SHARD_BYTES)).toList();
+      capacities.put(node.nodeId(), new NodeCapacity(maxStateBytes, spareDiskBytes, sizes));
+    }
+    return ReplicaPlanner.planChanges(3, nodes, routes, loads, capacities);
+  }
+
   private void runUntilSettled() {
     for (int round = 0; round < 2000; round++) {
-      List<PlacementChange> changes = ReplicaPlanner.planChanges(3, nodes, routes, loads);
+      List<PlacementChange> changes = planChanges();
       changes.forEach(this::applyChange);
       assertThat(routes).allMatch(route -> route.membership().getVoters().size() >= 3);
       if (!promoteLearner() && changes.isEmpty()) {
@@ -163,7 +178,7 @@ class PlannerTest {
   @Test
   void leavesANewClusterAlone() {
     createCluster(3, 3);
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
+    assertThat(planChanges()).isEmpty();
     runLeaderRounds(100);
     assertThat(transferCount).isZero();
   }
@@ -221,14 +236,14 @@ class PlannerTest {
     createCluster(4, 4);
     addNode("zone-4");
     setHealth(1, Health.UNSTABLE);
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
+    assertThat(planChanges()).isEmpty();
   }
 
   @Test
   void keepsTheReplicasOfALostNodeIfNoOtherNodeCanTakeThem() {
     createCluster(3, 3);
     setHealth(2, Health.LEAVING);
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads)).isEmpty();
+    assertThat(planChanges()).isEmpty();
   }
 
   @Test
@@ -330,9 +345,54 @@ class PlannerTest {
     setHealth(2, Health.LEAVING);
     setHealth(3, Health.UNSTABLE);
 
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads))
+    assertThat(planChanges())
         .contains(
             new PlacementChange(
                 0, routes.get(0).membership(), PlacementChange.Kind.REMOVE_REPLICA, 3));
+  }
+
+  @Test
+  void rebuildsOnlyAsManyReplicasAsFitInTheHeap() {
+    createCluster(4, 1);
+    maxStateBytes = 50 * SHARD_BYTES + 1;
+    setHealth(3, Health.LEAVING);
+    runUntilSettled();
+    assertThat(countReplicas()).isEqualTo(Map.of(0, 50L, 1, 50L, 2, 50L, 3, 42L));
+
+    addNode("zone-0");
+    runUntilSettled();
+    assertThat(countReplicas()).containsOnlyKeys(0, 1, 2, 4);
+  }
+
+  @Test
+  void rebuildsNothingOnANodeWithoutDiskForItsSnapshots() {
+    createCluster(3, 1);
+    addNode("zone-0");
+    setHealth(2, Health.LEAVING);
+    spareDiskBytes = 2 * SHARD_BYTES;
+    assertThat(planChanges()).isEmpty();
+
+    spareDiskBytes = 3 * SHARD_BYTES + 1;
+    assertThat(planChanges()).hasSize(1);
+  }
+
+  @Test
+  void movesForBalanceLeaveRoomForGrowth() {
+    createCluster(3, 1);
+    addNode("zone-0");
+    maxStateBytes = 8 * SHARD_BYTES + 1;
+    runUntilSettled();
+    assertThat(countReplicas()).containsEntry(3, 7L);
+  }
+
+  @Test
+  void cancelsAMoveThatNoLongerFits() {
+    createCluster(3, 1);
+    addNode("zone-0");
+    setMembership(0, routes.get(0).membership().withLearner(3, 1));
+    maxStateBytes = SHARD_BYTES / 2;
+
+    assertThat(planChanges())
+        .containsExactly(new PlacementChange(0, routes.get(0).membership(), PlacementChange.Kind.REMOVE_REPLICA, 3));
   }
 }

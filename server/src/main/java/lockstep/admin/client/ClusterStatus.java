@@ -1,5 +1,8 @@
 package lockstep.admin.client;
 
+import java.util.stream.Collectors;
+import lockstep.cluster.NodeCapacity.ReplicaSize;
+import lockstep.cluster.NodeCapacity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -167,8 +170,23 @@ public record ClusterStatus(
     List<Route> routes = shards.stream().map(this::createRoute).toList();
     return shards.stream().allMatch(shard -> shard.replicas().size() == descriptor.replicaCount())
         && ReplicaPlanner.planChanges(
-                descriptor.replicaCount(), nodes, routes, Collections.nCopies(shards.size(), 0.0))
+                descriptor.replicaCount(), nodes, routes, Collections.nCopies(shards.size(), 0.0), nodeStatuses.values().stream().collect(Collectors.toMap(NodeStatus::nodeId, ClusterStatus::getCapacity)))
             .isEmpty();
+  }
+
+  private static NodeCapacity getCapacity(NodeStatus status) {
+    NodeHealth health = status.health();
+    if (health == null) {
+      return NodeCapacity.UNKNOWN;
+    }
+    List<ReplicaSize> sizes = new ArrayList<>();
+    for (ReplicaStatus replica : status.replicas()) {
+      ShardStatistics statistics = replica.statistics();
+      if (statistics != null) {
+        sizes.add(new ReplicaSize(replica.shard(), statistics.estimateHeapBytes(), statistics.stateBytes()));
+      }
+    }
+    return new NodeCapacity(health.maxStateBytes(), health.spareDiskBytes() + status.walBytes(), sizes);
   }
 
   private NodeCondition getCondition(ClusterDescriptor.NodeDescriptor node) {
