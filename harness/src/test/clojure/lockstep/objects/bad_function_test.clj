@@ -4,7 +4,7 @@
             [lockstep.core :as ls]
             [lockstep.objects.fixture :refer [catch-exception]]
             [lockstep.testing :as testing])
-  (:import (lockstep.admin.client ClusterStatus$Shard)
+  (:import (lockstep.admin AdminReply$NodeStatus)
            (lockstep.testing TestCluster)))
 
 (set! *warn-on-reflection* true)
@@ -36,19 +36,12 @@
    [:lockstep/function-rejected #"Modifying an array" (fn [_] (aset ^longs lookup-table 0 1))]
    [:lockstep/function-rejected #"setDefault" (fn [_] (java.util.Locale/setDefault java.util.Locale/FRENCH))]])
 
-(defn- list-shards [^TestCluster cluster] (.shards (.awaitHealthy cluster)))
-
-(defn- list-terms [cluster] (mapv #(.term ^ClusterStatus$Shard %) (list-shards cluster)))
-
-(defn- keeps-terms?
-  "Returns whether one of ten calls of `f` changes no term. A function that stalls its leader does
-  so in every call, whereas balancing or a machine that is short of CPU moves a leader now and then."
-  [cluster f]
-  (some (fn [_]
-          (let [terms (list-terms cluster)]
-            (f)
-            (= terms (list-terms cluster))))
-        (range 10)))
+(defn- count-elections
+  "Returns the number of terms that no leader handed over, once every shard has a leader."
+  [^TestCluster cluster]
+  (->> (vals (.nodeStatuses (.awaitHealthy cluster)))
+       (map (fn [^AdminReply$NodeStatus status] (.. status health activity electionCount)))
+       (reduce +)))
 
 (deftest bad-functions-change-nothing-and-cause-no-election
   (testing/with-cluster [cluster {:shards 3}]
@@ -57,6 +50,7 @@
       (let [state (ls/atom client "{shared}/state" 1)
             balances (mapv #(ls/ref client (str "balance/" %) 0) (range 6))
             other-counter (ls/atom other-client "{shared}/counter" 0)
+            initial-election-count (count-elections cluster)
             finished (promise)
             other-results (future (into [] (take-while (fn [_] (not (realized? finished))))
                                         (repeatedly #(swap! other-counter inc))))]
@@ -67,12 +61,13 @@
                                               (ls/dosync (run! #(alter % inc) balances)
                                                          (swap! state f)))}]
             (testing (str operation " " pattern)
-              (is (keeps-terms? cluster
-                                #(let [exception (catch-exception (call))]
-                                   (is (= error-type (:type (ex-data exception))))
-                                   (is (re-find pattern (str (ex-message exception))))
-                                   (is (= [1 0 0 0 0 0 0] (mapv deref (cons state balances)))))))))
+              (let [exception (catch-exception (call))]
+                (is (= error-type (:type (ex-data exception))))
+                (is (re-find pattern (str (ex-message exception))))
+                (is (= [1 0 0 0 0 0 0] (mapv deref (cons state balances)))))))
           (finally (deliver finished true)))
+        (is (<= 3 initial-election-count) "the first leaders were elected")
+        (is (= initial-election-count (count-elections cluster)))
         (is (seq @other-results))
         (is (= (range 1 (inc (count @other-results))) @other-results))))))
 

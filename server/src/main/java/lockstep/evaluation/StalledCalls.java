@@ -1,5 +1,6 @@
 package lockstep.evaluation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +26,18 @@ public final class StalledCalls {
   public record Stall(CallDigest call, long cpuMillis) {}
 
   private final Map<Object, Stall> stallsByRun = new ConcurrentHashMap<>();
+  private final AtomicBoolean hasLongRun = new AtomicBoolean();
   private volatile Set<CallDigest> refusedCalls = Set.of();
+
+  /** Reports that a call has blocked its thread for long, maybe only for lack of a core. */
+  public void reportLongRun() {
+    hasLongRun.set(true);
+  }
+
+  /** Returns whether a long run has been reported since the previous call. */
+  public boolean takeLongRunReport() {
+    return hasLongRun.getAndSet(false);
+  }
 
   public void reportStall(Object run, Stall stall) {
     stallsByRun.put(run, stall);

@@ -12,6 +12,7 @@ public final class ActivityCounters {
    *
    * @param refusalCount requests, reads and sessions that were refused because of a limit
    * @param termCount terms that were started as leader
+   * @param electionCount those of these terms that no leader handed over
    */
   public record Totals(
       long requestCount,
@@ -20,8 +21,9 @@ public final class ActivityCounters {
       long redeliveryCount,
       long refusalCount,
       long termCount,
+      long electionCount,
       LatencyHistogram.Counts commitLatencies) {
-    public static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
+    public static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
 
     public Totals add(Totals other) {
       return new Totals(
@@ -30,7 +32,7 @@ public final class ActivityCounters {
           deliveryCount + other.deliveryCount,
           redeliveryCount + other.redeliveryCount,
           refusalCount + other.refusalCount,
-          termCount + other.termCount,
+          termCount + other.termCount, electionCount + other.electionCount,
           commitLatencies.add(other.commitLatencies));
     }
   }
@@ -42,13 +44,15 @@ public final class ActivityCounters {
   private long redeliveryCount;
   private long refusalCount;
   private long termCount;
+  private long electionCount;
 
   public LatencyHistogram getCommitLatencies() {
     return commitLatencies;
   }
 
-  public void countTerm() {
+  public void countTerm(boolean isHandOver) {
     termCount++;
+    electionCount += isHandOver ? 0 : 1;
   }
 
   public void countOutput(ServerMessage message) {
@@ -83,7 +87,7 @@ public final class ActivityCounters {
         deliveryCount,
         redeliveryCount,
         refusalCount,
-        termCount,
-        commitLatencies.getCounts());
+        termCount, electionCount,
+ commitLatencies.getCounts());
   }
 }

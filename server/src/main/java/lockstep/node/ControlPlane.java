@@ -100,6 +100,10 @@ final class ControlPlane implements PeerEvents {
       refreshReachability(tick);
       resources.handleTick();
       stallGuard.handleTick(loop.nanoTime());
+      if (stallGuard.checkLongCall()) {
+        directory.recordLongCall(directory.getOwnNodeId(), loop.nanoTime());
+        failureDetector.broadcast(new ControlMessage.LongCallRunning());
+      }
       compactor.handleTick(resources.getDiskSpace());
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {
@@ -195,6 +199,8 @@ final class ControlPlane implements PeerEvents {
       balancer.handleLoad(sourceNodeId, report.load());
     } else if (message instanceof ControlMessage.ChangePlacement placement) {
       balancer.handleChange(sourceNodeId, placement.change());
+    } else if (message instanceof ControlMessage.LongCallRunning) {
+      directory.recordLongCall(sourceNodeId, loop.nanoTime());
     } else if (message instanceof ControlMessage.CallStalled stalled) {
       stallGuard.refuseCall(stalled.call(), loop.nanoTime());
     }

@@ -54,6 +54,11 @@ final class StallGuard {
     }
   }
 
+  /** Returns whether a long call has run since the previous check, and none has stalled. */
+  boolean checkLongCall() {
+    return stalledCalls.takeLongRunReport() && stalledCalls.listStalls().isEmpty();
+  }
+
   void refuseCall(CallDigest call, long nowNanos) {
     if (lastReportNanosByCall.put(call, nowNanos) == null) {
       LOGGER.warn("refusing {}, which a server could not abort at its limit", call);

@@ -94,6 +94,10 @@ public sealed interface ControlMessage {
   @Tag(30)
   record CallStalled(StalledCalls.CallDigest call) implements ControlMessage {}
 
+  /** A call that the sender can still abort blocks one of its loops, whose shards are silent. */
+  @Tag(180)
+  record LongCallRunning() implements ControlMessage {}
+
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}
 

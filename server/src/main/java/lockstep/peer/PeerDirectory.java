@@ -1,5 +1,6 @@
 package lockstep.peer;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerDirectory {
   private final String clusterName;
   private final PeerHello.Boot boot;
+  private final Map<Integer, Long> lastLongCallNanosByNode = new ConcurrentHashMap<>();
 
   private volatile ClusterDescriptor descriptor;
   private volatile Map<Integer, Peer> peers = Map.of();
@@ -96,6 +98,16 @@ public final class PeerDirectory {
   public boolean isAlive(int nodeId) {
     Peer peer = findPeer(nodeId);
     return peer == null ? nodeId == getOwnNodeId() : peer.isAlive();
+  }
+
+  public void recordLongCall(int nodeId, long nowNanos) {
+    lastLongCallNanosByNode.put(nodeId, nowNanos);
+  }
+
+  /** Returns whether a long call has blocked a loop of {@code nodeId} after {@code startNanos}. */
+  public boolean hasRunLongCallSince(int nodeId, long startNanos) {
+    Long callNanos = lastLongCallNanosByNode.get(nodeId);
+    return callNanos != null && callNanos - startNanos > 0;
   }
 
   /**

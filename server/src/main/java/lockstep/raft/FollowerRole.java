@@ -35,7 +35,7 @@ final class FollowerRole implements Role {
   /** Returns whether there is a leader that has been silent for the election timeout. */
   boolean isLeaderSilent() {
     return leader != null
-        && state.host.nanoTime() - lastContactNanos > state.timeouts.getElectionNanos();
+        && state.isSilent(leader.nodeId(), lastContactNanos);
   }
 
   void forgetLeader() {

@@ -30,6 +30,7 @@ public final class RaftReplica {
   private final SuffixRelay suffixRelay;
   private Role role;
   private String electionCause = NO_LEADER_CAUSE;
+  private boolean isHandOver;
   private @Nullable RefusedPreVote refusedPreVote;
 
   /** This replica's vote in the current term, until the term has a leader. */
@@ -80,6 +81,11 @@ public final class RaftReplica {
   /** Returns why this replica last stood for election, as a clause for the log. */
   public String getElectionCause() {
     return electionCause;
+  }
+
+  /** Returns whether this replica last stood for election because its leader asked it to. */
+  public boolean isHandOver() {
+    return isHandOver;
   }
 
   /** Starts the election timer. Call it before the first message or tick. */
@@ -209,6 +215,7 @@ public final class RaftReplica {
   public void stepDown() {
     becomeFollower();
     electionCause = NO_LEADER_CAUSE;
+    isHandOver = false;
     undecidedVote = null;
     electionTimer.scheduleAfterVote();
   }
@@ -280,6 +287,7 @@ public final class RaftReplica {
       follower.handleSnapshotRequired(source, required);
     } else if (canCampaign()) {
       electionCause = "node " + source.nodeId() + " handed over";
+      isHandOver = true;
       startElection(false);
     }
   }
@@ -342,6 +350,7 @@ public final class RaftReplica {
   private void abandonLeader(FollowerRole follower, String cause) {
     int leaderNodeId = Objects.requireNonNull(follower.getLeader()).nodeId();
     electionCause = "the leader on node " + leaderNodeId + " " + cause;
+    isHandOver = false;
     follower.forgetLeader();
     electionTimer.scheduleByRank(leaderNodeId);
     RefusedPreVote refused = refusedPreVote;

@@ -110,4 +110,13 @@ final class RaftState {
     return request.lastTerm() > log.getLastTerm()
         || (request.lastTerm() == log.getLastTerm() && request.lastIndex() >= log.getLastIndex());
   }
+
+  /** Returns whether the replica on {@code nodeId} has been silent for the election timeout. */
+  boolean isSilent(int nodeId, long lastContactNanos) {
+    long silenceNanos = host.nanoTime() - lastContactNanos;
+    return silenceNanos > timeouts.getElectionNanos()
+        && (silenceNanos > timeouts.getBlockedElectionNanos()
+            || !host.isNodeAlive(nodeId)
+            || !host.wasBlockedSince(nodeId, host.nanoTime() - timeouts.getElectionNanos()));
+  }
 }

@@ -10,6 +10,11 @@ public record RaftTimeouts(long failureNanos) {
     return 8 * failureNanos;
   }
 
+  /** Replaces {@link #getElectionNanos} while long calls explain the silence. */
+  public long getBlockedElectionNanos() {
+    return 8 * getElectionNanos();
+  }
+
   public long getHeartbeatNanos() {
     return failureNanos;
   }

@@ -68,11 +68,9 @@ final class Replicator {
 
   /** Returns whether the replica counts for check-quorum. Only replies count. */
   boolean isActive() {
-    long timeoutNanos =
-        state.host.isNodeAlive(target.nodeId())
-            ? state.timeouts.getElectionNanos()
-            : 2 * state.timeouts.failureNanos();
-    return state.host.nanoTime() - lastReplyNanos <= timeoutNanos;
+    return state.host.isNodeAlive(target.nodeId())
+        ? !state.isSilent(target.nodeId(), lastReplyNanos)
+        : state.host.nanoTime() - lastReplyNanos <= 2 * state.timeouts.failureNanos();
   }
 
   /** Returns whether the replica answers and has been sent every committed entry. */

@@ -77,7 +77,7 @@ public final class Leadership implements LeaderContext {
         new ReceiptIssuer(
             shard, raft.getLog(), term, context.getServices().directory().getDescriptor());
     outputs = new LeaderOutputs(shard, context);
-    context.getActivity().countTerm();
+    context.getActivity().countTerm(raft.isHandOver());
     state.applyThrough(getLastIndex(), Long.MAX_VALUE);
     shardLeader = Objects.requireNonNull(state.acquireMachine()).startLeading(this);
     finishInput();

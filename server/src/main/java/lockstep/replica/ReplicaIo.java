@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.peer.PeerDirectory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -44,6 +45,13 @@ final class ReplicaIo implements RaftHost {
   public void send(ReplicaAddress target, RaftMessage message) {
     context.sendToNode(
         target.nodeId(), new ReplicaMessage.Raft(shard, replicaId, target.replicaId(), message));
+  }
+
+  @Override
+  public boolean wasBlockedSince(int nodeId, long startNanos) {
+    PeerDirectory directory = context.getServices().directory();
+    return directory.hasRunLongCallSince(nodeId, startNanos)
+        || directory.hasRunLongCallSince(directory.getOwnNodeId(), startNanos);
   }
 
   @Override

@@ -185,6 +185,11 @@ final class RaftGroup {
     }
 
     @Override
+    public boolean wasBlockedSince(int nodeId, long startNanos) {
+      return false;
+    }
+
+    @Override
     public boolean isNodeAlive(int nodeId) {
       return !suspectedNodes.contains(nodeId);
     }

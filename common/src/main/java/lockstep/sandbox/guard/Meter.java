@@ -122,6 +122,14 @@ public final class Meter {
     }
   }
 
+  /** The watchdog may reach the listener of the next run instead, which is harmless. */
+  void reportLongRun() {
+    StallListener listener = stallListener;
+    if (listener != null) {
+      listener.onLongRun();
+    }
+  }
+
   /** Tells the listener if run {@code stalledRunNumber}, which has an overrun, continues. */
   synchronized void reportStall(long stalledRunNumber, long cpuMillis) {
     if (getRunNumber() == stalledRunNumber && stallListener != null) {

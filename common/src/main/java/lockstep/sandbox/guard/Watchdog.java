@@ -43,6 +43,9 @@ final class Watchdog {
    */
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** Real time after which a run is reported as long. */
+  private static final long LONG_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final JdkMethodAborter JDK_ABORTER = new JdkMethodAborter();
 
   /** The first JDK abort takes long, and other runs must be sampled meanwhile. */
@@ -183,6 +186,9 @@ final class Watchdog {
     }
 
     void checkLimits(long heapShareBytes) {
+      if (System.nanoTime() - startNanos > LONG_RUN_NANOS) {
+        meter.reportLongRun();
+      }
       long maxAllocatedBytes = meter.scaleLimit(meter.getBudget().maxAllocatedBytes());
       long maxCpuMillis = meter.scaleLimit(meter.getBudget().maxCpuMillis());
       if (allocatedBytes > maxAllocatedBytes) {

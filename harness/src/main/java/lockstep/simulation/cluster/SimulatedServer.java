@@ -50,6 +50,8 @@ public final class SimulatedServer {
   /** The number of faults that keep this server stopped. */
   private int outageCount = 1;
 
+  private List<EventLoop> shardLoops = List.of();
+  private StalledCalls stalledCalls = new StalledCalls();
   private long freeDiskBytes = 1L << 40;
   private long startTime;
   private long incarnation;
@@ -83,6 +85,14 @@ public final class SimulatedServer {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  public StalledCalls getStalledCalls() {
+    return stalledCalls;
+  }
+
+  public void executeOnShardLoops(Runnable task) {
+    shardLoops.forEach(loop -> loop.execute(task));
   }
 
   public void setFreeDiskBytes(long bytes) {
@@ -195,7 +205,8 @@ public final class SimulatedServer {
             heldBackgroundTasks.add(() -> pool.execute(task));
           }
         };
-    List<EventLoop> shardLoops =
+    stalledCalls = new StalledCalls();
+    shardLoops =
         Stream.<EventLoop>generate(started::createLoop)
             .limit(1 + scheduler.getRandom().nextInt(profile.maxLoopCount()))
             .toList();
@@ -220,7 +231,7 @@ public final class SimulatedServer {
                 : new CheckedFactory(
                     new ShardStateMachineFactory(
                         profile.shardOptions(), new ProgramEvaluator(scheduler, background))),
-            new StalledCalls(),
+            stalledCalls,
             supervisor);
     try {
       node = Node.start(options, environment);

@@ -413,6 +413,11 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     @Override
+    public void onLongRun() {
+      stalledCalls.reportLongRun();
+    }
+
+    @Override
     public void onStall(long cpuMillis) {
       if (digest == null) {
         digest = StalledCalls.CallDigest.compute(call);
