@@ -6,12 +6,14 @@
 
 **Cause.** From half full, the pool reclaimed silent sessions after the taker timeout.
 
-**Fix.** Partial. A session is now reclaimed early only if the pool is full and the session has no connection. Never
-reclaiming was considered: then a few crashed clients with large results would block all calls on large objects for 3
-minutes. Dropping only the values of results would keep the outcomes, but needs a new outcome in the API ("applied, value
-unknown"), and is still to be tried.
+**Fix.** No session expires early. Alone, that would let a few crashed clients with large results block all calls on large
+objects for 3 minutes. So the results of a silent client leave the pool, and count only toward `max-state-size`, which is ten
+times as large and always included them. During a critical shortage no further results leave the pool, which bounds the heap.
+A first attempt reclaimed only sessions without a connection, and so still lost the outcomes of a client behind a network
+failure. Dropping only the values of results would need a new outcome in the API ("applied, value unknown").
 
-**Test.** `LeaderMemoryTest.pausedClientKeepsItsResultsWhileThePoolIsFull` failed without the fix.
-`disconnectedClientKeepsItsResultsWhileThePoolIsFull` is expected to fail.
+**Test.** `LeaderMemoryTest.pausedClientKeepsItsResultsWhileThePoolIsFull` and
+`disconnectedClientKeepsItsResultsWhileThePoolIsFull` failed without the fix. Two more cases check the bounds.
 
-**Cost.** Calls on large objects can wait for a paused client until its connection is closed.
+**Cost.** Many clients that crash with large results within one session timeout can cause a heap shortage until they expire.
+During a critical shortage, calls on large objects can wait for as long.

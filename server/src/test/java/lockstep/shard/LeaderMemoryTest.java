@@ -21,7 +21,6 @@ import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader with a heap of 100 MiB, which leaves 4 MiB for results and as much for requests. */
 class LeaderMemoryTest {
@@ -73,14 +72,41 @@ class LeaderMemoryTest {
     assertThat(fixture.readValue(key)).isEqualTo("a".repeat(20));
   }
 
-  @Test
-  void resultsOfExitedClientsAreBoundedAndReclaimed() {
+  private void fillPoolFromExitingClients() {
     for (int clientIndex = 0; clientIndex < 12; clientIndex++) {
       TestClient client = fixture.connect(0);
       IntStream.range(0, 15).forEach(index -> writeLargeValue(client));
       fixture.settle();
       client.connection.close();
     }
+  }
+
+  @Test
+  void resultsOfExitedClientsStayInThePoolDuringACriticalShortage() {
+    fixture.shortages.put(0, new Shortage(1, Shortage.Resource.HEAP, /* isCritical= */ true));
+    for (int round = 0; round < 3; round++) {
+      for (int index = 0; index < 12; index++) {
+        TestClient client = fixture.connect(0);
+        client.transact(List.of(), run -> LARGE_VALUE);
+        fixture.settle();
+        client.connection.close();
+      }
+      fixture.advanceTime(Duration.ofSeconds(8));
+    }
+    assertThat(getStateBytes()).isBetween(POOL_BYTES, 2 * POOL_BYTES + LARGE_VALUE.length());
+  }
+
+  @Test
+  void poolKeepsItsBoundAfterExitedClientsHaveExpired() {
+    fillPoolFromExitingClients();
+    fixture.advanceTime(Duration.ofMinutes(4));
+    fillPoolFromExitingClients();
+    assertThat(getStateBytes()).isBetween(POOL_BYTES, POOL_BYTES + 2L * LARGE_VALUE.length());
+  }
+
+  @Test
+  void resultsOfExitedClientsAreBoundedAndReclaimed() {
+    fillPoolFromExitingClients();
     assertThat(getStateBytes()).isLessThan(POOL_BYTES + 2L * LARGE_VALUE.length());
 
     TestClient live = fixture.connect(0);
@@ -129,10 +155,6 @@ class LeaderMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a client without a connection for 5 s loses its session while the pool of results is full",
-      withExceptions = AssertionError.class)
   void disconnectedClientKeepsItsResultsWhileThePoolIsFull() {
     assertThat(resolveAfterSilence(true)).isInstanceOf(Result.Returned.class);
   }

@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import lockstep.shard.session.SessionTable;
+import lockstep.cluster.Shortage;
 import java.util.List;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
@@ -36,6 +38,9 @@ final class LeaderMemory {
   private final MemoryPool statePool;
   private final ShardState state;
 
+  /** The sum of {@link LeaderSession#exemptBytes}. */
+  private long exemptBytes;
+
   LeaderMemory(MemoryBudget budget, ShardState state) {
     this.state = state;
     requests = budget.openAccount(Use.REQUESTS);
@@ -49,7 +54,7 @@ final class LeaderMemory {
 
   void measureState() {
     // The pool counts whole granules, and an unchanged size costs no atomic operation.
-    results.setBytes(state.sessions.estimateSessionBytes() & -MemoryAccount.GRANULE_BYTES);
+    results.setBytes(Math.max(0, state.sessions.estimateSessionBytes() - exemptBytes) & -MemoryAccount.GRANULE_BYTES);
     watchHistory.setBytes(state.watches.estimateHistoryBytes());
   }
 
@@ -124,8 +129,20 @@ final class LeaderMemory {
             .anyMatch(name -> state.objects.getRecordBytes(name) > MIN_THROTTLED_BYTES);
   }
 
-  boolean isResultPoolFull() {
-    return results.getPool().isExhausted();
+  /**
+   * Sets whether the client of {@code session} is absent. Its results then count only as state, so
+   * that they delay no other client until it returns or expires, provided that the state has room.
+   */
+  void setAbsent(LeaderSession session, boolean isAbsent, @Nullable Shortage shortage) {
+    long bytes = isAbsent ? SessionTable.estimateBytes(session.session) : 0;
+    if (shortage != null && shortage.isCritical()) {
+      bytes = Math.min(bytes, session.exemptBytes);
+    }
+    if (bytes != session.exemptBytes) {
+      exemptBytes += bytes - session.exemptBytes;
+      session.exemptBytes = bytes;
+      measureState();
+    }
   }
 
   /**

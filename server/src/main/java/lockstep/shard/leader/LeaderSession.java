@@ -50,6 +50,9 @@ final class LeaderSession {
   /** When this leader last added to the logged silence, or first knew the session. */
   long silenceLoggedNanos;
 
+  /** The memory of this session that {@link LeaderMemory} leaves out of the pool of results. */
+  long exemptBytes;
+
   /** The requests and abandons that wait, in order, for capacity or a bundle. */
   final WaitingMessages waitingMessages;
 

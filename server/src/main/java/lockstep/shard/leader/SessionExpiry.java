@@ -14,8 +14,7 @@ import lockstep.shard.state.Command;
 /**
  * Expires silent takers and sessions. Each leader measures silence from the start of its term. That
  * alone would expire nothing on a shard whose leader keeps changing, so the silence is also summed
- * in the log, until the client is heard again. When memory for results is full, a session without a
- * connection expires with its taker.
+ * in the log, until the client is heard again.
  *
  * <p>A closed connection usually means a dead process, so its taker gets only the reconnect
  * timeout. Connections of several hosts that close together, or whose clients return, indicate a
@@ -172,13 +171,12 @@ final class SessionExpiry {
       return;
     }
     if (silenceNanos > sessionTimeoutNanos
-        || (silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS)
-            && !SessionGateway.isConnected(session)
-            && log.memory.isResultPoolFull())
         || (silenceNanos > Math.max(sessionStepNanos, MIN_SILENCE_NANOS)
             && sumSilence(session, sessionStepNanos)
                 > MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {
       gateway.closeSession(session);
+    } else {
+      log.memory.setAbsent(session, silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS), log.context.getShortages().get(log.state.shard));
     }
   }
 

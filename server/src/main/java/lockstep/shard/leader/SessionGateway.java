@@ -227,6 +227,7 @@ final class SessionGateway {
     unbindClient(session.client);
     session.stopAllRequests();
     sessions.remove(session.getId());
+    log.memory.setAbsent(session, /* isAbsent= */ false, null);
     if (session.host != null) {
       sessionCountsByHost.computeIfPresent(
           session.host, (host, count) -> count == 1 ? null : count - 1);

@@ -121,6 +121,11 @@ public final class SessionTable {
     return totals.retainedBytes + (long) SESSION_OVERHEAD_BYTES * sessions.size();
   }
 
+  /** Returns the part of {@link #estimateSessionBytes} that {@code session} takes. */
+  public static long estimateBytes(Session session) {
+    return session.getRetainedBytes() + SESSION_OVERHEAD_BYTES;
+  }
+
   public long countRetainedResults() {
     return totals.resultCount;
   }
