@@ -1,5 +1,7 @@
 package lockstep.sandbox;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import lockstep.evaluation.Evaluation;
@@ -29,7 +31,7 @@ public final class SandboxEvaluator implements Evaluator {
             type -> createIsolatedEvaluator(type, limits, memory, backgroundExecutor));
   }
 
-  /** Starts to load this JVM's isolated runtime on a background thread, unless it has begun. */
+  /** Initializes JDK classes, and starts to load this JVM's isolated runtime on a background thread, unless it has begun. */
   public static CompletableFuture<?> startInitialization() {
     return IsolatedRuntime.EVALUATOR_CLASS.copy();
   }
@@ -69,6 +71,14 @@ public final class SandboxEvaluator implements Evaluator {
 
   /** Starts the initialization on first use. */
   private static final class IsolatedRuntime {
+    static {
+      try {
+        JdkInitializer.initializeClasses();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
     static final CompletableFuture<Class<?>> EVALUATOR_CLASS =
         IsolatedClassLoader.startLoading(ISOLATED_EVALUATOR);
   }

@@ -1,5 +1,9 @@
 package lockstep.sandbox;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import clojure.lang.RT;
+import java.util.function.BiPredicate;
 import static lockstep.sandbox.SandboxFixture.createInput;
 import static lockstep.sandbox.SandboxFixture.encodeCall;
 import static lockstep.sandbox.SandboxFixture.encodeSwap;
@@ -262,6 +266,40 @@ class SandboxEvaluatorTest {
     assertThat(getFailure(sandbox.evaluate(stalled, 1L)).message()).contains("could not abort");
     assertThat(getResult(sandbox.evaluate(encodeSwap(((IFn) increment).invoke(2L)), 1L)))
         .isEqualTo(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(java.text.Normalizer/normalize \"\\ufb01\" java.text.Normalizer$Form/NFKD)",
+        "(.format (.withLocale (java.time.format.DateTimeFormatter/ofPattern \"B\") java.util.Locale/KOREAN) java.time.LocalTime/NOON)"
+      })
+  void stackOverflowLeavesJdkClassesUsable(String expression) {
+    CapturedCall captured =
+        encodeSwap(
+            compile(
+                """
+                (defn use-class [use?] (when use? %s))
+                (defn call-at-depth [depth use?]
+                  (if (zero? depth) (apply use-class [use?]) (call-at-depth (dec depth) use?)))
+                (fn [[depth use?]] (call-at-depth depth use?))
+                """.formatted(expression)));
+    BiPredicate<Long, Boolean> completes =
+        (depth, usesClass) -> sandbox.evaluate(captured, RT.vector(depth, usesClass)) instanceof Evaluation.Completed;
+    // Compilation shrinks the frames, so the search for the end of the stack is repeated.
+    long maxDepth = 0;
+    for (int round = 0; round < 3; round++) {
+      for (long step = 1 << 18; step > 0; step /= 2) {
+        maxDepth += completes.test(maxDepth + step, false) ? step : 0;
+      }
+    }
+    // Each call gets a little further into the first use of the class.
+    long depth = maxDepth;
+    while (depth > maxDepth - 500 && !completes.test(depth, true)) {
+      depth--;
+    }
+
+    assertThat(getResult(sandbox.evaluate(captured, RT.vector(0L, true)))).isInstanceOf(String.class);
   }
 
   @Test
