@@ -15,7 +15,7 @@ public record NodeLoad(
     boolean isSlow,
     List<LoopLoad> loops,
     List<ShardLoad> shards,
- NodeCapacity capacity) {
+    NodeCapacity capacity) {
   /** An event loop, with the fraction of its time for shards that the node does not lead. */
   public record LoopLoad(double followerUtilization) {}
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the next steps toward a placement in which every shard has its replicas on nodes that
  * stay, in as many zones as possible, and nodes have equal shares. A move adds a replica, then
- * removes one, and needs room on its target. The plan depends only on the current memberships and sizes, so any node can continue it.
+ * removes one, and needs room on its target. The plan depends only on the current memberships and
+ * sizes, so any node can continue it.
  */
 public final class ReplicaPlanner {
   /** The senders' budgets limit the rate, so this only needs to keep them in use. */
@@ -37,8 +38,9 @@ public final class ReplicaPlanner {
   /** Moves in progress can cancel a small difference, so the large ones are removed first. */
   private int minCountDifference;
 
-  private ReplicaPlanner(int replicaCount, List<NodeCondition> conditions, CapacityTracker capacity) {
- this.capacity = capacity;
+  private ReplicaPlanner(
+      int replicaCount, List<NodeCondition> conditions, CapacityTracker capacity) {
+    this.capacity = capacity;
     this.replicaCount = replicaCount;
     conditions.forEach(node -> nodes.put(node.nodeId(), node));
   }
@@ -50,8 +52,13 @@ public final class ReplicaPlanner {
    * @param loads the utilization of each shard
    */
   public static List<PlacementChange> planChanges(
-      int replicaCount, List<NodeCondition> nodes, List<Route> routes, List<Double> loads, Map<Integer, NodeCapacity> capacitiesByNode) {
-    ReplicaPlanner planner = new ReplicaPlanner(replicaCount, nodes, new CapacityTracker(capacitiesByNode, routes));
+      int replicaCount,
+      List<NodeCondition> nodes,
+      List<Route> routes,
+      List<Double> loads,
+      Map<Integer, NodeCapacity> capacitiesByNode) {
+    ReplicaPlanner planner =
+        new ReplicaPlanner(replicaCount, nodes, new CapacityTracker(capacitiesByNode, routes));
     routes.forEach(route -> getNodeIds(route).forEach(nodeId -> planner.addToCount(nodeId, 1)));
     List<Route> settled = new ArrayList<>();
     for (Route route : routes) {
@@ -96,7 +103,10 @@ public final class ReplicaPlanner {
     return true;
   }
 
-  /** A learner that is down or stalled must not hold up a repair that another node could make. A healthy one can lose its room to shards that grow, or to a move that was not yet known. */
+  /**
+   * A learner that is down or stalled must not hold up a repair that another node could make. A
+   * healthy one can lose its room to shards that grow, or to a move that was not yet known.
+   */
   private boolean isWorthReplacing(int learnerNodeId, Route route) {
     List<Integer> nodeIds = getNodeIds(route);
     return switch (getHealth(learnerNodeId)) {
@@ -138,14 +148,15 @@ public final class ReplicaPlanner {
   }
 
   private @Nullable Move findBestMove(Route route) {
- List<Integer> nodeIds = getNodeIds(route);
- boolean isRepair = needsRepair(route);
+    List<Integer> nodeIds = getNodeIds(route);
+    boolean isRepair = needsRepair(route);
     return nodes.values().stream()
         .filter(
             node ->
                 node.health() == Health.HEALTHY
                     && !node.hasShortage()
-                    && !nodeIds.contains(node.nodeId()) && capacity.hasRoom(node.nodeId(), route.shard(), isRepair))
+                    && !nodeIds.contains(node.nodeId())
+                    && capacity.hasRoom(node.nodeId(), route.shard(), isRepair))
         .map(node -> evaluateMove(nodeIds, node.nodeId()))
         .max(Comparator.comparingInt(Move::zoneGain).thenComparingInt(Move::countDifference))
         .orElse(null);

@@ -1,11 +1,11 @@
 package lockstep.evaluation;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import org.jspecify.annotations.Nullable;

@@ -32,7 +32,8 @@ public final class ActivityCounters {
           deliveryCount + other.deliveryCount,
           redeliveryCount + other.redeliveryCount,
           refusalCount + other.refusalCount,
-          termCount + other.termCount, electionCount + other.electionCount,
+          termCount + other.termCount,
+          electionCount + other.electionCount,
           commitLatencies.add(other.commitLatencies));
     }
   }
@@ -87,7 +88,8 @@ public final class ActivityCounters {
         deliveryCount,
         redeliveryCount,
         refusalCount,
-        termCount, electionCount,
- commitLatencies.getCounts());
+        termCount,
+        electionCount,
+        commitLatencies.getCounts());
   }
 }

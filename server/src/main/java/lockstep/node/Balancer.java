@@ -1,13 +1,13 @@
 package lockstep.node;
 
-import java.util.Map;
-import lockstep.cluster.NodeCapacity;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.cluster.LeaderPlanner;
 import lockstep.cluster.MoveBudget;
+import lockstep.cluster.NodeCapacity;
 import lockstep.cluster.NodeCondition;
 import lockstep.cluster.NodeCondition.Health;
 import lockstep.cluster.NodeLoad;
@@ -75,7 +75,11 @@ final class Balancer {
     lastRoundNanos = startNanos;
     monitor =
         new LoadMonitor(
-            loops, services, resources, load -> links.broadcast(new ControlMessage.Load(load)), startNanos);
+            loops,
+            services,
+            resources,
+            load -> links.broadcast(new ControlMessage.Load(load)),
+            startNanos);
   }
 
   void handleTick(long syncDelayNanos, boolean isRoundDue) {
@@ -125,7 +129,8 @@ final class Balancer {
     LeaderPlanner leaderPlanner = createLeaderPlanner(nodes);
     backgroundExecutor.execute(
         () -> {
-          List<PlacementChange> changes = planChanges(nodes, routes, loads, capacities, leaderPlanner);
+          List<PlacementChange> changes =
+              planChanges(nodes, routes, loads, capacities, leaderPlanner);
           loop.execute(
               () -> {
                 isPlanning = false;

@@ -184,6 +184,11 @@ final class ControlPlane implements PeerEvents {
   public void handleLivenessChange(Peer peer) {
     node.executeOnAll(shardLoop -> shardLoop.handleLivenessChange(peer));
     node.getNetworkLoop().handleLivenessChange();
+    if (peer.isAlive()) {
+      stallGuard
+          .listRefusals(loop.nanoTime())
+          .forEach(refusal -> failureDetector.send(peer.getNodeId(), refusal));
+    }
     if (peer.isAlive() && peer.getResolvedAddress() != null) {
       node.getNetworkLoop().handleAddressChange();
     }
@@ -202,7 +207,7 @@ final class ControlPlane implements PeerEvents {
     } else if (message instanceof ControlMessage.LongCallRunning) {
       directory.recordLongCall(sourceNodeId, loop.nanoTime());
     } else if (message instanceof ControlMessage.CallStalled stalled) {
-      stallGuard.refuseCall(stalled.call(), loop.nanoTime());
+      stallGuard.refuseCall(stalled, loop.nanoTime());
     }
   }
 

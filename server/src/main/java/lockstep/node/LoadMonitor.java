@@ -1,14 +1,14 @@
 package lockstep.node;
 
-import java.util.stream.Collectors;
-import lockstep.cluster.NodeCapacity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import lockstep.cluster.NodeCapacity;
 import lockstep.cluster.NodeLoad;
 import lockstep.cluster.NodeLoad.LoopLoad;
 import lockstep.cluster.NodeLoad.ShardLoad;
@@ -45,7 +45,11 @@ final class LoadMonitor {
   private long lastTickNanos;
 
   LoadMonitor(
-      ShardLoops loops, NodeServices services, ResourceGuard resources, Consumer<NodeLoad> broadcast, long nowNanos) {
+      ShardLoops loops,
+      NodeServices services,
+      ResourceGuard resources,
+      Consumer<NodeLoad> broadcast,
+      long nowNanos) {
     this.loops = loops;
     this.resources = resources;
     this.broadcast = broadcast;
@@ -63,7 +67,8 @@ final class LoadMonitor {
   }
 
   Map<Integer, NodeCapacity> getCapacitiesByNode() {
-    return loadsByNode.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().capacity()));
+    return loadsByNode.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().capacity()));
   }
 
   /** Returns the smoothed load of each shard. */
@@ -119,7 +124,8 @@ final class LoadMonitor {
             loops.getHosts().stream()
                 .map(host -> host.getUsage().load())
                 .filter(Objects::nonNull)
-                .toList(), resources.getCapacity());
+                .toList(),
+            resources.getCapacity());
     handleLoad(directory.getOwnNodeId(), load);
     broadcast.accept(load);
   }

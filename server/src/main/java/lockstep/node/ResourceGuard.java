@@ -1,20 +1,20 @@
 package lockstep.node;
 
-import lockstep.replica.ShardUsage;
-import lockstep.cluster.NodeCapacity.ReplicaSize;
-import lockstep.cluster.NodeCapacity;
-import lockstep.cluster.CapacityTracker;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import lockstep.cluster.CapacityTracker;
+import lockstep.cluster.NodeCapacity;
+import lockstep.cluster.NodeCapacity.ReplicaSize;
 import lockstep.cluster.Route;
 import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
+import lockstep.replica.ShardUsage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +88,8 @@ final class ResourceGuard {
       }
     }
     long walBytes = services.wal().getEndPosition() - services.wal().getStartPosition();
-    return new NodeCapacity(options.limits().maxStateBytes(), diskSpace.spareBytes() + walBytes, sizes);
+    return new NodeCapacity(
+        options.limits().maxStateBytes(), diskSpace.spareBytes() + walBytes, sizes);
   }
 
   /** Thread-safe. */

@@ -2,11 +2,13 @@ package lockstep.node;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.evaluation.StalledCalls;
 import lockstep.evaluation.StalledCalls.CallDigest;
 import lockstep.peer.ControlMessage;
+import lockstep.peer.ControlMessage.CallStalled;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,9 @@ final class StallGuard {
   /** How long a call is refused after the last report. It exceeds a client's default timeout. */
   static final long REFUSAL_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** Replaces {@link #REFUSAL_NANOS} for a call that is about to make its server exit. */
+  static final long LONG_REFUSAL_NANOS = Duration.ofDays(1).toNanos();
+
   /** The CPU time of a stall after which only the end of the process can free its thread. */
   static final long MAX_STALL_CPU_MILLIS = 20_000;
 
@@ -26,7 +31,7 @@ final class StallGuard {
   private final StalledCalls stalledCalls;
   private final Consumer<ControlMessage> broadcaster;
   private final Consumer<Throwable> haltHandler;
-  private final Map<CallDigest, Long> lastReportNanosByCall = new HashMap<>();
+  private final Map<CallDigest, Long> endNanosByCall = new HashMap<>();
 
   StallGuard(
       StalledCalls stalledCalls,
@@ -39,8 +44,13 @@ final class StallGuard {
 
   void handleTick(long nowNanos) {
     for (StalledCalls.Stall stall : stalledCalls.listStalls()) {
-      refuseCall(stall.call(), nowNanos);
-      broadcaster.accept(new ControlMessage.CallStalled(stall.call()));
+      // A report that is sent just before the exit may not arrive.
+      CallStalled report =
+          new CallStalled(
+              stall.call(),
+              stall.cpuMillis() > MAX_STALL_CPU_MILLIS / 2 ? LONG_REFUSAL_NANOS : REFUSAL_NANOS);
+      refuseCall(report, nowNanos);
+      broadcaster.accept(report);
       if (stall.cpuMillis() > MAX_STALL_CPU_MILLIS) {
         haltHandler.accept(
             new IllegalStateException(
@@ -49,8 +59,8 @@ final class StallGuard {
                     + " ms of CPU time; restart the server"));
       }
     }
-    if (lastReportNanosByCall.values().removeIf(nanos -> nowNanos - nanos > REFUSAL_NANOS)) {
-      stalledCalls.setRefusedCalls(lastReportNanosByCall.keySet());
+    if (endNanosByCall.values().removeIf(nanos -> nowNanos - nanos > 0)) {
+      stalledCalls.setRefusedCalls(endNanosByCall.keySet());
     }
   }
 
@@ -59,10 +69,23 @@ final class StallGuard {
     return stalledCalls.takeLongRunReport() && stalledCalls.listStalls().isEmpty();
   }
 
-  void refuseCall(CallDigest call, long nowNanos) {
-    if (lastReportNanosByCall.put(call, nowNanos) == null) {
+  /** Returns the refusals in force, for a peer that may have restarted. */
+  List<CallStalled> listRefusals(long nowNanos) {
+    return endNanosByCall.entrySet().stream()
+        .map(entry -> new CallStalled(entry.getKey(), entry.getValue() - nowNanos))
+        .toList();
+  }
+
+  void refuseCall(CallStalled report, long nowNanos) {
+    CallDigest call = report.call();
+    boolean isNew = !endNanosByCall.containsKey(call);
+    endNanosByCall.merge(
+        call,
+        nowNanos + report.refusalNanos(),
+        (first, second) -> first - second > 0 ? first : second);
+    if (isNew) {
       LOGGER.warn("refusing {}, which a server could not abort at its limit", call);
-      stalledCalls.setRefusedCalls(lastReportNanosByCall.keySet());
+      stalledCalls.setRefusedCalls(endNanosByCall.keySet());
     }
   }
 }

@@ -1,6 +1,7 @@
 package lockstep.node;
 
 import static lockstep.cluster.CapacityTracker.MAX_CONCURRENT_CHECKPOINTS;
+
 import java.util.List;
 import lockstep.replica.ShardHost;
 import lockstep.replica.ShardUsage;

@@ -90,9 +90,11 @@ public sealed interface ControlMessage {
   @Tag(5)
   record ChangePlacement(PlacementChange change) implements ControlMessage {}
 
-  /** The sender cannot abort {@code call}, so the receiver must not run it. */
+  /**
+   * A node could not abort {@code call}, so the receiver must not run it for {@code refusalNanos}.
+   */
   @Tag(30)
-  record CallStalled(StalledCalls.CallDigest call) implements ControlMessage {}
+  record CallStalled(StalledCalls.CallDigest call, long refusalNanos) implements ControlMessage {}
 
   /** A call that the sender can still abort blocks one of its loops, whose shards are silent. */
   @Tag(180)

@@ -34,8 +34,7 @@ final class FollowerRole implements Role {
 
   /** Returns whether there is a leader that has been silent for the election timeout. */
   boolean isLeaderSilent() {
-    return leader != null
-        && state.isSilent(leader.nodeId(), lastContactNanos);
+    return leader != null && state.isSilent(leader.nodeId(), lastContactNanos);
   }
 
   void forgetLeader() {

@@ -18,7 +18,9 @@ public interface RaftHost {
   /** Returns the verdict of the node's failure detector, which may be wrong. */
   boolean isNodeAlive(int nodeId);
 
-  /** Returns whether a long call has blocked this node or {@code nodeId} after {@code startNanos}. */
+  /**
+   * Returns whether a long call has blocked this node or {@code nodeId} after {@code startNanos}.
+   */
   boolean wasBlockedSince(int nodeId, long startNanos);
 
   /** Returns false while this replica could not serve as leader; it then starts no election. */

@@ -1,11 +1,11 @@
 package lockstep.replica;
 
-import lockstep.peer.PeerDirectory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import lockstep.peer.PeerDirectory;
 import lockstep.raft.LogEntry;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftHost;

@@ -44,7 +44,8 @@ final class UsageTracker {
         new ShardUsage(
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
-            size.getStateBytes(), size.getHeapBytes(),
+            size.getStateBytes(),
+            size.getHeapBytes(),
             size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
             size.getReplayExcessBytes(),
             logBytes,

@@ -36,7 +36,8 @@ final class JdkInitializer {
     for (ResolvedModule module : ModuleLayer.boot().configuration().modules()) {
       if (MODULE_NAMES.contains(module.name())) {
         try (ModuleReader reader = module.reference().open()) {
-          for (String fileName : reader.list().filter(CLASS_FILE_NAME.asMatchPredicate()).toList()) {
+          for (String fileName :
+              reader.list().filter(CLASS_FILE_NAME.asMatchPredicate()).toList()) {
             if (hasInitializer(reader, fileName)) {
               initializeClass(fileName.replace(".class", "").replace('/', '.'));
             }

@@ -1,7 +1,7 @@
 package lockstep.sandbox;
 
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import lockstep.evaluation.Evaluation;
@@ -31,7 +31,10 @@ public final class SandboxEvaluator implements Evaluator {
             type -> createIsolatedEvaluator(type, limits, memory, backgroundExecutor));
   }
 
-  /** Initializes JDK classes, and starts to load this JVM's isolated runtime on a background thread, unless it has begun. */
+  /**
+   * Initializes JDK classes, and starts to load this JVM's isolated runtime on a background thread,
+   * unless it has begun.
+   */
   public static CompletableFuture<?> startInitialization() {
     return IsolatedRuntime.EVALUATOR_CLASS.copy();
   }

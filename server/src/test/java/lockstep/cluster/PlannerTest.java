@@ -1,6 +1,5 @@
 package lockstep.cluster;
 
-import lockstep.cluster.NodeCapacity.ReplicaSize;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import lockstep.cluster.ClusterDescriptor.Founder;
+import lockstep.cluster.NodeCapacity.ReplicaSize;
 import lockstep.cluster.NodeCondition.Health;
 import lockstep.cluster.NodeLoad.LoopLoad;
 import lockstep.cluster.NodeLoad.ShardLoad;
@@ -119,7 +119,9 @@ class PlannerTest {
                             uptimesByNode.getOrDefault(node.nodeId(), Long.MAX_VALUE),
                             0,
                             slowNodeIds.contains(node.nodeId()),
-                            loops, List.of(), NodeCapacity.UNKNOWN)))
+                            loops,
+                            List.of(),
+                            NodeCapacity.UNKNOWN)))
             .toList(),
         routes,
         IntStream.range(0, SHARD_COUNT)
@@ -141,9 +143,14 @@ class PlannerTest {
     Map<Integer, NodeCapacity> capacities = new HashMap<>();
     for (NodeCondition node : nodes) {
       // A learner has received nothing yet.
-      List<ReplicaSize> sizes = routes.stream()
-          .filter(route -> route.membership().getVoters().stream().anyMatch(voter -> voter.nodeId() == node.nodeId()))
-          .map(route -> new ReplicaSize(route.shard(), SHARD_BYTES, SHARD_BYTES)).toList();
+      List<ReplicaSize> sizes =
+          routes.stream()
+              .filter(
+                  route ->
+                      route.membership().getVoters().stream()
+                          .anyMatch(voter -> voter.nodeId() == node.nodeId()))
+              .map(route -> new ReplicaSize(route.shard(), SHARD_BYTES, SHARD_BYTES))
+              .toList();
       capacities.put(node.nodeId(), new NodeCapacity(maxStateBytes, spareDiskBytes, sizes));
     }
     return ReplicaPlanner.planChanges(3, nodes, routes, loads, capacities);
@@ -393,6 +400,8 @@ class PlannerTest {
     maxStateBytes = SHARD_BYTES / 2;
 
     assertThat(planChanges())
-        .containsExactly(new PlacementChange(0, routes.get(0).membership(), PlacementChange.Kind.REMOVE_REPLICA, 3));
+        .containsExactly(
+            new PlacementChange(
+                0, routes.get(0).membership(), PlacementChange.Kind.REMOVE_REPLICA, 3));
   }
 }

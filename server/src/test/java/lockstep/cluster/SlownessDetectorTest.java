@@ -29,7 +29,12 @@ class SlownessDetectorTest {
               .map(
                   node ->
                       new NodeLoad(
-                          0, node.getPeakDelayNanos(), node.isSlow(), List.of(), List.of(), NodeCapacity.UNKNOWN))
+                          0,
+                          node.getPeakDelayNanos(),
+                          node.isSlow(),
+                          List.of(),
+                          List.of(),
+                          NodeCapacity.UNKNOWN))
               .toList();
       for (int index = 0; index < detectors.size(); index++) {
         List<NodeLoad> peers = new ArrayList<>(reports);

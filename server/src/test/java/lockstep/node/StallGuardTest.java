@@ -20,7 +20,7 @@ class StallGuardTest {
 
   private void sendToPeer(ControlMessage message) {
     ControlMessage received = ControlMessage.CODEC.decode(ControlMessage.CODEC.encode(message));
-    peerGuard.refuseCall(((ControlMessage.CallStalled) received).call(), 0);
+    peerGuard.refuseCall((ControlMessage.CallStalled) received, 0);
   }
 
   private void reportStall(long cpuMillis) {

@@ -12,6 +12,7 @@ import lockstep.sandbox.guard.SandboxError;
 import lockstep.sandbox.guard.StallListener;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MeterTest {
   private static final Budget ONE_STEP = new Budget(1, Long.MAX_VALUE, Long.MAX_VALUE);
@@ -108,6 +109,28 @@ class MeterTest {
     meter.endRun();
 
     assertThat(isStalled).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a call in a JDK loop that has no guard and calls no method runs on, until its server exits",
+      withExceptions = AssertionError.class)
+  void jdkLoopWithoutAGuardIsAborted() {
+    // This class is not instrumented, so its search stands for a quadratic loop that has no guard.
+    String text = "a".repeat(200_000);
+    String target = "b" + "a".repeat(100_000);
+    Meter meter = Meter.getCurrent();
+    meter.startRun(new Budget(Long.MAX_VALUE, 1, Long.MAX_VALUE));
+    Integer index;
+    try {
+      index = text.lastIndexOf(target);
+    } catch (InternalError abort) {
+      index = null;
+    }
+    meter.endRun();
+
+    assertThat(index).as("the result of an aborted search").isNull();
   }
 
   @Test

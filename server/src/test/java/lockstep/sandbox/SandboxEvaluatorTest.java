@@ -1,9 +1,5 @@
 package lockstep.sandbox;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import clojure.lang.RT;
-import java.util.function.BiPredicate;
 import static lockstep.sandbox.SandboxFixture.createInput;
 import static lockstep.sandbox.SandboxFixture.encodeCall;
 import static lockstep.sandbox.SandboxFixture.encodeSwap;
@@ -15,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clojure.java.api.Clojure;
 import clojure.lang.ExceptionInfo;
 import clojure.lang.IFn;
+import clojure.lang.RT;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -25,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import lockstep.evaluation.AtomInput;
 import lockstep.evaluation.Evaluation;
@@ -41,6 +39,8 @@ import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SandboxEvaluatorTest {
   private final SandboxFixture sandbox = new SandboxFixture(SandboxFixture.UNTIMED_LIMITS);
@@ -283,9 +283,11 @@ class SandboxEvaluatorTest {
                 (defn call-at-depth [depth use?]
                   (if (zero? depth) (apply use-class [use?]) (call-at-depth (dec depth) use?)))
                 (fn [[depth use?]] (call-at-depth depth use?))
-                """.formatted(expression)));
+                """
+                    .formatted(expression)));
     BiPredicate<Long, Boolean> completes =
-        (depth, usesClass) -> sandbox.evaluate(captured, RT.vector(depth, usesClass)) instanceof Evaluation.Completed;
+        (depth, usesClass) ->
+            sandbox.evaluate(captured, RT.vector(depth, usesClass)) instanceof Evaluation.Completed;
     // Compilation shrinks the frames, so the search for the end of the stack is repeated.
     long maxDepth = 0;
     for (int round = 0; round < 3; round++) {
@@ -299,7 +301,8 @@ class SandboxEvaluatorTest {
       depth--;
     }
 
-    assertThat(getResult(sandbox.evaluate(captured, RT.vector(0L, true)))).isInstanceOf(String.class);
+    assertThat(getResult(sandbox.evaluate(captured, RT.vector(0L, true))))
+        .isInstanceOf(String.class);
   }
 
   @Test

@@ -32,7 +32,8 @@ class LongCallTest {
   /** Blocks the shard loops of {@code servers}, and reports that as the sandbox does. */
   private void runLongCalls(List<SimulatedServer> servers, Duration duration) {
     for (SimulatedServer server : servers) {
-      server.executeOnShardLoops(() -> requireNonNull(server.getProcess()).useCpu(duration.toNanos()));
+      server.executeOnShardLoops(
+          () -> requireNonNull(server.getProcess()).useCpu(duration.toNanos()));
     }
     for (long nanos = 0; nanos < duration.toNanos(); nanos += SAMPLE_PERIOD_NANOS) {
       servers.forEach(server -> server.getStalledCalls().reportLongRun());
@@ -66,9 +67,25 @@ class LongCallTest {
 
   @Test
   void leaderThatCannotAbortItsCallIsReplaced() {
-    leader.getStalledCalls().reportStall(this, new Stall(CallDigest.compute(new Call(null, new byte[0])), 300));
+    leader
+        .getStalledCalls()
+        .reportStall(this, new Stall(CallDigest.compute(new Call(null, new byte[0])), 300));
     runLongCalls(List.of(leader), Duration.ofSeconds(3));
     assertThat(getTermAfterWrite()).isGreaterThan(term);
+  }
+
+  @Test
+  void callThatEndsAServerStaysRefusedAfterItsRestart() {
+    Call call = new Call(null, new byte[0]);
+    leader.getStalledCalls().reportStall(this, new Stall(CallDigest.compute(call), 19_000));
+    nodes.scheduler.runFor(Duration.ofSeconds(1).toNanos());
+    leader.startOutage(/* isPowerLoss= */ false);
+    nodes.scheduler.runFor(Duration.ofSeconds(1).toNanos());
+    leader.endOutage();
+    nodes.scheduler.runFor(Duration.ofMinutes(2).toNanos());
+
+    assertThat(nodes.cluster.getServers())
+        .allMatch(server -> server.getStalledCalls().isRefused(call));
   }
 
   @Test

@@ -37,6 +37,8 @@ class RebuildCapacityTest {
     }
     nodes.cluster.waitForStatus(
         "every replica is rebuilt",
-        next -> next.nodes().size() == 3 && next.nodes().stream().allMatch(node -> node.replicas().size() == SHARD_COUNT));
+        next ->
+            next.nodes().size() == 3
+                && next.nodes().stream().allMatch(node -> node.replicas().size() == SHARD_COUNT));
   }
 }

@@ -1,8 +1,5 @@
 package lockstep.admin.client;
 
-import java.util.stream.Collectors;
-import lockstep.cluster.NodeCapacity.ReplicaSize;
-import lockstep.cluster.NodeCapacity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,12 +8,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.NodeCapacity;
+import lockstep.cluster.NodeCapacity.ReplicaSize;
 import lockstep.cluster.NodeCondition;
 import lockstep.cluster.ReplicaPlanner;
 import lockstep.cluster.Route;
@@ -170,7 +170,12 @@ public record ClusterStatus(
     List<Route> routes = shards.stream().map(this::createRoute).toList();
     return shards.stream().allMatch(shard -> shard.replicas().size() == descriptor.replicaCount())
         && ReplicaPlanner.planChanges(
-                descriptor.replicaCount(), nodes, routes, Collections.nCopies(shards.size(), 0.0), nodeStatuses.values().stream().collect(Collectors.toMap(NodeStatus::nodeId, ClusterStatus::getCapacity)))
+                descriptor.replicaCount(),
+                nodes,
+                routes,
+                Collections.nCopies(shards.size(), 0.0),
+                nodeStatuses.values().stream()
+                    .collect(Collectors.toMap(NodeStatus::nodeId, ClusterStatus::getCapacity)))
             .isEmpty();
   }
 
@@ -183,10 +188,13 @@ public record ClusterStatus(
     for (ReplicaStatus replica : status.replicas()) {
       ShardStatistics statistics = replica.statistics();
       if (statistics != null) {
-        sizes.add(new ReplicaSize(replica.shard(), statistics.estimateHeapBytes(), statistics.stateBytes()));
+        sizes.add(
+            new ReplicaSize(
+                replica.shard(), statistics.estimateHeapBytes(), statistics.stateBytes()));
       }
     }
-    return new NodeCapacity(health.maxStateBytes(), health.spareDiskBytes() + status.walBytes(), sizes);
+    return new NodeCapacity(
+        health.maxStateBytes(), health.spareDiskBytes() + status.walBytes(), sizes);
   }
 
   private NodeCondition getCondition(ClusterDescriptor.NodeDescriptor node) {

@@ -85,7 +85,10 @@ public final class NodeAdmin {
               admin.getStatus().shards().stream()
                   .filter(shard -> shard.replicas().contains(nodeId) || shard.leader() == null)
                   .count();
-          return count == 0 ? null : count + " shards have a replica on it, or no leader; a replica moves only to a node with enough heap and disk";
+          return count == 0
+              ? null
+              : count
+                  + " shards have a replica on it, or no leader; a replica moves only to a node with enough heap and disk";
         });
   }
 

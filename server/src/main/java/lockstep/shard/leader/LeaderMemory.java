@@ -1,8 +1,7 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.session.SessionTable;
-import lockstep.cluster.Shortage;
 import java.util.List;
+import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
@@ -13,6 +12,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.session.Session;
+import lockstep.shard.session.SessionTable;
 import lockstep.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,9 @@ final class LeaderMemory {
 
   void measureState() {
     // The pool counts whole granules, and an unchanged size costs no atomic operation.
-    results.setBytes(Math.max(0, state.sessions.estimateSessionBytes() - exemptBytes) & -MemoryAccount.GRANULE_BYTES);
+    results.setBytes(
+        Math.max(0, state.sessions.estimateSessionBytes() - exemptBytes)
+            & -MemoryAccount.GRANULE_BYTES);
     watchHistory.setBytes(state.watches.estimateHistoryBytes());
   }
 

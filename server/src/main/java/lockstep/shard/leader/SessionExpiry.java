@@ -176,7 +176,10 @@ final class SessionExpiry {
                 > MAX_TOTAL_TIMEOUT_COUNT * sessionTimeoutNanos)) {
       gateway.closeSession(session);
     } else {
-      log.memory.setAbsent(session, silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS), log.context.getShortages().get(log.state.shard));
+      log.memory.setAbsent(
+          session,
+          silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS),
+          log.context.getShortages().get(log.state.shard));
     }
   }
 
