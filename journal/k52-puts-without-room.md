@@ -12,4 +12,7 @@ transactional put of 4 arrived as 4, 1, 2, 3. And a put completed although the t
 The first fix alone would make a transaction wait forever for a taker that only polls, since a waiting transaction has no value on the shard yet.
 So an empty poll lets the oldest one commit.
 
+A transaction can also reach the channel through another shard, ahead of puts that are still under way or queued in the client. So if its thread has a pending put on a predicted channel,
+the client sends it only after a reply has shown that the put was admitted. `QueuedPutsTest.transactionThatPutsFollowsTheEarlierPutsOfItsThread` failed without that.
+
 Five tests of `PutAdmissionTest` failed without the fix. A transaction that puts on an unbuffered channel which nobody takes from now waits, as `>!!` does.

@@ -11,6 +11,8 @@ The take now keeps the lock until the answer, or its timeout of 2 s. To protect 
 the clause reports itself inactive, so that its channel drops it and consumes nothing, and it starts again after the poll. A poll that has not been sent is cancelled
 for such a clause. Code that calls `do-alts` itself, or was direct-linked earlier, has no gate: its order is right, but the other thread waits for the poll.
 
+[Only the timer thread suspends a clause now](k157-local-offer-misses-alts.md).
+
 A poll that times out is a [withdrawn take](k50-withdrawn-takes-reorder.md) that cannot wait.
 
 ## Offers

@@ -9,10 +9,19 @@
 
 (set! *warn-on-reflection* true)
 
-(deftype GatedHandler [^PollGate gate ^Lock handler ^CompletableFuture poll-end suspended? callback]
+(defn- can-suspend?
+  "Returns true on the timer thread, and on starting-thread, which may hold the mutex of a timeout.
+  Any other thread waits for the poll, since its offer! or poll! must see the clause."
+  [starting-thread]
+  (let [thread (Thread/currentThread)]
+    (or (identical? thread starting-thread)
+        (= "clojure.core.async.timers/timeout-daemon" (.getName thread)))))
+
+(deftype GatedHandler [^PollGate gate ^Lock handler ^CompletableFuture poll-end starting-thread suspended? callback]
   Lock
   (lock [_]
-    (if (and (not @suspended?) (.enterLocalClause gate #(.complete poll-end true)))
+    (if (and (not @suspended?)
+             (.enterLocalClause gate (boolean (can-suspend? @starting-thread)) #(.complete poll-end true)))
       (.lock handler)
       (vreset! suspended? true)))
   (unlock [_]
@@ -26,8 +35,13 @@
   (lock-id [_] (impl/lock-id handler))
   (commit [_] (vreset! callback (impl/commit handler))))
 
-(defn- create-handler ^GatedHandler [gate handler]
-  (GatedHandler. gate handler (CompletableFuture.) (volatile! false) (volatile! nil)))
+(defn- start-with-gate
+  "Calls start with a new GatedHandler, and returns that handler and the result."
+  [gate handler start]
+  (let [starting-thread (volatile! (Thread/currentThread))
+        gated (GatedHandler. gate handler (CompletableFuture.) starting-thread (volatile! false) (volatile! nil))]
+    (try [gated (start gated)]
+         (finally (vreset! starting-thread nil)))))
 
 (defn- restart-after-suspension
   "Calls start again when the poll that suspends gated has ended, and passes on an immediate result."
@@ -36,8 +50,7 @@
             (fn []
               (try
                 (when (impl/active? (.handler gated))
-                  (let [successor (create-handler (.gate gated) (.handler gated))
-                        box (start successor)]
+                  (let [[^GatedHandler successor box] (start-with-gate (.gate gated) (.handler gated) start)]
                     (if-let [callback (and box @(.callback successor))]
                       (dispatch/run (with-meta #(callback @box) (meta callback)))
                       (restart-after-suspension successor start))))
@@ -47,8 +60,7 @@
   "Calls start with a handler until it was not suspended in that call, so that :default and
   :priority see a ready clause."
   [gate handler start]
-  (let [gated (create-handler gate handler)
-        box (start gated)]
+  (let [[^GatedHandler gated box] (start-with-gate gate handler start)]
     (if @(.suspended? gated)
       (do (.join ^CompletableFuture (.poll-end gated))
           (recur gate handler start))

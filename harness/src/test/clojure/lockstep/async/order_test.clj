@@ -35,9 +35,9 @@
     (.holdReplies *gate*)
     (try
       (.start thread)
-      (wait-until #(or (= Thread$State/TIMED_WAITING (.getState thread))
-                       (= Thread$State/WAITING (.getState thread))))
-      (action)
+      (wait-until #(not (#{Thread$State/RUNNABLE Thread$State/BLOCKED} (.getState thread))))
+      (let [actor (doto (Thread. ^Runnable action) .start)]
+        (wait-until #(#{Thread$State/WAITING Thread$State/TERMINATED} (.getState actor))))
       (finally (.releaseReplies *gate*)))
     (await-value result)))
 
@@ -49,11 +49,22 @@
     ;; A pause of this process can make one poll time out.
     (is (some #{[:remote :local]} (repeatedly 10 run-trial)))))
 
-(deftest suspended-clause-wins-after-an-empty-poll
+(deftest local-clause-wins-after-an-empty-poll
   (let [local (a/chan)]
     (is (= [:value local] (select-with-late-reply local [] #(a/put! local :value))))
+    (is (= [:value local] (select-with-late-reply local [] #(or (a/offer! local :value) (a/put! local :missed)))))
     (is (= [true local] (select-with-late-reply [local :value] [] #(a/take! local identity))))
     (is (= [nil local] (select-with-late-reply local [] #(a/close! local))))))
+
+(deftest timer-thread-passes-a-call-that-polls
+  (let [run-trial (fn []
+                    (let [timeout (a/timeout 200)
+                          later-timeout (a/timeout 300)
+                          await-timeout #(take-value later-timeout)]
+                      (first (select-with-late-reply timeout [:remote] await-timeout))))]
+    (is (some #{:remote} (repeatedly 10 run-trial))))
+  (let [timeout (a/timeout 200)]
+    (is (= [nil timeout] (select-with-late-reply timeout [] #(take-value (a/timeout 400)))))))
 
 (deftest ready-channel-is-not-starved-by-a-ready-local-one
   (dotimes [_ 10]

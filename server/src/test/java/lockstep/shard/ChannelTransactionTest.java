@@ -17,6 +17,7 @@ import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Acknowledgements and puts inside transactions that another shard coordinates. */
 class ChannelTransactionTest {
@@ -264,5 +265,22 @@ class ChannelTransactionTest {
     assertThat(worker.results.get(statistics)).isInstanceOf(Result.Statistics.class);
     fixture.shards.get(0).isDown = false;
     fixture.releaseMessages();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "get-stats and poll! miss a returned acknowledgement if its coordinator is lost before it tells the channel",
+      withExceptions = AssertionError.class)
+  void statisticsAreNotStaleWhileTheCoordinatorIsUnreachable() {
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    processTask(takeTask());
+    fixture.settle();
+    fixture.shards.get(0).isDown = true;
+    long statistics = worker.send(new Operation.GetStatistics(channel));
+    fixture.shards.get(0).isDown = false;
+    fixture.releaseMessages();
+    assertThat(((Result.Statistics) worker.results.get(statistics)).statistics().heldCount())
+        .isZero();
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A put completes only with room or a taker, and in its turn. */
 class PutAdmissionTest {
@@ -197,5 +198,32 @@ class PutAdmissionTest {
     }
     worker.call(new Operation.ReleaseNotices(channel));
     assertThat(takeValues(2)).containsExactly(lastValue);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "an alts! put on an unbuffered channel succeeds although the alts! take that it met loses",
+      withExceptions = AssertionError.class)
+  void reservedPutNeedsATakeThatWins() {
+    createChannel(Kind.UNBUFFERED, 0);
+    long await = worker.send(new Operation.AwaitNotice(channel, 1));
+    long reservation = producer.send(new Operation.Reserve(channel, false));
+    worker.abandon(await);
+    assertThat(producer.call(new Operation.PutReserved(channel, reservation, new byte[1])))
+        .isNotEqualTo(DONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a transaction whose turn has come among waiting puts commits without room or a taker",
+      withExceptions = AssertionError.class)
+  void transactionAmongLaterPutsNeedsATaker() {
+    createChannel(Kind.UNBUFFERED, 0);
+    putInTransaction("1");
+    List.of("2", "3").forEach(value -> producer.put(channel, value));
+    takeValues(1);
+    assertThat(fixture.shards.get(0).getStatistics().bufferedValueCount()).isZero();
   }
 }

@@ -7,13 +7,12 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Guards the lock of one {@code alts!}, which a take holds until its shard has answered. A thread
- * that would complete a local clause meanwhile, such as core.async's timer thread, waits only
- * briefly. The clause is then <i>suspended</i>: its channel drops it, and it starts again after the
- * poll. Called by lockstep.async. Thread-safe.
+ * Guards the lock of one {@code alts!}, which a take holds until its shard has answered.
+ * core.async's only timer thread waits for that only briefly. Its clause is then <i>suspended</i>:
+ * the channel drops it, and it starts again after the poll. Called by lockstep.async. Thread-safe.
  */
 public final class PollGate {
-  /** Longest time for which one poll holds up the threads that complete local clauses. */
+  /** Longest time for which one poll holds up a thread that can suspend a clause. */
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ReentrantLock lock = new ReentrantLock();
@@ -28,10 +27,13 @@ public final class PollGate {
    * Returns true if the caller may take the lock, until {@link #exitLocalClause}. Otherwise the
    * clause is suspended, and {@code restart} runs after the poll.
    */
-  public boolean enterLocalClause(Runnable restart) {
+  public boolean enterLocalClause(boolean canSuspend, Runnable restart) {
     boolean wasInterrupted = false;
     lock.lock();
     try {
+      while (isPolling && !canSuspend) {
+        changed.awaitUninterruptibly();
+      }
       while (isPolling && deadlineNanos - System.nanoTime() > 0) {
         try {
           changed.awaitNanos(deadlineNanos - System.nanoTime());

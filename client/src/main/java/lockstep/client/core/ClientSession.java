@@ -38,6 +38,7 @@ final class ClientSession {
   private final RandomGenerator random;
   final Takers takers;
   final PutBarriers putBarriers;
+  final PendingPuts pendingPuts;
   final WatchSubscriptions watches;
 
   /** For each bundle, the request before which it was sent. The two are resent together. */
@@ -66,6 +67,7 @@ final class ClientSession {
     this.scheduler = commands.scheduler;
     this.random = random;
     this.nonce = createNonce(random);
+    this.pendingPuts = new PendingPuts(this, scheduler);
     this.putBarriers = new PutBarriers(this, scheduler);
     this.takers = new Takers(this, scheduler, commands.budget.deliveries);
     this.watches = new WatchSubscriptions(this, scheduler, commands.budget);

@@ -74,13 +74,16 @@ final class PutBarriers {
     group.waiters.add(waiter);
     group.writesByThread.put(waiter.write.threadId, waiter.write);
     if (group.waiters.size() == 1) {
-      // No reservation has sequence number 0.
-      group.barrier =
-          session.submitInternal(
-              new Operation.CancelReservation(channel, 0),
-              ClientScheduler.NEVER,
-              ResultHandler.onCompletion(() -> resumeWaiters(channel)));
+      group.barrier = submitBarrier(channel, () -> resumeWaiters(channel));
     }
+  }
+
+  Request submitBarrier(ObjectName channel, Runnable onCompletion) {
+    // No reservation has sequence number 0.
+    return session.submitInternal(
+        new Operation.CancelReservation(channel, 0),
+        ClientScheduler.NEVER,
+        ResultHandler.onCompletion(onCompletion));
   }
 
   private void resumeWaiters(ObjectName channel) {

@@ -79,6 +79,30 @@ final class Request extends ClientCommand implements Cancellable {
 
   @Override
   void start(Router router) {
+    followEarlierPuts(router, 0);
+  }
+
+  /** A transaction that acknowledges a value of a channel must not wait for room in that one. */
+  private void followEarlierPuts(Router router, int channelIndex) {
+    if (operation instanceof Operation.Transact transact && !transact.isOrdered()) {
+      for (int index = channelIndex; index < transact.putChannels().size(); index++) {
+        ObjectName channel = transact.putChannels().get(index);
+        ShardClient shard = router.getShard(channel);
+        ClientSession putSession = shard.findSession();
+        int nextIndex = index + 1;
+        if (putSession != null
+            && (!failsFast || shard.isReachable())
+            && transact.deliveries().stream().noneMatch(id -> id.channel().equals(channel))
+            && putSession.pendingPuts.tryDefer(
+                this, channel, () -> followEarlierPuts(router, nextIndex))) {
+          return;
+        }
+      }
+    }
+    submitToShard(router);
+  }
+
+  private void submitToShard(Router router) {
     ShardClient shard = router.selectShard(operation);
     if (failsFast && shard.tryRefuse(this)) {
       return;
@@ -90,6 +114,9 @@ final class Request extends ClientCommand implements Cancellable {
       target.putBarriers.startInOrder(this, getChannel(), () -> target.submit(this));
       return;
     }
+    if (operation.isPut()) {
+      target.pendingPuts.addPut(this);
+    }
     target.submit(this);
     if (operation instanceof Operation.Offer
         || (operation instanceof Operation.Reserve && !canPark)) {
@@ -97,7 +124,7 @@ final class Request extends ClientCommand implements Cancellable {
     }
   }
 
-  private ObjectName getChannel() {
+  ObjectName getChannel() {
     return ((Operation.ChannelOperation) operation).channel();
   }
 
@@ -180,7 +207,7 @@ final class Request extends ClientCommand implements Cancellable {
     } else if (pendingHandler != null) {
       handler = null;
       commands.complete(this, () -> pendingHandler.handleResult(result));
-      completeSucceededPuts();
+      finishPut();
     }
   }
 
@@ -201,7 +228,10 @@ final class Request extends ClientCommand implements Cancellable {
     }
   }
 
-  private void completeSucceededPuts() {
+  private void finishPut() {
+    if (session != null && operation.isPut()) {
+      session.pendingPuts.removePut(this);
+    }
     Request put = succeededPut;
     succeededPut = null;
     while (put != null) {
@@ -229,7 +259,7 @@ final class Request extends ClientCommand implements Cancellable {
     if (pendingHandler != null) {
       handler = null;
       commands.complete(this, () -> pendingHandler.handleFailure(failure));
-      completeSucceededPuts();
+      finishPut();
     }
   }
 

@@ -15,6 +15,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations of a client whose own puts and transactions wait for room. */
 class QueuedPutsTest {
@@ -156,5 +157,26 @@ class QueuedPutsTest {
     successor.acceptAttach();
     List.of(2L, 3L, 1L).forEach(sequence -> successor.reply(sequence, DONE));
     assertThat(completed).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void transactionThatPutsFollowsTheEarlierPutsOfItsThread() {
+    queueOnePut();
+    assertThat(submitOperation(createTransaction(1, List.of(), List.of(CHANNEL)))).isEmpty();
+    leader.reply(1, DONE);
+    cluster.advanceMillis(50);
+    assertThat(leader.drainOperations()).hasSize(2).endsWith(BARRIER);
+    leader.reply(4, DONE);
+    assertThat(leader.drainOperations()).hasExactlyElementsOfTypes(Operation.Transact.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "close! times out behind over 7,168 or 8 MiB of the client's own puts on a full channel",
+      withExceptions = AssertionError.class)
+  void closeDoesNotWaitForRoom() {
+    queueOnePut();
+    assertThat(submitOperation(new Operation.CloseChannel(CHANNEL))).isNotEmpty();
   }
 }

@@ -1,0 +1,70 @@
+package lockstep.client.core;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import lockstep.protocol.ObjectName;
+
+/**
+ * Keeps a thread's transaction behind its earlier puts on a channel of one session. The transaction
+ * can take another path to that channel, so it starts only when the shard has admitted them.
+ */
+final class PendingPuts {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private record Producer(ObjectName channel, long threadId) {}
+
+  private final ClientSession session;
+  private final ClientScheduler scheduler;
+
+  /** The last put of each producer, until it is known to be admitted or has ended. */
+  private final Map<Producer, Request> lastPuts = new HashMap<>();
+
+  PendingPuts(ClientSession session, ClientScheduler scheduler) {
+    this.session = session;
+    this.scheduler = scheduler;
+  }
+
+  void addPut(Request put) {
+    lastPuts.put(new Producer(put.getChannel(), put.threadId), put);
+  }
+
+  void removePut(Request put) {
+    lastPuts.remove(new Producer(put.getChannel(), put.threadId), put);
+  }
+
+  /**
+   * Returns false if {@code transaction} cannot overtake a put, and otherwise runs {@code start}
+   * later.
+   */
+  boolean tryDefer(Request transaction, ObjectName channel, Runnable start) {
+    Request put =
+        lastPuts.isEmpty() ? null : lastPuts.get(new Producer(channel, transaction.threadId));
+    if (put != null) {
+      awaitAdmission(
+          put, transaction.deadline, transaction.createResumption(session, scheduler, start));
+    }
+    return put != null;
+  }
+
+  private void awaitAdmission(Request put, long deadline, Runnable action) {
+    long sequence = put.sequence;
+    if (!put.isHandlerPending() || session.isClosing()) {
+      action.run();
+    } else if (sequence != 0) {
+      session.putBarriers.submitBarrier(
+          put.getChannel(),
+          () -> {
+            // A put that was refused gets another sequence number.
+            if (put.sequence == sequence) {
+              removePut(put);
+              action.run();
+            } else {
+              awaitAdmission(put, deadline, action);
+            }
+          });
+    } else if (scheduler.getTime() < deadline) {
+      scheduler.loop.schedule(RETRY_DELAY_NANOS, () -> awaitAdmission(put, deadline, action));
+    }
+  }
+}
