@@ -199,6 +199,11 @@ final class TransactionRequest implements ResultHandler {
   }
 
   @Override
+  public boolean areKeysPredicted() {
+    return true;
+  }
+
+  @Override
   public boolean failsFast() {
     return client.shouldFailFast(
         claims.includesHandledValue()

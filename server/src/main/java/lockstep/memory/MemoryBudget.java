@@ -22,6 +22,8 @@ public final class MemoryBudget {
     REQUESTS(4),
     /** The copies of values that running transactions exchange with other shards. */
     TRANSACTION_VALUES(4),
+    /** The large values that coordinators have asked other shards for. */
+    GRANTED_VALUES(3),
     /** Messages for clients that wait for a commit or for room in a socket. */
     OUTPUTS(5),
     /** Direct buffers that sockets have not accepted yet. They are outside the heap. */

@@ -45,9 +45,17 @@ public sealed interface LinkMessage {
    * @param epoch the epoch of the link
    * @param clock see {@link lockstep.shard.ordering.RankClock}
    * @param affinity the strongest one among the attempt's keys, if several of them are busy
+   * @param maxValueBytes the size of the values for which the coordinator has memory
+   * @param canOmit whether a repeated grant may omit shared values, as the first does
    */
   @Tag(30)
-  record Propose(int epoch, long clock, Proposal proposal, @Nullable Affinity affinity)
+  record Propose(
+      int epoch,
+      long clock,
+      Proposal proposal,
+      @Nullable Affinity affinity,
+      long maxValueBytes,
+      boolean canOmit)
       implements LinkMessage {}
 
   /**
@@ -60,10 +68,16 @@ public sealed interface LinkMessage {
   /**
    * The participant has logged proposal {@code step}, and only the coordinator can end the claim.
    *
-   * @param values null if they exceed {@link lockstep.protocol.Limits#MAX_TRANSACTION_BYTES}
+   * @param values null if they exceed {@link Propose#maxValueBytes}
+   * @param objectSizes if {@code values} is null, the size of each key of the proposal
    */
   @Tag(32)
-  record Granted(long receivedCount, long attemptId, int step, @Nullable GrantedValues values)
+  record Granted(
+      long receivedCount,
+      long attemptId,
+      int step,
+      @Nullable GrantedValues values,
+      List<Integer> objectSizes)
       implements Acknowledgement {}
 
   /** The participant has dropped the attempt: a key is stuck, or the request is not pending. */
@@ -75,6 +89,7 @@ public sealed interface LinkMessage {
    *
    * @param forwardNumber tells this copy from the request's earlier ones
    * @param isRetry whether the transaction has been parked or declined
+   * @param maxGuessCount how many names a run may add beyond the first that it misses
    */
   @Tag(34)
   record Forward(
@@ -84,7 +99,8 @@ public sealed interface LinkMessage {
       Footprint footprint,
       boolean canOverflow,
       boolean isRetry,
-      boolean failsFast)
+      boolean failsFast,
+      int maxGuessCount)
       implements LinkMessage {}
 
   /** Answers a {@link Forward} whose attempt has ended with no effect. */
@@ -162,12 +178,25 @@ public sealed interface LinkMessage {
    *
    * @param failure the result of the request, or null if the transaction must start again
    * @param discovered what its runs needed beyond the prediction
+   * @param needed what its last run certainly needed, or null if the call did not run
    * @param fullChannel the channel in which it found no room
-   * @param isRerouted whether a discovered key is busy, and has another coordinator
    */
   record AbortCause(
+      AbortReason reason,
       Result.@Nullable Failed failure,
       Footprint discovered,
-      @Nullable ObjectName fullChannel,
-      boolean isRerouted) {}
+      @Nullable Footprint needed,
+      @Nullable ObjectName fullChannel) {}
+
+  /** What the origin must change before a transaction starts again. */
+  enum AbortReason {
+    /** The call failed, or a shard, a key or a channel is not available now. */
+    BLOCKED,
+    /** A discovered key is busy, and has another coordinator. */
+    REROUTED,
+    /** Unused names fill the footprint. The cause's {@code discovered} is its replacement. */
+    TOO_MANY_NAMES,
+    /** The objects of the footprint, whether used or not, exceed the limit in bytes. */
+    TOO_MANY_BYTES
+  }
 }

@@ -11,6 +11,8 @@ import lockstep.protocol.Result;
 import lockstep.protocol.TimeToLive;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of creating, closing and deleting a channel among the transactions that put on it. */
 class ChannelChangeTest {
@@ -114,5 +116,24 @@ class ChannelChangeTest {
     runPutsAround(() -> owner.abandon(owner.send(new Operation.CloseChannel(channel))));
     assertThat(owner.results.get(owner.lastSequence)).isEqualTo(new Result.NotApplied());
     assertThat(takeValues()).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offerOnReservedRoomFailsOnlyIfTheTransactionPuts(boolean isPutting) {
+    owner.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    writer.transact(
+        List.of(results),
+        List.of(),
+        List.of(channel),
+        run -> "" + (isPutting && run.put(channel, "a")));
+    fixture.settle();
+    long offer = owner.send(new Operation.Offer(channel, new byte[] {'b'}));
+    fixture.releaseMessages();
+    assertThat(owner.results.get(offer))
+        .isEqualTo(isPutting ? new Result.WouldBlock() : new Result.Done());
+    assertThat(takeValues()).containsExactly(isPutting ? "a" : "b");
   }
 }

@@ -12,6 +12,7 @@ import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -52,7 +53,13 @@ class LeaderMemoryTest {
 
   /** The scripted evaluator ignores the padding of a call. */
   private long sendLargeCall(TestClient client, List<ObjectName> keys) {
-    Call call = fixture.evaluator.createCall(null, run -> run.append(keys.get(0), "a"));
+    Call call =
+        fixture.evaluator.createCall(
+            null,
+            run -> {
+              keys.forEach(run::read);
+              return run.append(keys.get(0), "a");
+            });
     Call padded = new Call(null, Arrays.copyOf(call.payload(), 500_000));
     return client.send(new Operation.Transact(padded, keys, List.of(), List.of()));
   }
@@ -239,5 +246,55 @@ class LeaderMemoryTest {
     client.call(new Operation.Transact(call, List.of(), List.of(), List.of()));
     assertThat(client.getFailure(1)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
     assertThat(fixture.shards.get(0).getStatistics().bundleCount()).isZero();
+  }
+
+  @Test
+  void parkedTransactionsLeaveThePoolToOtherClients() {
+    TestClient waiting = fixture.connect(0);
+    waiting.release(1, writeLargeValue(waiting) + 1);
+    ObjectName remoteKey = fixture.createName("remote", 1);
+    ObjectName channel = fixture.createName("tasks", 1);
+    TestClient worker = fixture.connect(1);
+    worker.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    for (int count = 0; count < 20; count++) {
+      waiting.transact(
+          List.of(key, remoteKey), List.of(), List.of(channel), run -> "" + run.put(channel, "a"));
+    }
+    fixture.advanceTime(Duration.ofMillis(900));
+
+    TestClient other = fixture.connect(0);
+    long sequence = other.append("b", key, remoteKey);
+    fixture.settle();
+    assertThat(other.getReturned(sequence)).isEqualTo("b");
+    worker.demand(channel, 20);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(worker.deliveries).hasSize(20);
+    assertThat(memory.getPool(Use.TRANSACTION_VALUES).getUsedBytes()).isZero();
+  }
+
+  @Test
+  void discoveredLargeObjectsAreFetchedAFewAtATime() {
+    TestClient owner = fixture.connect(1);
+    List<ObjectName> keys =
+        IntStream.range(0, 40).mapToObj(index -> fixture.createName("large" + index, 1)).toList();
+    keys.forEach(
+        name -> owner.transact(List.of(name), run -> run.write(name, LARGE_VALUE).substring(0, 1)));
+    fixture.settle();
+    fixture.holdMessages(
+        envelope ->
+            envelope.message() instanceof LinkMessage.Granted granted && granted.values() != null);
+    TestClient client = fixture.connect(0);
+    keys.forEach(
+        name ->
+            client.transact(List.of(key), run -> run.append(key, run.read(name).substring(0, 1))));
+    fixture.settle();
+    List<ShardFixture.Envelope> grants = fixture.takeHeldMessages();
+    assertThat((long) grants.size() * LARGE_VALUE.length()).isBetween(1L, POOL_BYTES);
+
+    fixture.messagesInFlight.addAll(grants);
+    fixture.advanceTime(Duration.ofSeconds(5));
+    assertThat(fixture.readValue(key)).isEqualTo("x".repeat(40));
+    assertThat(memory.getPool(Use.GRANTED_VALUES).getUsedBytes()).isZero();
   }
 }

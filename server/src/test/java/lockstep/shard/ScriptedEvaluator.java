@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
@@ -105,6 +106,11 @@ final class ScriptedEvaluator implements Evaluator {
     private final List<Integer> acknowledgements = new ArrayList<>();
     private final List<Evaluation.Put> puts = new ArrayList<>();
 
+    /** What a run that misses a key reports in addition, as if it had continued on guesses. */
+    List<ObjectName> guessedKeys = List.of();
+
+    List<ObjectName> guessedChannels = List.of();
+
     private Run(Call call, TransactionInput input) {
       this.call = call;
       this.input = input;
@@ -183,7 +189,13 @@ final class ScriptedEvaluator implements Evaluator {
 
     private StoredObject findObject(ObjectName name) {
       if (!input.isAvailable(name)) {
-        throw new Abort(new Evaluation.NeedsKeys(List.of(name), List.of()));
+        List<ObjectName> keys =
+            Stream.concat(
+                    Stream.of(name), guessedKeys.stream().filter(key -> !input.isAvailable(key)))
+                .distinct()
+                .toList();
+        guessedChannels.forEach(input::getPutAccess);
+        throw new Abort(new Evaluation.NeedsKeys(keys, guessedChannels));
       }
       return writes.containsKey(name) ? writes.get(name).object() : input.getObject(name);
     }

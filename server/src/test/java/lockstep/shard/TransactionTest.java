@@ -164,7 +164,8 @@ class TransactionTest {
     fixture.settle();
     assertThat(fixture.readValue(first)).isEqualTo("x".repeat(20));
     assertThat(fixture.findMessages(LinkMessage.Granted.class))
-        .filteredOn(granted -> !granted.values().objects().get(0).isOmitted())
+        .filteredOn(
+            granted -> granted.values() != null && !granted.values().objects().get(0).isOmitted())
         .hasSizeLessThanOrEqualTo(2);
   }
 
@@ -441,7 +442,13 @@ class TransactionTest {
         IntStream.range(0, Limits.MAX_TRANSACTION_KEYS)
             .mapToObj(index -> ObjectName.of("k" + index))
             .toList();
-    long sequence = client.transact(keys, run -> run.append(keys.get(0), "a") + run.read(second));
+    long sequence =
+        client.transact(
+            keys,
+            run -> {
+              keys.forEach(run::read);
+              return run.append(keys.get(0), "a") + run.read(second);
+            });
     fixture.settle();
     assertThat(client.getFailure(sequence)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
     assertThat(fixture.readValue(keys.get(0))).isEmpty();
@@ -459,7 +466,12 @@ class TransactionTest {
               run -> run.write(key, "x".repeat(Limits.MAX_VALUE_BYTES)).substring(0, 1));
     }
     long sequence =
-        client.transact(Stream.concat(Stream.of(first), keys.stream()).toList(), run -> "");
+        client.transact(
+            Stream.concat(Stream.of(first), keys.stream()).toList(),
+            run -> {
+              keys.forEach(run::read);
+              return "";
+            });
     fixture.settle();
     assertThat(client.getFailure(sequence)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
   }

@@ -251,6 +251,7 @@ public final class ClientCore {
         router.forEachSession(ClientSession::releaseIfIdle);
       }
       router.forEachSession(ClientSession::confirmWatchEvents);
+      router.rerouteTransactions();
       router.pool.handleTick(isHeartbeatDue);
     }
   }

@@ -374,6 +374,20 @@ final class ClientSession {
     }
   }
 
+  /** Removes and returns the unsent transactions that another shard can take. */
+  List<Request> removeMovableRequests() {
+    List<Request> requests =
+        window.listUnsent().stream()
+            .filter(request -> request.canUseAnyOrigin && !isClosing)
+            .toList();
+    requests.forEach(window::removeUnsent);
+    return requests;
+  }
+
+  boolean isAttached() {
+    return state == State.ATTACHED;
+  }
+
   private void abandon(Request request) {
     if (!request.isAbandoned) {
       request.isAbandoned = true;

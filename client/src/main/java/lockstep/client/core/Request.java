@@ -15,6 +15,10 @@ final class Request extends ClientCommand implements Cancellable {
   private final CommandQueue commands;
   final boolean canPark;
   final boolean failsFast;
+
+  /** Whether this is a transaction that may not need the shard of any one of its keys. */
+  final boolean canUseAnyOrigin;
+
   final int encodedBytes;
   final byte @Nullable [] bundle;
   Operation operation;
@@ -55,6 +59,9 @@ final class Request extends ClientCommand implements Cancellable {
     this.bundle = bundle;
     this.handler = handler;
     this.failsFast = operation instanceof Operation.Transact && handler.failsFast();
+    this.canUseAnyOrigin =
+        operation instanceof Operation.Transact transact
+            && (transact.keys().size() != 1 || handler.areKeysPredicted());
     this.canPark = operation.canPark();
     this.encodedBytes = HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
   }
@@ -104,6 +111,9 @@ final class Request extends ClientCommand implements Cancellable {
 
   private void submitToShard(Router router) {
     ShardClient shard = router.selectShard(operation);
+    if (canUseAnyOrigin && shard.hasOutage()) {
+      shard = router.selectOtherOrigin((Operation.Transact) operation);
+    }
     if (failsFast && shard.tryRefuse(this)) {
       return;
     }

@@ -12,6 +12,11 @@ public interface ResultHandler extends FailureHandler {
     return false;
   }
 
+  /** Returns whether the keys of a transaction are only predicted, even if there is just one. */
+  default boolean areKeysPredicted() {
+    return false;
+  }
+
   /** Returns a handler that runs {@code action} whatever the outcome. */
   static ResultHandler onCompletion(Runnable action) {
     return new ResultHandler() {

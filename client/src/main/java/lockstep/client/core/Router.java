@@ -81,13 +81,38 @@ final class Router implements ConnectionPool.Listener {
     } else if (!transact.deliveries().isEmpty()) {
       return getShard(transact.deliveries().get(0).channel());
     }
+    return selectDefaultShard();
+  }
+
+  private ShardClient selectDefaultShard() {
     for (int count = shards.size(); count > 0; count--) {
-      if (shards.get(defaultShardIndex).isReachable()) {
+      ShardClient shard = shards.get(defaultShardIndex);
+      if (shard.isReachable() && !shard.hasOutage()) {
         break;
       }
       defaultShardIndex = (defaultShardIndex + 1) % shards.size();
     }
     return shards.get(defaultShardIndex);
+  }
+
+  /** Returns a shard without an outage, if possible that of a key of {@code transact}. */
+  ShardClient selectOtherOrigin(Operation.Transact transact) {
+    for (ObjectName key : transact.keys()) {
+      if (!getShard(key).hasOutage()) {
+        return getShard(key);
+      }
+    }
+    return selectDefaultShard();
+  }
+
+  /** Moves the transactions that have not been sent away from the shards with an outage. */
+  void rerouteTransactions() {
+    for (ShardClient shard : shards) {
+      ClientSession session = shard.findSession();
+      if (session != null && shard.hasOutage()) {
+        session.removeMovableRequests().forEach(request -> request.start(this));
+      }
+    }
   }
 
   @Override

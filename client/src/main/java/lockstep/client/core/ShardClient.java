@@ -251,12 +251,20 @@ final class ShardClient {
    * has failed. If it reaches no shard at all, waiting delays no other work.
    */
   private boolean isUnreachable() {
-    if (connection != null || retryDelayNanos < MAX_RETRY_DELAY_NANOS) {
-      return false;
-    }
+    return connection == null
+        && retryDelayNanos >= MAX_RETRY_DELAY_NANOS
+        && hasOutage()
+        && !isReachable();
+  }
+
+  /** Returns whether the gateway reports an outage of this shard, though not of all. */
+  boolean hasOutage() {
     ServerConnection gateway = pool.getGateway();
     List<Integer> shards = gateway == null ? List.of() : gateway.getStatus().unreachableShards();
-    return shards.size() < pool.getShardCount() && shards.contains(index) && !isReachable();
+    return !shards.isEmpty()
+        && shards.size() < pool.getShardCount()
+        && shards.contains(index)
+        && (session == null || !session.isAttached());
   }
 
   /** Reports that the leader has bound the session to the current connection. */

@@ -21,17 +21,20 @@ import org.junit.jupiter.api.Test;
 
 /** Deadlines and fail-fast operations on shard 0 of two. */
 class RefusalTest {
-  private static final ObjectName NAME =
-      IntStream.range(0, 100)
-          .mapToObj(index -> ObjectName.of("key-" + index))
-          .filter(name -> name.getShard(2) == 0)
-          .findFirst()
-          .orElseThrow();
+  private static final ObjectName NAME = findName(0);
   private static final Operation SWAP =
       new Operation.Transact(new Call(null, new byte[1]), List.of(NAME), List.of(), List.of());
 
   private final ScriptedCluster cluster = ScriptedCluster.connect(2);
   private final Server leader = cluster.servers.get(0);
+
+  private static ObjectName findName(int shard) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> ObjectName.of("key-" + index))
+        .filter(name -> name.getShard(2) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
 
   private RecordingHandler submit(Operation operation, boolean failsFast) {
     RecordingHandler handler = new RecordingHandler();
@@ -128,5 +131,30 @@ class RefusalTest {
       assertThat(handler.events).containsExactly(SHARD_UNREACHABLE);
       assertThat(handler.failure.message()).contains("shard 1");
     }
+  }
+
+  @Test
+  void unsentTransactionsLeaveAShardWithAnOutage() {
+    ObjectName otherName = findName(1);
+    Call call = new Call(null, new byte[1]);
+    Operation keyless = new Operation.Transact(call, List.of(), List.of(), List.of());
+    Operation predicted =
+        new Operation.Transact(call, List.of(NAME, otherName), List.of(), List.of());
+    leader.send(new ServerMessage.RouteChanged(new ShardRoute(1, 2, null, NODE_IDS)));
+    submit(keyless, false);
+    leader.drain();
+    leader.send(new ServerMessage.RouteChanged(new ShardRoute(1, 3, 0, NODE_IDS)));
+    submit(new Operation.Put(otherName, new byte[1]), false);
+    leader.acceptAttach();
+    List.of(predicted, SWAP).forEach(operation -> submit(operation, false));
+    leader.send(new ServerMessage.NotLeader(0));
+    loseLeader();
+    leader.drain();
+    reportUnreachable(0);
+    cluster.advanceMillis(500);
+    submit(predicted, false);
+    assertThat(leader.drainOperations())
+        .extracting(operation -> ((Operation.Transact) operation).keys().size())
+        .containsExactly(0, 2, 2);
   }
 }

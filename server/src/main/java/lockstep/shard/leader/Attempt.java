@@ -26,11 +26,25 @@ final class Attempt extends Ticket {
     /** The last proposal to this participant. */
     int step;
 
+    /** The last step whose repeated grant was allowed to omit values. */
+    int omissionStep;
+
     /** Present once the participant has granted {@link #step}. */
     LinkMessage.@Nullable GrantedValues values;
 
+    /** Present instead of {@link #values} if those need more memory than is reserved. */
+    @Nullable List<Integer> objectSizes;
+
     Part(int shard) {
       this.shard = shard;
+    }
+
+    long countReservedBytes() {
+      long byteCount = 0;
+      for (int index = 0; index < objects.size(); index++) {
+        byteCount += objects.get(index).reservedBytes;
+      }
+      return byteCount;
     }
   }
 
@@ -44,6 +58,9 @@ final class Attempt extends Ticket {
 
   /** What the runs of the call have needed beyond the prediction. */
   Footprint discovered = Footprint.EMPTY;
+
+  /** What the last run of the call certainly needed. */
+  @Nullable Footprint needed;
 
   @Nullable Batch batch;
   @Nullable Affinity affinity;
@@ -113,14 +130,32 @@ final class Attempt extends Ticket {
     return true;
   }
 
+  long countReservedBytes() {
+    return parts.stream().mapToLong(Part::countReservedBytes).sum();
+  }
+
+  /** Returns whether every participant has granted, but some have sent only sizes. */
+  boolean needsReservation() {
+    boolean hasSizes = false;
+    for (int index = 0; index < parts.size(); index++) {
+      Part part = parts.get(index);
+      if (part.values == null && part.objectSizes == null) {
+        return false;
+      }
+      hasSizes |= part.objectSizes != null;
+    }
+    return hasSizes;
+  }
+
   /** Returns the size of the objects that the participants have granted. */
   long countRemoteBytes() {
     long byteCount = 0;
     for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
       List<RemoteObjects.Entry> objects = parts.get(partIndex).objects;
+      List<Integer> sizes = parts.get(partIndex).objectSizes;
       for (int index = 0; index < objects.size(); index++) {
         StoredObject object = objects.get(index).object;
-        byteCount += object == null ? 0 : object.countBytes();
+        byteCount += sizes != null ? sizes.get(index) : object == null ? 0 : object.countBytes();
       }
     }
     return byteCount;

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Orders the creation, closing and deletion of a channel among transactions. A claim has read
  * whether its channels exist and are open, so such a change waits until the claims end. New claims
  * are refused meanwhile: their transactions park outside all queues, which excludes deadlock.
+ *
+ * <p>An offer waits in the same way if its result depends on whether those claims put.
  */
 final class ChannelChanges {
   /** The claims that delay a change of one channel, and the tasks that wait for them, in order. */
@@ -93,7 +95,7 @@ final class ChannelChanges {
     PendingChange change = changes.get(operation.channel());
     if (change == null || !change.sessionIds.contains(sessionId) || !isWrite(operation)) {
       change =
-          changesChannel(operation)
+          changesChannel(operation) || dependsOnClaims(operation)
               ? findPendingChange(operation.channel(), operation instanceof Operation.DeleteChannel)
               : null;
     }
@@ -108,7 +110,7 @@ final class ChannelChanges {
 
   /** Returns whether {@link #deferOperation} can defer {@code operation}. */
   boolean canDefer(Operation operation) {
-    return isChange(operation) || (!changes.isEmpty() && isWrite(operation));
+    return isChange(operation) || isOffer(operation) || (!changes.isEmpty() && isWrite(operation));
   }
 
   /**
@@ -131,6 +133,24 @@ final class ChannelChanges {
         || operation instanceof Operation.PutAll
         || operation instanceof Operation.Offer
         || operation instanceof Operation.Reserve;
+  }
+
+  private static boolean isOffer(Operation operation) {
+    return operation instanceof Operation.Offer
+        || (operation instanceof Operation.Reserve && !operation.canPark());
+  }
+
+  /** An offer does not wait for an unreachable coordinator. */
+  private boolean dependsOnClaims(Operation.ChannelOperation operation) {
+    Channel channel = state.channels.findChannel(operation.channel());
+    return isOffer(operation)
+        && channel != null
+        && channel.isFilledByReservations(state.channels.getLogFormatVersion())
+        && state
+            .claims
+            .findClaims(names -> names.putChannels().contains(operation.channel()))
+            .stream()
+            .allMatch(claim -> log.context.isShardReachable(claim.getCoordinator()));
   }
 
   private boolean changesChannel(Operation.ChannelOperation operation) {

@@ -14,6 +14,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.LinkMessage.AbortReason;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.ordering.BusyKeyTable;
@@ -77,15 +78,18 @@ final class CoordinatorLeader {
    * wait for a stuck key, which keeps a session's writes in order and delays nobody else.
    */
   boolean canBegin(Int2ObjectMap<Footprint> parts) {
+    Footprint local = parts.get(state.shard);
+    return (local != null && parts.size() == 1 && local.countNames() == 1) || areAvailable(parts);
+  }
+
+  private boolean areAvailable(Int2ObjectMap<Footprint> parts) {
     for (IntIterator shards = parts.keySet().iterator(); shards.hasNext(); ) {
       if (!sequencer.canInvolve(shards.nextInt())) {
         return false;
       }
     }
     Footprint local = parts.get(state.shard);
-    return local == null
-        || (parts.size() == 1 && local.countNames() == 1)
-        || !StuckKeys.hasStuckKey(log, scheduler, local);
+    return local == null || !StuckKeys.hasStuckKey(log, scheduler, local);
   }
 
   void handleForward(LinkMessage.Forward job) {
@@ -97,7 +101,8 @@ final class CoordinatorLeader {
         && sequencer.canInvolve(job.request().origin())) {
       beginAttempt(job, footprint, parts, selector.findMatch(footprint));
     } else {
-      declineJob(job, new LinkMessage.AbortCause(null, Footprint.EMPTY, null, false));
+      declineJob(
+          job, new LinkMessage.AbortCause(AbortReason.BLOCKED, null, Footprint.EMPTY, null, null));
     }
   }
 
@@ -130,7 +135,7 @@ final class CoordinatorLeader {
   /** If the attempt has executed, its decision precedes this one on the link. */
   private void abortUnknownAttempt(int participant, long attemptId) {
     if (state.coordinator.findWithheldResult(attemptId) == null
-        && sequencer.canInvolve(participant)) {
+        && sequencer.canSendDecision(participant)) {
       log.appendCommand(new Command.Abort(attemptId, List.of(participant)));
     }
   }
@@ -143,10 +148,22 @@ final class CoordinatorLeader {
     } else if (part == null || part.step != granted.step() || part.values != null) {
       return;
     } else if (granted.values() == null) {
-      abortAttempt(attempt, Outcomes.createReadLimitFailure());
+      part.objectSizes = granted.objectSizes();
+      continueAfterGrant(attempt);
     } else {
       sequencer.handleGrant(attempt, part, granted.values(), granted.receivedCount());
+      continueAfterGrant(attempt);
+    }
+  }
+
+  /** An attempt without memory aborts, because those that have it may be waiting for its keys. */
+  private void continueAfterGrant(Attempt attempt) {
+    if (!attempt.needsReservation()) {
       advanceAttempt(attempt);
+    } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
+      abortAttempt(attempt, AbortReason.TOO_MANY_BYTES, null, null);
+    } else if (!sequencer.tryRequestValues(attempt)) {
+      abortAttempt(attempt, null);
     }
   }
 
@@ -172,7 +189,7 @@ final class CoordinatorLeader {
       abortAttempt(attempt, null);
       return;
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
-      abortAttempt(attempt, Outcomes.createReadLimitFailure());
+      abortAttempt(attempt, AbortReason.TOO_MANY_BYTES, null, null);
       return;
     } else if (!hasTurn && isSlow(attempt.job.call().bundleId())) {
       awaitTurn(attempt);
@@ -191,7 +208,7 @@ final class CoordinatorLeader {
     } else if (evaluation instanceof Evaluation.Failed failed) {
       abortAttempt(attempt, failed.failure());
     } else if (evaluation instanceof Evaluation.NeedsKeys needs) {
-      extendAttempt(attempt, needs);
+      handleMissedNames(attempt, needs, view);
     } else {
       BundleId id = ((Evaluation.NeedsBundle) evaluation).id();
       awaitBundle(attempt, id, view.findBundleSource(id));
@@ -238,28 +255,46 @@ final class CoordinatorLeader {
     sequencer.removeAttempt(attempt);
   }
 
-  private void extendAttempt(Attempt attempt, Evaluation.NeedsKeys needs) {
-    Footprint addition = attempt.footprint.findAddition(needs.keys(), needs.putChannels());
-    attempt.discovered =
-        attempt.discovered.merge(
-            attempt.discovered.findAddition(needs.keys(), needs.putChannels()));
-    for (ObjectName channel : needs.putChannels()) {
-      // The attempt asked for this channel and got no reservation, so the channel is full.
-      if (attempt.footprint.putChannels().contains(channel)) {
-        abortAttempt(attempt, null, channel, false);
-        return;
-      }
-    }
-    if (addition.isEmpty()) {
+  private void handleMissedNames(
+      Attempt attempt, Evaluation.NeedsKeys needs, TransactionView view) {
+    Footprint footprint = attempt.footprint;
+    Footprint missed = new Footprint(needs.keys(), List.of(), needs.putChannels());
+    Footprint needed = view.listNeededNames();
+    attempt.needed = needed;
+    attempt.discovered = attempt.discovered.addNames(missed);
+    if (needs.keys().isEmpty()
+        && !needs.putChannels().isEmpty()
+        && footprint.putChannels().containsAll(needs.putChannels())) {
+      // The run guessed nothing, and its channel gave no reservation, so the channel is full.
+      abortAttempt(attempt, AbortReason.BLOCKED, null, needs.putChannels().get(0));
+      return;
+    } else if (needed.keys().size() + footprint.deliveries().size() > Limits.MAX_TRANSACTION_KEYS
+        || needed.putChannels().size() > Limits.MAX_TRANSACTION_PUTS) {
       abortAttempt(attempt, Outcomes.createKeyLimitFailure());
       return;
     }
+    Footprint addition =
+        Guesses.selectAddition(
+            footprint,
+            missed,
+            needed,
+            attempt.job.maxGuessCount(),
+            names -> areAvailable(names.splitByShard(state.shardCount)));
+    if (addition == null) {
+      attempt.discovered = view.listUsedNames().addNames(missed);
+      abortAttempt(attempt, AbortReason.TOO_MANY_NAMES, null, null);
+    } else {
+      extendAttempt(attempt, addition);
+    }
+  }
+
+  private void extendAttempt(Attempt attempt, Footprint addition) {
     runner.recordDiscovery(attempt.job.call(), addition);
     Int2ObjectMap<Footprint> additionsByShard = addition.splitByShard(state.shardCount);
     BusyKeyTable.Match match = selector.findMatch(attempt.footprint.merge(addition));
     if (!attempt.job.isRetry() && match != null && match.affinity().coordinator() != state.shard) {
-      abortAttempt(attempt, null, null, true);
-    } else if (!canBegin(additionsByShard)) {
+      abortAttempt(attempt, AbortReason.REROUTED, null, null);
+    } else if (!areAvailable(additionsByShard)) {
       abortAttempt(attempt, null);
     } else {
       attempt.affinity = match != null && match.hasSeveralKeys() ? match.affinity() : null;
@@ -302,19 +337,20 @@ final class CoordinatorLeader {
   }
 
   private void abortAttempt(Attempt attempt, Result.@Nullable Failed failure) {
-    abortAttempt(attempt, failure, null, false);
+    abortAttempt(attempt, AbortReason.BLOCKED, failure, null);
   }
 
   /** The origin learns the cause before its claim ends. */
   private void abortAttempt(
       Attempt attempt,
+      AbortReason reason,
       Result.@Nullable Failed failure,
-      @Nullable ObjectName fullChannel,
-      boolean isRerouted) {
+      @Nullable ObjectName fullChannel) {
     sequencer.removeAttempt(attempt);
     declineJob(
         attempt.job,
-        new LinkMessage.AbortCause(failure, attempt.discovered, fullChannel, isRerouted));
+        new LinkMessage.AbortCause(
+            reason, failure, attempt.discovered, attempt.needed, fullChannel));
     appendAbort(attempt);
   }
 
@@ -341,6 +377,12 @@ final class CoordinatorLeader {
       sequencer.removeAttempt(attempt);
       log.scheduleTask(() -> appendAbort(attempt));
     }
+  }
+
+  /** An attempt that has executed can wait only for its puts, which delays no other. */
+  boolean isStuckOrExecuted(long attemptId) {
+    Attempt attempt = sequencer.findAttempt(attemptId);
+    return attempt == null || StuckKeys.hasStuckKey(log, scheduler, attempt.localPart);
   }
 
   /** Aborts the attempts in which {@code shard} participates. */

@@ -32,6 +32,7 @@ final class LeaderMemory {
 
   final MemoryAccount requests;
   final MemoryAccount transactionValues;
+  final MemoryAccount grantedValues;
   final MemoryAccount watchEvents;
   private final MemoryAccount results;
   private final MemoryAccount watchHistory;
@@ -45,6 +46,7 @@ final class LeaderMemory {
     this.state = state;
     requests = budget.openAccount(Use.REQUESTS);
     transactionValues = budget.openAccount(Use.TRANSACTION_VALUES);
+    grantedValues = budget.openAccount(Use.GRANTED_VALUES);
     watchEvents = budget.openAccount(Use.WATCH_EVENTS);
     results = budget.openAccount(Use.RESULTS);
     watchHistory = budget.openAccount(Use.WATCH_HISTORY);
@@ -61,7 +63,7 @@ final class LeaderMemory {
   }
 
   void close() {
-    List.of(requests, transactionValues, watchEvents, results, watchHistory)
+    List.of(requests, transactionValues, grantedValues, watchEvents, results, watchHistory)
         .forEach(MemoryAccount::close);
   }
 

@@ -1,8 +1,11 @@
 package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
@@ -18,9 +21,6 @@ final class LeaderSession {
     final RunningRequest request;
     final int bytes;
     int heapBytes;
-
-    /** The values that a transaction exchanges with other shards. */
-    long exchangedBytes;
 
     CountedRequest(RunningRequest request) {
       this.request = request;
@@ -121,6 +121,15 @@ final class LeaderSession {
         : null;
   }
 
+  /** Returns the running transactions in the order of their sequence numbers. */
+  List<RunningTransaction> listTransactions() {
+    return Arrays.stream(runningRequests.copyKeys())
+        .sorted()
+        .mapToObj(this::findTransaction)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   void addRunningRequest(long sequence, RunningRequest request) {
     CountedRequest counted = new CountedRequest(request);
     runningRequests.addValue(sequence, counted);
@@ -131,8 +140,8 @@ final class LeaderSession {
     return runningHeapBytes;
   }
 
-  /** Counts both sizes until request {@code sequence} stops, unless it has already. */
-  void countRunningRequest(long sequence, int heapBytes, long exchangedBytes, long nowNanos) {
+  /** Counts {@code heapBytes} until request {@code sequence} stops, unless it has already. */
+  void countRunningRequest(long sequence, int heapBytes, long nowNanos) {
     CountedRequest counted = runningRequests.findValue(sequence);
     if (counted != null) {
       if (runningHeapBytes == 0) {
@@ -140,10 +149,6 @@ final class LeaderSession {
       }
       addRunningHeapBytes(heapBytes - counted.heapBytes);
       counted.heapBytes = heapBytes;
-      if (exchangedBytes > 0) {
-        memory.transactionValues.addBytes(exchangedBytes - counted.exchangedBytes);
-        counted.exchangedBytes = exchangedBytes;
-      }
     }
   }
 
@@ -160,9 +165,6 @@ final class LeaderSession {
     }
     runningBytes -= counted.bytes;
     addRunningHeapBytes(-counted.heapBytes);
-    if (counted.exchangedBytes > 0) {
-      memory.transactionValues.addBytes(-counted.exchangedBytes);
-    }
     counted.request.stop();
     return counted.request;
   }

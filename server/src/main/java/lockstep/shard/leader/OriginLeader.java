@@ -53,6 +53,9 @@ final class OriginLeader {
 
   private final Set<RunningTransaction> undispatched = new LinkedHashSet<>();
 
+  /** The transactions that were parked or stuck, and have found their pool full since. */
+  private final Set<RunningTransaction> awaitingMemory = new LinkedHashSet<>();
+
   private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
   private long lastTransactionId;
 
@@ -82,7 +85,8 @@ final class OriginLeader {
       long sequence,
       Operation.Transact operation,
       boolean failsFast,
-      long timeoutMillis) {
+      long timeoutMillis,
+      long exchangedBytes) {
     Footprint footprint =
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
     Footprint predicted = runner.addPredictions(operation.call(), footprint);
@@ -99,6 +103,8 @@ final class OriginLeader {
       RunningTransaction transaction =
           addTransaction(session, sequence, operation, footprint.merge(addition));
       transaction.failsFast = failsFast;
+      transaction.exchangedBytes = exchangedBytes;
+      setCharged(transaction, true);
       dispatchTransaction(transaction);
     }
   }
@@ -134,6 +140,17 @@ final class OriginLeader {
     dispatchTransaction(transaction);
   }
 
+  private void setCharged(RunningTransaction transaction, boolean isCharged) {
+    if (transaction.exchangedBytes > 0 && transaction.isCharged != isCharged) {
+      transaction.isCharged = isCharged;
+      log.memory.transactionValues.addBytes(
+          isCharged ? transaction.exchangedBytes : -transaction.exchangedBytes);
+      if (!isCharged && !awaitingMemory.isEmpty()) {
+        log.scheduleTask(this::resumeDispatch);
+      }
+    }
+  }
+
   private void installBundle(RunningTransaction transaction) {
     if (transaction.bundle != null) {
       bundles.installBundle(
@@ -157,7 +174,13 @@ final class OriginLeader {
     } else if (!coordinator.canBegin(parts)) {
       parkTransaction(transaction, null);
       return;
+    } else if (!transaction.isCharged
+        && transaction.exchangedBytes > 0
+        && !log.memory.transactionValues.canAdd(transaction.exchangedBytes)) {
+      awaitingMemory.add(transaction);
+      return;
     }
+    setCharged(transaction, true);
     if (transaction.forwardCount + transaction.parkCount > 0) {
       installBundle(transaction);
     }
@@ -175,7 +198,8 @@ final class OriginLeader {
             footprint,
             transaction.canOverflow,
             transaction.isRetry,
-            transaction.failsFast);
+            transaction.failsFast,
+            transaction.maxGuessCount);
     if (transaction.coordinator == state.shard) {
       transaction.attemptId = coordinator.beginAttempt(job, footprint, parts, match);
     } else {
@@ -246,28 +270,29 @@ final class OriginLeader {
       transaction.isSuspended = true;
       return;
     }
-    Footprint discovered = cause.discovered();
-    transaction.footprint =
-        transaction.footprint.merge(
-            transaction.footprint.findAddition(discovered.keys(), discovered.putChannels()));
-    if (cause.isRerouted()) {
+    transaction.recordRuns(cause);
+    if (cause.reason() == LinkMessage.AbortReason.BLOCKED) {
+      parkTransaction(transaction, cause.fullChannel());
+    } else if (cause.reason() == LinkMessage.AbortReason.TOO_MANY_BYTES
+        && !transaction.dropUnneededNames()) {
+      rejectRequest(transaction.request, Outcomes.createReadLimitFailure());
+    } else {
       transaction.isRetry = true;
       dispatchTransaction(transaction);
-    } else {
-      parkTransaction(transaction, cause.fullChannel());
     }
   }
 
+  /** In an outage, {@code transaction} parks only if a name that it needs is unavailable. */
   private void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
-    boolean usedPredictions = !transaction.isRetry;
-    transaction.isRetry = true;
     transaction.fullChannel = fullChannel;
-    if (usedPredictions && findRefusal(transaction) != null) {
+    if (fullChannel == null && StuckKeys.hasOutage(log) && transaction.dropUnneededNames()) {
       dispatchTransaction(transaction);
       return;
     } else if (tryFailFast(transaction)) {
       return;
     }
+    transaction.isRetry = true;
+    setCharged(transaction, false);
     // Waiting for room says nothing about the coordinator.
     transaction.parkCount += fullChannel == null ? 1 : 0;
     parked.parkTransaction(transaction, fullChannel);
@@ -305,6 +330,9 @@ final class OriginLeader {
   void handleProbeReply(int source, LinkMessage.ProbeReply reply) {
     RunningTransaction transaction = parked.handleReply(source, reply);
     if (transaction != null) {
+      if (!StuckKeys.hasOutage(log)) {
+        transaction.restorePrediction();
+      }
       dispatchTransaction(transaction);
     }
   }
@@ -331,6 +359,10 @@ final class OriginLeader {
 
   private void forgetTransaction(RunningTransaction transaction) {
     window.recordEnd();
+    if (!awaitingMemory.isEmpty()) {
+      awaitingMemory.remove(transaction);
+    }
+    setCharged(transaction, false);
     clearCoordinator(transaction);
     parked.removeTransaction(transaction);
     if (transaction.operation.isOrdered()) {
@@ -341,8 +373,16 @@ final class OriginLeader {
     }
   }
 
-  /** Dispatches the transactions that have waited for the table of busy keys, once it is there. */
+  /** Dispatches the transactions that have waited for memory or for the table of busy keys. */
   void resumeDispatch() {
+    for (int count = awaitingMemory.size(); count > 0 && !awaitingMemory.isEmpty(); count--) {
+      RunningTransaction transaction = awaitingMemory.iterator().next();
+      if (!log.memory.transactionValues.canAdd(transaction.exchangedBytes)) {
+        break;
+      }
+      awaitingMemory.remove(transaction);
+      dispatchTransaction(transaction);
+    }
     while (!undispatched.isEmpty() && !selector.isAwaitingTable()) {
       RunningTransaction transaction = undispatched.iterator().next();
       undispatched.remove(transaction);
@@ -362,17 +402,14 @@ final class OriginLeader {
             nowNanos - transaction.lastCheckNanos >= FORWARD_TIMEOUT_NANOS
                 || !log.context.isShardReachable(transaction.coordinator));
     resumeDispatch();
-    parked.handleTick(this::tryFailFast);
-    window.handleTick(nowNanos, parked.getCount() + countStuckTransactions());
-  }
-
-  private int countStuckTransactions() {
-    return forwarded.getSize() == 0
-        ? 0
-        : (int)
-            forwarded.copyEntries().stream()
-                .filter(transaction -> !log.context.isShardReachable(transaction.coordinator))
-                .count();
+    boolean hasOutage = !window.isEmpty() && StuckKeys.hasOutage(log);
+    parked.handleTick(hasOutage, this::tryFailFast);
+    Set<RunningTransaction> stuck =
+        hasOutage
+            ? StuckTransactions.findTransactions(log, gateway, coordinator, parked)
+            : Set.of();
+    stuck.forEach(transaction -> setCharged(transaction, false));
+    window.handleTick(nowNanos, parked.getCount() + stuck.size());
   }
 
   /**

@@ -63,12 +63,16 @@ final class ParkedTransactions {
     areAllProbesDue = true;
   }
 
+  boolean isParked(RunningTransaction transaction) {
+    return transactions.containsKey(transaction.getId());
+  }
+
   int getCount() {
     return transactions.size();
   }
 
   /** Repeats the probes that are due, unless {@code tryRefuse} ends the transaction. */
-  void handleTick(Predicate<RunningTransaction> tryRefuse) {
+  void handleTick(boolean hasOutage, Predicate<RunningTransaction> tryRefuse) {
     long nowNanos = log.context.nanoTime();
     for (int count = transactions.size(); count > 0 && !transactions.isEmpty(); count--) {
       long id = transactions.firstLongKey();
@@ -77,7 +81,10 @@ final class ParkedTransactions {
         break;
       }
       RunningTransaction transaction = transactions.getAndMoveToLast(id);
-      if (!tryRefuse.test(transaction)) {
+      if (hasOutage && transaction.dropUnneededNames()) {
+        parkTransaction(transaction, transaction.fullChannel);
+        sendProbes(transaction);
+      } else if (!tryRefuse.test(transaction)) {
         sendProbes(transaction);
       }
     }

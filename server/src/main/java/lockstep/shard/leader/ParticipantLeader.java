@@ -30,6 +30,8 @@ final class ParticipantLeader {
   private final class RemoteAttempt extends Ticket {
     Proposal proposal;
 
+    long maxValueBytes = Sequencer.UNRESERVED_BYTES_PER_KEY;
+
     /** Whether an earlier leader granted the attempt. */
     boolean isInherited;
 
@@ -127,9 +129,14 @@ final class ParticipantLeader {
   void handlePropose(int source, LinkMessage.Propose message) {
     Proposal proposal = message.proposal();
     RemoteAttempt attempt = attempts.findEntry(source, proposal.attemptId());
+    boolean isNew = attempt == null;
     if (attempt == null) {
+      attempt = addAttempt(source, proposal);
+    }
+    attempt.maxValueBytes = message.maxValueBytes();
+    if (isNew) {
       selector.countAttempt(proposal.footprint().keys(), message.affinity());
-      queueAttempt(addAttempt(source, proposal), false);
+      queueAttempt(attempt, false);
     } else if (proposal.step() > attempt.proposal.step()) {
       if (attempt.isHolding()) {
         // The coordinator has discarded the values of the earlier step.
@@ -142,7 +149,7 @@ final class ParticipantLeader {
       queueAttempt(
           attempt, proposal.rank() == attempt.getRank() && keys.size() > knownPart.keys().size());
     } else if (attempt.isHolding()) {
-      sendGrant(attempt, false);
+      sendGrant(attempt, message.canOmit());
     } else {
       sendVote(attempt);
     }
@@ -198,13 +205,17 @@ final class ParticipantLeader {
   }
 
   private void sendGrant(RemoteAttempt attempt, boolean canOmit) {
+    Footprint footprint = attempt.proposal.footprint();
+    LinkMessage.GrantedValues values =
+        ClaimReader.readValues(log, attempt, footprint, canOmit, attempt.maxValueBytes);
     log.context.sendToShard(
         attempt.coordinator,
         new LinkMessage.Granted(
             transport.reportReceivedCount(attempt.coordinator),
             attempt.getId(),
             attempt.proposal.step(),
-            ClaimReader.readValues(log, attempt, attempt.proposal.footprint(), canOmit)));
+            values,
+            values == null ? ClaimReader.readSizes(state, footprint) : List.of()));
   }
 
   /** Drops {@code attempt}, which holds nothing. */

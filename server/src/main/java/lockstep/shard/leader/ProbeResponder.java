@@ -1,9 +1,12 @@
 package lockstep.shard.leader;
 
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
@@ -13,6 +16,11 @@ import lockstep.shard.ordering.KeyScheduler;
 final class ProbeResponder {
   /** Beyond this count a probe is not remembered, and relies on its repetition. */
   private static final int MAX_WAITING_PROBES = 65_536;
+
+  /** A probe is forgotten if it is not repeated for this long, and for as many ticks. */
+  private static final long EXPIRY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int EXPIRY_TICK_COUNT = 4;
 
   interface ReplySender {
     void sendReply(int shard, LinkMessage.ProbeReply reply);
@@ -29,7 +37,11 @@ final class ProbeResponder {
   private static final class ProbeQueue {
     final Map<Prober, Turn> turns = new LinkedHashMap<>();
 
+    final Set<Prober> recentProbers = new HashSet<>();
     long lastRoom;
+
+    /** Each overflow takes a further match. */
+    long nextOverflowMatchCount;
   }
 
   private final LeaderLog log;
@@ -38,6 +50,8 @@ final class ProbeResponder {
   private final ReplySender sender;
   private final Map<ObjectName, ProbeQueue> queues = new HashMap<>();
   private int waitingCount;
+  private long lastExpiryNanos;
+  private int tickCount;
 
   ProbeResponder(
       LeaderLog log, KeyScheduler scheduler, ChannelChanges channelChanges, ReplySender sender) {
@@ -45,6 +59,7 @@ final class ProbeResponder {
     this.scheduler = scheduler;
     this.log = log;
     this.sender = sender;
+    lastExpiryNanos = log.context.nanoTime();
   }
 
   void handleProbe(int source, LinkMessage.Probe probe) {
@@ -68,15 +83,35 @@ final class ProbeResponder {
     }
     if (channel == null || canOverflow || countRoom(channel) > 0) {
       sender.sendReply(source, new LinkMessage.ProbeReply(probe.transactionId(), canOverflow));
-    } else if (waitingCount < MAX_WAITING_PROBES) {
+    } else {
       ProbeQueue queue = queues.computeIfAbsent(channel.getName(), unused -> new ProbeQueue());
-      long matchCount =
-          channel.getMatchCount() + channel.getParkedWriteCount() + queue.turns.size() + 1;
+      long matchCount = channel.getMatchCount() + channel.getParkedWriteCount() + 1;
       Turn turn = new Turn(matchCount, channel.getLastParkedNumber());
-      if (queue.turns.putIfAbsent(new Prober(source, probe.transactionId()), turn) == null) {
+      Prober prober = new Prober(source, probe.transactionId());
+      if (waitingCount < MAX_WAITING_PROBES && queue.turns.putIfAbsent(prober, turn) == null) {
         waitingCount++;
       }
+      if (queue.turns.containsKey(prober)) {
+        queue.recentProbers.add(prober);
+      }
     }
+  }
+
+  /** Forgets the probes of the transactions that have ended. */
+  void handleTick() {
+    if (++tickCount < EXPIRY_TICK_COUNT
+        || log.context.nanoTime() - lastExpiryNanos < EXPIRY_INTERVAL_NANOS) {
+      return;
+    }
+    tickCount = 0;
+    lastExpiryNanos = log.context.nanoTime();
+    waitingCount = 0;
+    for (ProbeQueue queue : queues.values()) {
+      queue.turns.keySet().retainAll(queue.recentProbers);
+      queue.recentProbers.clear();
+      waitingCount += queue.turns.size();
+    }
+    queues.values().removeIf(queue -> queue.turns.isEmpty());
   }
 
   private long countRoom(Channel channel) {
@@ -112,12 +147,15 @@ final class ProbeResponder {
         iterator.hasNext();
         newRoom--) {
       Map.Entry<Prober, Turn> turn = iterator.next();
+      long matchCount = Math.max(turn.getValue().matchCount(), queue.nextOverflowMatchCount);
       boolean canOverflow =
           channel.getParkedWriteCount() > 0
-              && channel.getMatchCount() >= turn.getValue().matchCount()
+              && channel.getMatchCount() >= matchCount
               && !channel.hasParkedWriteUpTo(turn.getValue().lastParkedNumber());
       if (newRoom <= 0 && !canOverflow) {
         return;
+      } else if (canOverflow) {
+        queue.nextOverflowMatchCount = matchCount + 1;
       }
       Prober prober = turn.getKey();
       iterator.remove();

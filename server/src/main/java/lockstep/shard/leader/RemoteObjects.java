@@ -1,9 +1,11 @@
 package lockstep.shard.leader;
 
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.state.ShardState;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * so a participant can report a value that a write on its way there has replaced.
  */
 final class RemoteObjects {
+  private static final int MAX_REMEMBERED_SIZES = 256;
+
   static final class Entry {
     final ObjectName name;
     @Nullable StoredObject object;
@@ -27,6 +31,12 @@ final class RemoteObjects {
     /** Attempts to which the key is granted. While there is one, {@link #object} is current. */
     int grantCount;
 
+    /** The memory that is counted for {@link #object}. */
+    int reservedBytes;
+
+    /** Whether a copy of the large object is on its way. */
+    boolean isRequested;
+
     private Entry(ObjectName name) {
       this.name = name;
     }
@@ -37,6 +47,7 @@ final class RemoteObjects {
     }
 
     void recordReport(@Nullable StoredObject reported, long receivedCount) {
+      isRequested = false;
       if (receivedCount >= commandCount) {
         object = reported;
         commandCount = receivedCount;
@@ -50,19 +61,50 @@ final class RemoteObjects {
   private final Map<ObjectName, Entry> entries = new HashMap<>();
   private final List<Write> unacknowledgedWrites = new ArrayList<>();
 
-  RemoteObjects(ShardState state) {
+  private final MemoryAccount account;
+
+  /** The reservations of recent large entries, which save the next attempt a round trip. */
+  private final Object2IntLinkedOpenHashMap<ObjectName> recentSizes =
+      new Object2IntLinkedOpenHashMap<>();
+
+  RemoteObjects(ShardState state, MemoryAccount account) {
+    this.account = account;
     this.state = state;
   }
 
   Entry acquireEntry(ObjectName name) {
     Entry entry = entries.computeIfAbsent(name, Entry::new);
-    entry.referenceCount++;
+    if (entry.referenceCount++ == 0 && !recentSizes.isEmpty() && !account.getPool().isExhausted()) {
+      reserveBytes(entry, recentSizes.removeInt(name));
+    }
     return entry;
+  }
+
+  /** Counts at least {@code objectBytes} for {@code entry}, with room for the object to grow. */
+  void reserveBytes(Entry entry, int objectBytes) {
+    if (objectBytes > entry.reservedBytes) {
+      int reservedBytes = objectBytes + objectBytes / 8;
+      account.addBytes(reservedBytes - entry.reservedBytes);
+      entry.reservedBytes = reservedBytes;
+    }
   }
 
   void releaseEntry(Entry entry) {
     if (--entry.referenceCount == 0) {
       entries.remove(entry.name);
+      if (entry.reservedBytes > 0) {
+        account.addBytes(-entry.reservedBytes);
+        rememberSize(entry);
+      }
+    }
+  }
+
+  private void rememberSize(Entry entry) {
+    if (entry.object != null && entry.object.countBytes() >= MemoryAccount.GRANULE_BYTES) {
+      recentSizes.putAndMoveToLast(entry.name, entry.object.countBytes());
+    }
+    if (recentSizes.size() > MAX_REMEMBERED_SIZES) {
+      recentSizes.removeFirstInt();
     }
   }
 

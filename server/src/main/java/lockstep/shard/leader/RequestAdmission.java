@@ -339,8 +339,9 @@ final class RequestAdmission {
         sequence,
         transact,
         request.failsFast(),
-        computeRunTimeoutMillis(session, request));
-    session.countRunningRequest(sequence, heapBytes, exchangedBytes, log.context.nanoTime());
+        computeRunTimeoutMillis(session, request),
+        exchangedBytes);
+    session.countRunningRequest(sequence, heapBytes, log.context.nanoTime());
     return true;
   }
 
@@ -457,7 +458,7 @@ final class RequestAdmission {
             () -> resumeOperation(session, sequence, operation));
     if (waiter != null) {
       deferRequest(session, sequence, waiter);
-      session.countRunningRequest(sequence, waiter.getBytes(), 0, log.context.nanoTime());
+      session.countRunningRequest(sequence, waiter.getBytes(), log.context.nanoTime());
     }
     return waiter != null;
   }

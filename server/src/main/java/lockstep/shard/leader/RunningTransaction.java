@@ -1,7 +1,9 @@
 package lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.function.Consumer;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.shard.LinkMessage;
@@ -25,6 +27,12 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
 
   /** The client's prediction, and what runs of this call have discovered. */
   Footprint footprint;
+
+  /** The part of {@link #footprint} that the last run certainly needed, or null before a run. */
+  private @Nullable Footprint needed;
+
+  /** Halves whenever guesses had to be dropped, so that the call ends up using none. */
+  int maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
 
   int coordinator = NO_COORDINATOR;
 
@@ -50,6 +58,12 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
 
   /** Whether the transaction has no coordinator because it waits for its predecessor. */
   boolean isSuspended;
+
+  /** See {@link LeaderMemory#estimateExchangedBytes}. */
+  long exchangedBytes;
+
+  /** Whether {@link #exchangedBytes} count against their pool. */
+  boolean isCharged;
 
   int parkCount;
   boolean isRetry;
@@ -78,6 +92,47 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
     this.footprint = footprint;
     this.bundle = bundle;
     this.onStopped = onStopped;
+  }
+
+  /** Updates {@link #footprint} from the runs of an aborted attempt. */
+  void recordRuns(LinkMessage.AbortCause cause) {
+    if (cause.needed() == null) {
+      return;
+    }
+    needed = cause.needed();
+    if (cause.reason() == LinkMessage.AbortReason.TOO_MANY_NAMES) {
+      dropUnneededNames();
+    }
+    footprint = createNeededFootprint().addNames(footprint).addNames(cause.discovered());
+  }
+
+  /** Drops the names that are only predicted or guessed, and returns whether there may be any. */
+  boolean dropUnneededNames() {
+    Footprint remaining = createNeededFootprint();
+    int droppedCount = footprint.countNames() - remaining.countNames();
+    if (droppedCount > 0 && needed != null) {
+      maxGuessCount = Math.min(maxGuessCount, droppedCount) / 2;
+    }
+    footprint = remaining;
+    boolean usedLeaderPredictions = !isRetry;
+    isRetry = true;
+    return droppedCount > 0 || usedLeaderPredictions;
+  }
+
+  /** Undoes {@link #dropUnneededNames} for the client's prediction. */
+  void restorePrediction() {
+    footprint =
+        footprint.addNames(new Footprint(operation.keys(), List.of(), operation.putChannels()));
+    maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
+  }
+
+  private Footprint createNeededFootprint() {
+    Footprint fixed =
+        new Footprint(
+            operation.isOrdered() ? operation.keys() : List.of(),
+            operation.deliveries(),
+            List.of());
+    return needed == null ? fixed : fixed.addNames(needed);
   }
 
   @Override

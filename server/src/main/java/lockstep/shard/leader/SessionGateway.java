@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -82,6 +83,10 @@ final class SessionGateway {
   @Nullable String findHost(long sessionId) {
     LeaderSession session = sessions.get(sessionId);
     return session == null || session.client == null ? null : session.client.getHost();
+  }
+
+  Collection<LeaderSession> getSessions() {
+    return sessions.values();
   }
 
   @Nullable LeaderSession findSession(long sessionId) {

@@ -39,7 +39,7 @@ final class TransactionLeader {
     clock = new RankClock(state.shard, state.claims.getHighestPosition(), log.context.nanoTime());
     scheduler = new KeyScheduler(log::scheduleTask, this::resumeWaiters);
     transport = new LinkTransport(log);
-    remoteObjects = new RemoteObjects(state);
+    remoteObjects = new RemoteObjects(state, log.memory.grantedValues);
     releaseWaiters = new ReleaseWaiters(log, scheduler);
     channelChanges = new ChannelChanges(log);
     probeResponder = new ProbeResponder(log, scheduler, channelChanges, this::sendProbeReply);
@@ -137,6 +137,7 @@ final class TransactionLeader {
     withheldResults.handleTick();
     origin.handleTick();
     releaseWaiters.handleTick();
+    probeResponder.handleTick();
     channelChanges.resumeChanges();
   }
 

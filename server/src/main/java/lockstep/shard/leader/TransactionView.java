@@ -14,6 +14,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.link.Footprint;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class TransactionView implements TransactionInput {
   private final @Nullable Attempt attempt;
   private final List<Attempt.Part> parts;
   private final List<ObjectName> usedKeys = new ArrayList<>();
+
+  private List<ObjectName> usedChannels = List.of();
+
+  /** What the run used up to its first miss, inclusive. From there on it only guesses. */
+  private @Nullable Footprint neededNames;
 
   /** Only for a large attempt: its remote keys. */
   private @Nullable Map<ObjectName, RemoteObjects.Entry> entriesByKey;
@@ -66,9 +72,23 @@ final class TransactionView implements TransactionInput {
 
   @Override
   public boolean isAvailable(ObjectName name) {
-    return state.isLocal(name)
-        ? scheduler.isAvailable(name, attempt)
-        : findRemoteEntry(name) != null;
+    boolean isAvailable =
+        state.isLocal(name) ? scheduler.isAvailable(name, attempt) : findRemoteEntry(name) != null;
+    if (!isAvailable && attempt != null && neededNames == null) {
+      neededNames = listUsedNames().merge(new Footprint(List.of(name), List.of(), List.of()));
+    }
+    return isAvailable;
+  }
+
+  /** Returns the available keys that the run of an attempt used, and all its channels. */
+  Footprint listUsedNames() {
+    return new Footprint(
+        usedKeys.stream().distinct().toList(), List.of(), List.copyOf(usedChannels));
+  }
+
+  /** Returns the keys and channels whose use by the run of an attempt depended on no guess. */
+  Footprint listNeededNames() {
+    return neededNames != null ? neededNames : listUsedNames();
   }
 
   RemoteObjects.@Nullable Entry findRemoteEntry(ObjectName name) {
@@ -124,6 +144,20 @@ final class TransactionView implements TransactionInput {
 
   @Override
   public PutAccess getPutAccess(ObjectName channel) {
+    PutAccess access = findPutAccess(channel);
+    if (attempt != null && !usedChannels.contains(channel)) {
+      usedChannels = usedChannels.isEmpty() ? new ArrayList<>(1) : usedChannels;
+      usedChannels.add(channel);
+      if (access == PutAccess.NOT_RESERVED
+          && neededNames == null
+          && !attempt.footprint.putChannels().contains(channel)) {
+        neededNames = listUsedNames();
+      }
+    }
+    return access;
+  }
+
+  private PutAccess findPutAccess(ObjectName channel) {
     if (state.isLocal(channel)) {
       boolean canOverflow = attempt != null && attempt.job.canOverflow();
       return state.channels.getPutAccess(channel, canOverflow, deliveries);

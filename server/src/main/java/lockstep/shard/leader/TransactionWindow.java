@@ -32,6 +32,10 @@ final class TransactionWindow {
     lastTickNanos = nowNanos;
   }
 
+  boolean isEmpty() {
+    return runningCount == 0;
+  }
+
   void recordStart() {
     runningCount++;
   }

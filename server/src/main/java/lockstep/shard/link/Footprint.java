@@ -33,6 +33,11 @@ public record Footprint(
             neededChannels, putChannels, Limits.MAX_TRANSACTION_PUTS - putChannels.size()));
   }
 
+  /** Returns this footprint with the keys and channels of {@code other}, up to the limits. */
+  public Footprint addNames(Footprint other) {
+    return merge(findAddition(other.keys, other.putChannels));
+  }
+
   private static List<ObjectName> findNewNames(
       List<ObjectName> names, List<ObjectName> knownNames, int limit) {
     if (names.isEmpty()) {
