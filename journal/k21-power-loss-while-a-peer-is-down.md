@@ -21,3 +21,4 @@ interval. If 15 failure timeouts pass without a refusal, it vouches only for the
 ## Cost
 
 While any server is down, a restarted one rejoins after 4 s. A machine that is silent for that long, as in a reboot, waits like one that lost power.
+A process that only hangs [does not](k142-restart-after-hang.md).

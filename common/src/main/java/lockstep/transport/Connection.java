@@ -30,6 +30,17 @@ public interface Connection {
     return "";
   }
 
+  /**
+   * Returns the port of this end. Through a proxy it differs from the peer's {@link #getPeerPort}.
+   */
+  default int getLocalPort() {
+    return 0;
+  }
+
+  default int getPeerPort() {
+    return 0;
+  }
+
   /** Closes the connection, after handing the socket whatever queued frames it accepts at once. */
   void close();
 

@@ -8,6 +8,9 @@ public interface ConnectionHandler {
   /** The start of the reason if the host answers that no process listens on the port. */
   String REFUSED = "Connection refused";
 
+  /** Called when the target's host has accepted an outbound connection, before any handshake. */
+  default void handleEstablished() {}
+
   /** Called once, before any frame, unless the connection attempt fails. */
   void handleOpen(Connection connection);
 

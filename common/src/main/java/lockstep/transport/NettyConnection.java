@@ -176,6 +176,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public int getLocalPort() {
+    return channel.localAddress() instanceof InetSocketAddress address ? address.getPort() : 0;
+  }
+
+  @Override
+  public int getPeerPort() {
+    return channel.remoteAddress() instanceof InetSocketAddress address ? address.getPort() : 0;
+  }
+
+  @Override
   public void finishHandshake() {
     channel.attr(PENDING_HANDSHAKE).get().finish();
   }

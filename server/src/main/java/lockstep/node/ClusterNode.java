@@ -152,7 +152,8 @@ final class ClusterNode implements ShardLoops {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
     ControlSession session =
-        new ControlSession(sender, hello.boot(), witness, services.directory(), control);
+        new ControlSession(
+            sender, connection.getPeerPort(), hello.boot(), witness, services.directory(), control);
     return new InboundSession() {
       @Override
       public void handleFrame(WireReader frame) {

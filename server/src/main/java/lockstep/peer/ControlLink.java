@@ -34,6 +34,7 @@ final class ControlLink implements PeerConnection.Listener {
   private final Listener listener;
   private final PeerConnection connection;
   private @Nullable MessageSender<ControlMessage> sender;
+  private int localPort;
   private int silentTickCount;
   private boolean isAnswering;
 
@@ -96,6 +97,7 @@ final class ControlLink implements PeerConnection.Listener {
   public void handleReady(Connection ready) {
     sender = new MessageSender<>(loop, ready, ControlMessage.CODEC);
     if (relay == null) {
+      localPort = ready.getLocalPort();
       peer.setIpAddress(ready.getPeerIpAddress());
     }
     send(directory.createPing(peer, events.getProgress(), loop.nanoTime()));
@@ -120,6 +122,9 @@ final class ControlLink implements PeerConnection.Listener {
       if (!events.checkObservation(peer.getNodeId(), observation)) {
         return;
       }
+    }
+    if (relay == null) {
+      peer.setBehindProxy(pong.callerPort() != localPort);
     }
     silentTickCount = 0;
     isAnswering = true;

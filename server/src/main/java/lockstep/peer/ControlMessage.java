@@ -56,6 +56,7 @@ public sealed interface ControlMessage {
    *
    * @param nanos the clock of the answering node
    * @param pingNanos the {@link Ping#nanos} that it answers
+   * @param callerPort the port from which the answering node sees the connection come
    * @param isCallerAlive whether the answering node reaches the caller at its address
    * @param isDegraded whether the answering node should lead no shard
    * @param observations what the answering node has seen of the caller's earlier boots
@@ -67,6 +68,7 @@ public sealed interface ControlMessage {
       long incarnation,
       long nanos,
       long pingNanos,
+      int callerPort,
       boolean isCallerAlive,
       boolean isDegraded,
       @Nullable Shortage shortage,

@@ -14,6 +14,7 @@ import lockstep.wire.WireReader;
  */
 public final class ControlSession {
   private final MessageSender<ControlMessage> sender;
+  private final int callerPort;
   private final Boot boot;
   private final Witness witness;
   private final PeerDirectory directory;
@@ -25,11 +26,13 @@ public final class ControlSession {
 
   public ControlSession(
       MessageSender<ControlMessage> sender,
+      int callerPort,
       Boot boot,
       Witness witness,
       PeerDirectory directory,
       PeerEvents events) {
     this.sender = sender;
+    this.callerPort = callerPort;
     this.boot = boot;
     this.witness = witness;
     this.directory = directory;
@@ -76,6 +79,7 @@ public final class ControlSession {
             directory.getOwnIncarnation(),
             witness.readClock(),
             ping.nanos(),
+            callerPort,
             directory.isAlive(boot.nodeId()),
             directory.isDegraded(),
             directory.getShortage(),

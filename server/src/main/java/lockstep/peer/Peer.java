@@ -31,6 +31,7 @@ public final class Peer {
   private @Nullable Long answerNanos;
 
   private long answeredPingNanos;
+  private volatile boolean isBehindProxy = true;
   private volatile boolean canExchange;
   private volatile long exchangedPosition;
 
@@ -71,6 +72,15 @@ public final class Peer {
   /** Returns whether the peer is alive, and this node's own link to it works. */
   public boolean isAliveDirectly() {
     return isAlive && relay == null;
+  }
+
+  /** Returns whether something other than the peer's host may accept connections to it. */
+  boolean isBehindProxy() {
+    return isBehindProxy;
+  }
+
+  void setBehindProxy(boolean behindProxy) {
+    isBehindProxy = behindProxy;
   }
 
   /** Returns the node through which the peer last answered, or null if it did so directly. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnection implements ConnectionHandler {
   /** Receives the events of the connection, until it is closed from this side. */
   interface Listener {
+    default void handleEstablished() {}
+
     /** The peer has accepted the handshake. */
     void handleReady(Connection connection);
 
@@ -53,16 +55,18 @@ final class PeerConnection implements ConnectionHandler {
     return isClosed;
   }
 
-  /** Returns whether the peer's host accepted the connection, but no handshake succeeded. */
-  boolean isUnanswered() {
-    return connection != null && !isReady;
-  }
-
   void close() {
     isClosed = true;
 
     if (connection != null) {
       connection.close();
+    }
+  }
+
+  @Override
+  public void handleEstablished() {
+    if (!isClosed) {
+      listener.handleEstablished();
     }
   }
 

@@ -81,6 +81,9 @@ public final class ProgressReporter {
     private @Nullable Connection sender;
     private long lastContactNanos;
 
+    /** When the peer's host accepted the connection; null before that, and after the handshake. */
+    private @Nullable Long establishedNanos;
+
     Stream(Peer peer) {
       this.peer = peer;
     }
@@ -101,6 +104,7 @@ public final class ProgressReporter {
       if (sender != null && peer.isAliveDirectly()) {
         lastContactNanos = loop.nanoTime();
       } else if (loop.nanoTime() - lastContactNanos > timeouts.getElectionNanos()) {
+        reportUnansweredHandshake();
         close();
       }
       if (connection == null) {
@@ -133,8 +137,23 @@ public final class ProgressReporter {
       sender = null;
     }
 
+    /** A host that accepts a connection, which no process then answers, runs one that hangs. */
+    private void reportUnansweredHandshake() {
+      if (establishedNanos != null && !peer.isBehindProxy()) {
+        witness.observeUnservedPort(peer.getNodeId(), establishedNanos);
+      }
+      establishedNanos = null;
+    }
+
+    @Override
+    public void handleEstablished() {
+      establishedNanos = witness.readClock();
+      lastContactNanos = loop.nanoTime();
+    }
+
     @Override
     public void handleReady(Connection ready) {
+      establishedNanos = null;
       sender = ready;
       send(ControlMessage.CODEC.encode(progress));
     }
@@ -144,10 +163,12 @@ public final class ProgressReporter {
 
     @Override
     public void handleClose(String reason) {
+      boolean isUnanswered = establishedNanos != null;
+      reportUnansweredHandshake();
       if (reason.startsWith(ConnectionHandler.REFUSED)) {
         witness.observeAbsence(peer.getNodeId());
-      } else if (connection != null && connection.isUnanswered()) {
-        witness.observeClosedPort(peer.getNodeId());
+      } else if (isUnanswered) {
+        witness.observeUnservedPort(peer.getNodeId(), witness.readClock());
       }
       connection = null;
       sender = null;

@@ -105,20 +105,22 @@ public final class Witness {
     }
 
     /** Records the time since the last check, if a whole boot may have promised something in it. */
-    private void detectGap() {
-      if (!hasSuccessor && readClock() - checkNanos >= maxGapNanos) {
+    private void detectGap(long nanos) {
+      if (!hasSuccessor && nanos - checkNanos >= maxGapNanos) {
         gapNodeIds.addAll(
             directory.listPeerIds(
                 peer -> !isAbsentSince(peer.getNodeId(), checkNanos + maxGapNanos)));
       }
-      checkNanos = readClock();
+      if (nanos - checkNanos > 0) {
+        checkNanos = nanos;
+      }
     }
   }
 
   /** {@code unobservedNodeIds}: the peers that may have received later reports than this node. */
   private record ProcessEnd(long nanos, List<Integer> unobservedNodeIds) {}
 
-  /** A period in which a peer's port was regularly found closed. */
+  /** A period in which a peer's port was regularly found unserved. */
   private record Absence(long startNanos, long endNanos) {}
 
   private final LongSupplier nanoClock;
@@ -149,7 +151,7 @@ public final class Witness {
     for (BootRecord other : recordsByNode.getOrDefault(boot.nodeId(), List.of())) {
       if (other.boot.incarnation() != boot.incarnation()) {
         // The node is running on another directory, so not on this one.
-        other.detectGap();
+        other.detectGap(readClock());
       }
     }
   }
@@ -162,20 +164,17 @@ public final class Witness {
   /** Reports that no process listens at the address of {@code nodeId}. */
   synchronized void observeAbsence(int nodeId) {
     recordsByNode.getOrDefault(nodeId, List.of()).forEach(BootRecord::observeAbsence);
-    observeClosedPort(nodeId);
+    observeUnservedPort(nodeId, readClock());
   }
 
-  /** Reports that the host of {@code nodeId}, or a proxy before it, ended a new connection. */
-  synchronized void observeClosedPort(int nodeId) {
-    long nowNanos = readClock();
+  /** Reports that at {@code nanos} no process served the port of {@code nodeId}. */
+  synchronized void observeUnservedPort(int nodeId, long nanos) {
     absencesByNode.merge(
         nodeId,
-        new Absence(nowNanos, nowNanos),
+        new Absence(nanos, nanos),
         (known, next) ->
-            nowNanos - known.endNanos() < maxGapNanos
-                ? new Absence(known.startNanos(), nowNanos)
-                : next);
-    recordsByNode.getOrDefault(nodeId, List.of()).forEach(BootRecord::detectGap);
+            nanos - known.endNanos() < maxGapNanos ? new Absence(known.startNanos(), nanos) : next);
+    recordsByNode.getOrDefault(nodeId, List.of()).forEach(record -> record.detectGap(nanos));
   }
 
   private boolean isAbsentSince(int nodeId, long nanos) {
@@ -190,7 +189,7 @@ public final class Witness {
     for (BootRecord other : listOtherBoots(current)) {
       if (other.boot.bootCounter() < current.bootCounter()) {
         other.observeAbsence();
-        other.detectGap();
+        other.detectGap(readClock());
         other.hasSuccessor = true;
       }
     }

@@ -87,6 +87,10 @@ public final class RaftLog {
     return entry.index() >= terms.firstKey() && !hasEntry(entry);
   }
 
+  public long getFirstKnownTerm() {
+    return getFloorEntry(terms, terms.firstKey()).getValue();
+  }
+
   /** Returns the first known entry of each of the last terms up to {@code index}, latest first. */
   public List<EntryId> listTermStarts(long index) {
     return terms.headMap(index, true).descendingMap().entrySet().stream()

@@ -54,7 +54,8 @@ final class ReceiptIssuer {
       return ReceiptStatus.PRESENT;
     }
     EntryId entry = new EntryId(receipt.term(), receipt.index());
-    if (!log.hasEntry(entry) && RecoveryGate.hasSkippedTerms(receipt.term(), term)) {
+    if (!RemovalCheck.containsCommit(log, entry)
+        && RecoveryGate.hasSkippedTerms(receipt.term(), term)) {
       return ReceiptStatus.DISCARDED;
     } else if (!log.lacksEntry(entry)) {
       return ReceiptStatus.PRESENT;

@@ -2,6 +2,7 @@ package lockstep.replica;
 
 import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
+import lockstep.raft.RaftLog;
 import lockstep.raft.RaftReplica;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,16 @@ final class RemovalCheck {
     return raft.getCommitIndex() > 0 && RecoveryGate.hasSkippedTerms(getLastCommit().term(), term);
   }
 
+  /**
+   * Returns whether {@code log} is known to follow from the committed {@code entry}. One before its
+   * first known term can have been lost only if terms were skipped in between.
+   */
+  static boolean containsCommit(RaftLog log, EntryId entry) {
+    return log.hasEntry(entry)
+        || (!log.lacksEntry(entry)
+            && !RecoveryGate.hasSkippedTerms(entry.term(), log.getFirstKnownTerm()));
+  }
+
   boolean isConfirmed() {
     return confirmedIndex == raft.getCommitIndex();
   }
@@ -46,7 +57,7 @@ final class RemovalCheck {
       context.sendToNode(
           sourceNodeId,
           new ReplicaMessage.EntryReport(
-              shard, query.entry(), raft.getLog().hasEntry(query.entry())));
+              shard, query.entry(), containsCommit(raft.getLog(), query.entry())));
     }
   }
 

@@ -373,6 +373,7 @@ public final class ShardHost {
     RaftLog log = recovered.log();
     if (log == null) {
       log = new RaftLog(base);
+      log.restoreEarlierTerms(recovered.termStarts());
       context.save(this, new WalRecord.Reset(shard, base));
       saveIdentity(vote);
     }
@@ -388,7 +389,7 @@ public final class ShardHost {
   private void resumeSeed(Member member, LogPrefix seed) {
     resumeReplica(
         new Vote(shard, member.replicaId(), seed.term(), 0),
-        new RecoveredShard(null, 0, seed.index(), null, seed));
+        new RecoveredShard(null, 0, seed.index(), null, seed, List.of()));
   }
 
   private void createReplica(Member member) {

@@ -134,6 +134,7 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
     RecoveredShard finish(int shard, LogPrefix origin, SnapshotFormat.@Nullable Header header)
         throws DamagedStorageException {
       LogPrefix snapshot = header == null ? null : header.prefix();
+      List<EntryId> termStarts = header == null ? List.of() : header.termStarts();
 
       LogPrefix base = snapshot != null ? snapshot : origin;
       if (log != null && log.getBaseIndex() > base.index()) {
@@ -153,13 +154,19 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
                 .formatted(shard, recordedCommit.index(), lastIndex));
       }
       if (log == null) {
-        return new RecoveredShard(identity, identityPosition, base.index(), null, snapshot);
+        return new RecoveredShard(
+            identity, identityPosition, base.index(), null, snapshot, termStarts);
       }
       log.rebase(base);
-      log.restoreEarlierTerms(header == null ? List.of() : header.termStarts());
+      log.restoreEarlierTerms(termStarts);
       log.markSynced(Long.MAX_VALUE);
       return new RecoveredShard(
-          identity, identityPosition, Math.max(commitIndex, base.index()), log, snapshot);
+          identity,
+          identityPosition,
+          Math.max(commitIndex, base.index()),
+          log,
+          snapshot,
+          termStarts);
     }
   }
 }

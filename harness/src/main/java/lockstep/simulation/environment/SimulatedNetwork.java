@@ -150,7 +150,11 @@ public final class SimulatedNetwork {
         Socket connecting = new Socket(SimulatedNetwork.this, source, loop, lane);
         Socket accepted = new Socket(SimulatedNetwork.this, target, acceptingLoop, lane);
         Socket.connectPair(connecting, accepted);
-        loop.addSocketEvent(() -> connecting.open(handler));
+        loop.addSocketEvent(
+            () -> {
+              handler.handleEstablished();
+              connecting.open(handler);
+            });
         acceptingLoop.addSocketEvent(
             () -> accepted.open(acceptor.createHandler(lane, acceptingLoop)));
       }

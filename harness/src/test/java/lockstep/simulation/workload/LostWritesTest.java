@@ -185,6 +185,24 @@ class LostWritesTest {
     assertThat(nodes.getReplicaStatus(servers.get(0), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
   }
 
+  @Test
+  void soundReplicaRejoinsAfterForceAlthoughItsShardWasIdleThroughACompaction() {
+    nodes.writeIncrements(0, 1);
+    nodes.scheduler.runFor(SECOND);
+    SimulatedServer absent = nodes.getLeader(0);
+    absent.startOutage(false);
+    nodes.writeIncrements(0, WRITE_COUNT);
+    nodes.writeIncrements(1, COMPACTING_WRITE_COUNT);
+    nodes.getPeers(absent).forEach(server -> server.startOutage(true));
+    nodes.getPeers(absent).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.writeIncrements(0, 1);
+    absent.endOutage();
+
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
   /** Restores a cold snapshot on all servers. Returns a client that has seen the lost writes. */
   private Client rollBackAllDisks(Consumer<Client> beforeRestart) {
     Client client = nodes.connectClient();

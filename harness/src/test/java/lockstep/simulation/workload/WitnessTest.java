@@ -117,6 +117,20 @@ class WitnessTest {
     assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6, 60})
+  void witnessVouchesForAProcessThatHungBeforeItWasKilled(int hangSeconds) {
+    nodes.scheduler.runFor(SECOND);
+    holder.startOutage(true);
+    restarted.getProcess().pause();
+    nodes.scheduler.runFor(hangSeconds * SECOND);
+    restarted.startOutage(false);
+    nodes.scheduler.runFor(SECOND);
+    restarted.endOutage();
+
+    assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
+  }
+
   @Test
   void witnessVouchesAfterARebootIfTheThirdIsKnownToHaveBeenStopped() {
     nodes.scheduler.runFor(SECOND);
