@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import lockstep.admin.client.Polling;
 import lockstep.testing.TestCluster;
@@ -39,14 +40,17 @@ class IncompleteDirectoryTest {
         SampleClient client = new SampleClient(cluster)) {
       Path directory = cluster.getDataDirectory(0);
       client.call("create-counters!", 3);
+      AtomicLong previousWalBytes = new AtomicLong();
+      // Until then the WAL has every entry, and the snapshot is redundant.
       Polling.waitUntil(
-          "a snapshot",
+          "the start of the WAL to be deleted",
           Duration.ofMinutes(2),
           () -> {
             for (int count = 0; count < 100; count++) {
               client.call("increment-counters!");
             }
-            return listFiles(directory, "snapshot-.*-0").isEmpty() ? "there is none" : null;
+            long walBytes = cluster.getStatus().nodeStatuses().get(0).walBytes();
+            return walBytes < previousWalBytes.getAndSet(walBytes) ? null : walBytes + " bytes";
           });
       cluster.kill(0);
       Directories.copyTree(directory, copy);

@@ -97,6 +97,9 @@ class RolledBackDiskTest {
       for (int count = 0; count < WRITE_COUNT; count++) {
         client.call("increment-counters!");
       }
+      // The reads wait until every shard has applied the last transaction, which `force` would
+      // abort.
+      client.call("read-counters", 3);
     }
     cluster.kill(0);
     cluster.kill(1);
