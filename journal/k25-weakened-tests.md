@@ -15,3 +15,12 @@ the combined case failed on a busy machine, because the stall timeout could end 
 parallel test cannot take those of a killed server.
 
 **Test.** `VerifyCommandTest`, `PlantedBugsTest` and `ClientLimitsTest`.
+
+| Further test | Change |
+|---|---|
+| `BenchCommandTest` | A new case on three servers compares the closed connections with those that the servers count |
+| `disk-damage` | A sixth case leaves the tunnel open, and requires the detection and a clean history. The scenario waits until the WAL is long enough to damage, and the seed selects the flipped bit |
+| `ForcedEpochTest` | Only the last coordinator excuses a partial transaction, and only a request at a forced one excuses an expired client. 3,000 seeds passed |
+| Simulator | A longer failure timeout adds 30 times its excess to the limits for progress, so the longest is 203 s, not 720 s. No wait in 2,000 seeds used 40% of such a limit |
+| `ResourceExhaustionTest` | A file takes the space that a late compaction could free |
+| `outage_test.clj`, `consume_test.clj`, `failure_test.clj` | The setup is repeated if the short timeout under test ends it, and a wait for three errors cannot skip that count |

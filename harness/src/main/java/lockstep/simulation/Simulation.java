@@ -42,7 +42,7 @@ public final class Simulation {
     ClusterProfile profile = ClusterProfile.drawProfile(scheduler);
     scheduler.trace(profile);
     network = createNetwork(scheduler, profile);
-    long progressTimeout = profile.scaleDuration(PROGRESS_TIMEOUT);
+    long progressTimeout = profile.extendTimeout(PROGRESS_TIMEOUT);
     cluster = new SimulatedCluster(scheduler, network, profile, progressTimeout);
     workload = new SimulatedWorkload(scheduler, network, cluster.getAddresses(), progressTimeout);
   }
@@ -85,7 +85,7 @@ public final class Simulation {
       return;
     }
     ClusterProfile profile = cluster.getProfile();
-    long timeout = profile.scaleDuration(PROGRESS_TIMEOUT);
+    long timeout = profile.extendTimeout(PROGRESS_TIMEOUT);
     Scheduler restoreScheduler = new Scheduler(scheduler.getRandom().nextLong(), traceOutput);
     SimulatedNetwork restoreNetwork = createNetwork(restoreScheduler, profile);
     SimulatedCluster restored =

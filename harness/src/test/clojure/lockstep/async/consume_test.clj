@@ -3,7 +3,7 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *cluster* await-value connect-client create-name run-with-cluster
+             :refer [*client* *cluster* await-value connect-client create-name retry-on-timeout run-with-cluster
                      take-value wait-until]]
             [lockstep.core :as ls]
             [lockstep.testing :as testing])
@@ -175,8 +175,8 @@
 (deftest a-timeout-names-the-full-channel
   (let [channel-name (create-name)]
     (a/>!! (lsa/chan *client* channel-name 1) :buffered)
-    (with-open [^java.io.Closeable client (ls/connect (testing/servers *cluster*) :timeout-ms 3000)]
-      (let [channel (lsa/chan client channel-name)]
+    (with-open [^java.io.Closeable client (retry-on-timeout #(ls/connect (testing/servers *cluster*) :timeout-ms 3000))]
+      (let [channel (retry-on-timeout #(lsa/chan client channel-name))]
         (is (thrown-with-msg? clojure.lang.ExceptionInfo (re-pattern (str channel-name "\\S* was full"))
                               (ls/dosync (lsa/put! channel :waiting))))))))
 

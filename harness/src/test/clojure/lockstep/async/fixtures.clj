@@ -46,6 +46,17 @@
 (defn wait-until [condition?]
   (await-value (future (while (not (condition?)) (Thread/sleep 5)))))
 
+(defn retry-on-timeout
+  "Returns the result of `f`, an idempotent step of the setup on a client with a short timeout."
+  [f]
+  (loop [remaining-count 30]
+    (or (try (f)
+             (catch clojure.lang.ExceptionInfo e
+               (when-not (and (pos? remaining-count)
+                              (#{:lockstep/unavailable :lockstep/outcome-unknown} (:type (ex-data e))))
+                 (throw e))))
+        (recur (dec remaining-count)))))
+
 (defmacro catch-type
   "Returns the :type of the ex-info that body throws."
   [& body]

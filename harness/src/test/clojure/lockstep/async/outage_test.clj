@@ -3,7 +3,7 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *cluster* await-value catch-type create-name run-with-cluster take-value]]
+             :refer [*client* *cluster* await-value catch-type create-name retry-on-timeout run-with-cluster take-value]]
             [lockstep.core :as ls]
             [lockstep.testing :as testing]))
 
@@ -12,12 +12,12 @@
 (use-fixtures :once run-with-cluster)
 
 (deftest operations-wait-or-fail-without-effect-while-there-is-no-majority
-  (with-open [^java.io.Closeable client (ls/connect (testing/servers *cluster*) {:timeout-ms 2000})]
+  (with-open [^java.io.Closeable client (retry-on-timeout #(ls/connect (testing/servers *cluster*) {:timeout-ms 2000}))]
     (let [name (create-name)
           channel (lsa/auto-ack (lsa/chan *client* name 8))
           idle-channel (lsa/chan *client* (create-name))
-          short-timeout-channel (lsa/chan client name)
-          consumer (lsa/consume (lsa/chan client (create-name)) identity)]
+          short-timeout-channel (retry-on-timeout #(lsa/chan client name))
+          consumer (lsa/consume (retry-on-timeout #(lsa/chan client (create-name))) identity)]
       (a/>!! channel :before)
       (run! #(testing/kill-server! *cluster* %) [0 1])
       (let [put (a/go (a/>! channel :during))

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import lockstep.admin.client.Polling;
+import lockstep.admin.client.ShardAdmin;
+import lockstep.client.ClientFaults;
+import lockstep.client.LockstepClient;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -126,6 +132,33 @@ class BenchCommandTest {
       assertThat(result.get("audited_task_count").getAsInt()).isEqualTo(50);
       assertThat(result.get("closed_connection_count").getAsInt()).isEqualTo(8);
       assertThat(result.get("events").toString()).contains("closed all client", "calm_p99_ms");
+    }
+  }
+
+  @Test
+  void reconnectionClosesEveryConnectionOfAClient() throws IOException {
+    try (TestCluster servers = TestCluster.start(options -> options.setShardCount(3));
+        LockstepClient first = LockstepClient.connect(servers.getServerList());
+        LockstepClient second = LockstepClient.connect(servers.getServerList())) {
+      for (int shard = 0; shard < 3; shard++) {
+        new ShardAdmin(servers.getAdmin()).moveLeader(shard, shard);
+      }
+      Polling.waitUntil(
+          "a connection of each client to each server",
+          Duration.ofMinutes(2),
+          () -> {
+            for (int index = 0; index < 20; index++) {
+              first.atom("key/" + index).create(0L);
+              second.atom("key/" + index).create(0L);
+            }
+            int openCount =
+                servers.getStatus().nodeStatuses().values().stream()
+                    .mapToInt(status -> status.health().clientCount())
+                    .sum();
+            return openCount == 6 ? null : openCount + " connections are open";
+          });
+
+      assertThat(ClientFaults.closeConnections(List.of(first, second))).isEqualTo(6);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clojure.java.api.Clojure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import lockstep.admin.RecoveryRequest;
@@ -61,7 +63,11 @@ class ResourceExhaustionTest {
           "node " + follower + " is nearly out of disk space",
           () ->
               assertThat(measureDirectory(cluster.getDataDirectory(follower)))
-                  .isLessThan(80L << 20));
+                  .isLessThan(80L << 20),
+          // The shortage ends if the state, room for two snapshots and the filler take under 60
+          // MiB.
+          stateBytes ->
+              writeFiller(cluster.getDataDirectory(follower), (61L << 20) - 3 * stateBytes));
       assertThat(cluster.findLeader("any")).isNotEqualTo(follower);
     }
   }
@@ -75,7 +81,7 @@ class ResourceExhaustionTest {
                     .setInProcess(false)
                     .setNodeCount(1)
                     .addJvmOptions("-Xmx256m", "-XX:+UseG1GC"))) {
-      exerciseShortage(cluster, "node 0 is nearly out of heap", () -> {});
+      exerciseShortage(cluster, "node 0 is nearly out of heap", () -> {}, stateBytes -> {});
     }
   }
 
@@ -268,7 +274,11 @@ class ResourceExhaustionTest {
 
   /** Fills the cluster, checks what it still serves, frees space and expects it to recover. */
   private static void exerciseShortage(
-      TestCluster cluster, String expectedMessage, Runnable checkUsage) throws IOException {
+      TestCluster cluster,
+      String expectedMessage,
+      Runnable checkUsage,
+      LongConsumer prolongShortage)
+      throws IOException {
     try (LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       RemoteChannel<Long> tasks =
           client
@@ -297,6 +307,7 @@ class ResourceExhaustionTest {
         assertThat(atoms).hasSizeLessThan(500);
       }
       assertThat(atoms).hasSizeGreaterThan(10);
+      prolongShortage.accept((long) atoms.size() * LARGE_VALUE.length());
       assertThat(findRefusal(() -> client.atom("small").create(1L))).contains(expectedMessage);
       assertThat(findRefusal(() -> tasks.offer(3L))).contains(expectedMessage);
       assertThat(findRefusal(() -> laterTasks.putInTransaction(0L))).contains(expectedMessage);
@@ -328,6 +339,15 @@ class ResourceExhaustionTest {
       }
       assertThat(puts).allMatch(CompletableFuture::join);
       assertThat(atoms.get(0).getValue()).isEqualTo(LARGE_VALUE);
+    }
+  }
+
+  /** Takes the space that a late compaction could free, which would end a shortage. */
+  private static void writeFiller(Path directory, long bytes) {
+    try {
+      Files.write(directory.resolve("filler"), new byte[(int) Math.max(0, bytes)]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -132,17 +132,41 @@ class ForcedEpochTest {
       forcedShards.add(shard);
     }
 
-    Stream<Integer> findCoordinators(Transaction transaction) {
+    /** Returns the messages that forwarded {@code transaction} or declined it, in order. */
+    List<ShardFixture.Envelope> findForwarding(Transaction transaction) {
       TestClient client = transaction.client();
       RequestId request = new RequestId(client.shard, client.sessionId, transaction.sequence());
-      return Stream.concat(
-          Stream.of(client.shard),
-          fixture.sentMessages.stream()
-              .filter(
-                  envelope ->
-                      envelope.message() instanceof LinkMessage.Forward forward
+      return fixture.sentMessages.stream()
+          .filter(
+              envelope ->
+                  (envelope.message() instanceof LinkMessage.Forward forward
                           && forward.request().equals(request))
-              .map(ShardFixture.Envelope::target));
+                      || (envelope.message() instanceof LinkMessage.Declined declined
+                          && declined.request().equals(request)))
+          .toList();
+    }
+
+    /** Returns the target of the last forward, or the client's shard if that was declined. */
+    int findCoordinator(Transaction transaction) {
+      int coordinator = transaction.client().shard;
+      for (ShardFixture.Envelope envelope : findForwarding(transaction)) {
+        if (envelope.message() instanceof LinkMessage.Forward || envelope.source() == coordinator) {
+          coordinator = envelope.target();
+        }
+      }
+      return coordinator;
+    }
+
+    boolean hasRequestAtForcedCoordinator(TestClient client) {
+      return transactions.stream()
+          .filter(
+              transaction ->
+                  transaction.client().equals(client)
+                      && client.unanswered.containsKey(transaction.sequence()))
+          .flatMap(transaction -> findForwarding(transaction).stream())
+          .anyMatch(
+              envelope ->
+                  envelope.target() != client.shard && forcedShards.contains(envelope.target()));
     }
 
     /** Returns the number of transactions that were applied to only some of their keys. */
@@ -150,7 +174,8 @@ class ForcedEpochTest {
       fixture.advanceTime(Duration.ofSeconds(3));
       for (TestClient client : clients) {
         // A forced coordinator leaves the outcome of a forwarded request unknown.
-        if (client.findMessages(ServerMessage.SessionExpired.class).isEmpty()) {
+        if (client.findMessages(ServerMessage.SessionExpired.class).isEmpty()
+            || !hasRequestAtForcedCoordinator(client)) {
           assertThat(client.unanswered).isEmpty();
         }
       }
@@ -176,7 +201,7 @@ class ForcedEpochTest {
               .as("%s may lack %s", transaction, missingKeys)
               .isTrue();
           assertThat(
-                  findCoordinators(transaction).anyMatch(forcedShards::contains)
+                  forcedShards.contains(findCoordinator(transaction))
                       || missingKeys.stream()
                           .allMatch(key -> forcedShards.contains(key.getShard(fixture.shardCount))))
               .as("%s lacks %s only because of a forced shard", transaction, missingKeys)

@@ -5,12 +5,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** Damages the files of a server that is not running. */
@@ -63,10 +65,10 @@ record DataDirectory(Path path) {
     }
   }
 
-  void flipWalBit() throws IOException {
-    Segment segment = findLastSegment();
+  void flipWalBit(long seed) throws IOException {
+    Segment segment = findLastSegment().orElseThrow();
     try (RandomAccessFile file = new RandomAccessFile(segment.file().toFile(), "rw")) {
-      long offset = ThreadLocalRandom.current().nextLong(segment.writtenBytes() / 2);
+      long offset = (long) (new SplittableRandom(seed).nextDouble() * segment.writtenBytes() / 2);
       file.seek(offset);
       int original = file.read();
       file.seek(offset);
@@ -75,24 +77,33 @@ record DataDirectory(Path path) {
   }
 
   void truncateWal() throws IOException {
-    Segment segment = findLastSegment();
+    Segment segment = findLastSegment().orElseThrow();
     try (RandomAccessFile file = new RandomAccessFile(segment.file().toFile(), "rw")) {
       file.setLength(segment.writtenBytes() / 2 / PAGE_BYTES * PAGE_BYTES);
     }
   }
 
+  /** Returns whether the WAL is long enough to be damaged. The server may be running. */
+  boolean hasEnoughWalPages() throws IOException {
+    try {
+      return findLastSegment().isPresent();
+    } catch (NoSuchFileException renamed) {
+      return false;
+    }
+  }
+
   /** Assumes that no segment has been reused, so that the pages not yet written are zero. */
-  private Segment findLastSegment() throws IOException {
+  private Optional<Segment> findLastSegment() throws IOException {
     List<Path> files = new ArrayList<>(listFiles(path));
     files.removeIf(file -> !file.getFileName().toString().matches("wal-\\w+-segment-\\w+"));
     files.sort(Comparator.comparingLong((Path file) -> file.toFile().lastModified()).reversed());
     for (Path file : files) {
       int pageCount = countWrittenPages(file);
       if (pageCount >= MIN_WRITTEN_PAGE_COUNT) {
-        return new Segment(file, (long) pageCount * PAGE_BYTES);
+        return Optional.of(new Segment(file, (long) pageCount * PAGE_BYTES));
       }
     }
-    throw new IOException(path + " has no WAL segment with " + MIN_WRITTEN_PAGE_COUNT + " pages");
+    return Optional.empty();
   }
 
   private static int countWrittenPages(Path file) throws IOException {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.admin.client.Polling;
 import lockstep.benchmark.measurement.Threads;
 import lockstep.fault.client.Activity;
 import lockstep.fault.client.ClientCommand;
@@ -36,19 +37,24 @@ public final class DiskDamageScenario implements Scenario {
     FLIPPED_BIT,
     TRUNCATED_FILE,
     /** The other holder stays up as the witness, but is cut off from the third server. */
-    ROLLBACK_IN_PLACE
+    ROLLBACK_IN_PLACE,
+    /** The same, but the two sound servers reach each other by a tunnel, and so may answer. */
+    ROLLBACK_WITH_TUNNEL;
+
+    boolean isRollback() {
+      return this == ROLLBACK_IN_PLACE || this == ROLLBACK_WITH_TUNNEL;
+    }
   }
 
   /**
-   * The interval in which no shard had a majority of sound replicas that could reach each other.
+   * The interval in which no shard had a majority of sound replicas that could reach each other
+   * directly.
    */
   private record Outage(Damage damage, long startTime, long endTime, double healSeconds) {}
 
   @Override
   public void execute(ScenarioRun run) throws Exception {
     Relay relay = run.addResource(new Relay());
-    // A tunnel would give the two sound servers a majority, which may answer.
-    relay.extendCutsToTunnels();
     LocalCluster cluster = run.startCluster(SERVER_COUNT, relay);
     Keys atoms = run.createKeys(Keys.ofAtoms(0, run.getSettings().selectSize(500, 10_000)));
     Activity load =
@@ -66,7 +72,10 @@ public final class DiskDamageScenario implements Scenario {
       String name = outage.damage().name().toLowerCase(Locale.ROOT).replace('_', ' ');
       run.getReport()
           .checkCondition(
-              sent.getCount() > 0 && answeredCount == 0, "%s: the servers answered", name);
+              sent.getCount() > 0
+                  && (answeredCount == 0 || outage.damage() == Damage.ROLLBACK_WITH_TUNNEL),
+              "%s: the servers answered",
+              name);
       run.getReport()
           .addFigure(
               "%s: %d of %,d answered, healed in %.1f s",
@@ -82,8 +91,13 @@ public final class DiskDamageScenario implements Scenario {
     int lagging = (damaged + 2) % SERVER_COUNT;
     long phaseMillis = run.getSettings().selectDurationSeconds(3, 6) * 1000L;
     DataDirectory directory = new DataDirectory(cluster.getDataDirectory(damaged));
+    if (damage == Damage.ROLLBACK_WITH_TUNNEL) {
+      relay.exemptTunnelsFromCuts();
+    } else {
+      relay.extendCutsToTunnels();
+    }
     DataDirectory.Backup backup = null;
-    if (damage == Damage.OLD_COPY || damage == Damage.ROLLBACK_IN_PLACE) {
+    if (damage == Damage.OLD_COPY || damage.isRollback()) {
       cluster.kill(damaged);
       backup = directory.createBackup();
       cluster.restart(damaged);
@@ -92,10 +106,16 @@ public final class DiskDamageScenario implements Scenario {
     cluster.kill(lagging);
     run.awaitStatus("leaders without node " + lagging, ClusterStatus::hasAllLeaders);
     Thread.sleep(phaseMillis / 2);
+    if (damage == Damage.FLIPPED_BIT || damage == Damage.TRUNCATED_FILE) {
+      Polling.waitUntil(
+          "a WAL to damage",
+          Duration.ofMinutes(2),
+          () -> directory.hasEnoughWalPages() ? null : "it has too few pages");
+    }
 
     cluster.kill(damaged);
     long startTime = System.nanoTime();
-    if (damage == Damage.ROLLBACK_IN_PLACE) {
+    if (damage.isRollback()) {
       relay.separateEndpoints(holder, lagging);
     } else {
       cluster.kill(holder);
@@ -103,9 +123,10 @@ public final class DiskDamageScenario implements Scenario {
     switch (damage) {
       case OLD_COPY -> directory.restoreCopies(Objects.requireNonNull(backup));
       case EMPTY_DIRECTORY -> directory.deleteFiles();
-      case FLIPPED_BIT -> directory.flipWalBit();
+      case FLIPPED_BIT -> directory.flipWalBit(run.getSettings().seed());
       case TRUNCATED_FILE -> directory.truncateWal();
-      case ROLLBACK_IN_PLACE -> directory.rollBackInPlace(Objects.requireNonNull(backup));
+      case ROLLBACK_IN_PLACE, ROLLBACK_WITH_TUNNEL ->
+          directory.rollBackInPlace(Objects.requireNonNull(backup));
     }
     Threads.runAll(2, index -> cluster.restart(index == 0 ? damaged : lagging));
     // A new client has seen no index that would make a stale leader refuse it.
@@ -114,7 +135,7 @@ public final class DiskDamageScenario implements Scenario {
     probe.runAction(ClientCommand.Action.STOP);
 
     long endTime = System.nanoTime();
-    if (damage == Damage.ROLLBACK_IN_PLACE) {
+    if (damage.isRollback()) {
       relay.endCut();
     } else {
       cluster.restart(holder);

@@ -31,6 +31,11 @@ public record ClusterProfile(
     long socketBufferBytes,
     long maxSyncLatency,
     long maxWakeUpDelay) {
+  /**
+   * Failure timeouts that progress may wait for: a detection, an election and the settling time.
+   */
+  private static final int MAX_AWAITED_TIMEOUT_COUNT = 30;
+
   /** Draws a profile from the seed of {@code scheduler}. */
   public static ClusterProfile drawProfile(Scheduler scheduler) {
     SplittableRandom random = scheduler.getRandom();
@@ -82,6 +87,13 @@ public record ClusterProfile(
         (double) shardOptions.failureTimeout().toNanos()
             / ShardOptions.DEFAULTS.failureTimeout().toNanos();
     return (long) (nanos * Math.max(1, ratio));
+  }
+
+  /** Extends the limit {@code nanos} for progress by the waits of a longer failure timeout. */
+  public long extendTimeout(long nanos) {
+    long excessNanos =
+        shardOptions.failureTimeout().minus(ShardOptions.DEFAULTS.failureTimeout()).toNanos();
+    return nanos + MAX_AWAITED_TIMEOUT_COUNT * Math.max(0, excessNanos);
   }
 
   /** Returns whether takers have the production timeout, which no server fault may use up. */

@@ -37,7 +37,7 @@ final class LinkFailure {
     context.workload.checkAvailability(
         profile.shardCount(),
         IntStream.range(0, profile.shardCount()).boxed().collect(Collectors.toSet()),
-        profile.scaleDuration(PROBE_TIMEOUT));
+        profile.extendTimeout(PROBE_TIMEOUT));
     context.endAllFaults();
   }
 }

@@ -41,7 +41,7 @@ final class MajorityLossFault {
             .boxed()
             .collect(Collectors.toSet());
     context.workload.checkAvailability(
-        profile.shardCount(), liveShards, profile.scaleDuration(PROBE_TIMEOUT));
+        profile.shardCount(), liveShards, profile.extendTimeout(PROBE_TIMEOUT));
     context.endAllFaults();
   }
 }

@@ -1,0 +1,150 @@
+package lockstep.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import lockstep.admin.client.Polling;
+import lockstep.cli.Main;
+import lockstep.client.ClientOptions;
+import lockstep.client.LockstepClient;
+import lockstep.handle.AtomHandle;
+import lockstep.transport.Address;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Servers and a client in processes of their own, which resolve names in a file of the test. */
+@EnabledOnOs(value = OS.LINUX, disabledReason = "needs several loopback addresses")
+class HostNameTest {
+  private static final int NODE_COUNT = 3;
+
+  private final List<ServerProcess> servers = new ArrayList<>();
+  private final List<Process> processes = new ArrayList<>();
+
+  @TempDir Path directory;
+
+  /** Increments a counter for each byte of its input, and prints the count. */
+  static final class CountingClient {
+    private CountingClient() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (LockstepClient client =
+          LockstepClient.connect(
+              arguments[0], ClientOptions.DEFAULTS.withTimeout(Duration.ofMinutes(1)))) {
+        AtomHandle<Long> counter = client.atom("counter");
+        counter.create(0L);
+        while (System.in.read() >= 0) {
+          counter.reset(counter.getValue() + 1);
+          System.out.println(counter.getValue());
+        }
+      }
+    }
+  }
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    processes.forEach(Process::destroyForcibly);
+    for (ServerProcess server : servers) {
+      server.kill();
+    }
+  }
+
+  private String getHostsOption() {
+    return "-Djdk.net.hosts.file=" + directory.resolve("hosts");
+  }
+
+  /** Gives the first {@code movedCount} servers the second loopback address. */
+  private void writeHostsFile(int movedCount) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      lines.add((nodeId < movedCount ? "127.0.0.2 " : "127.0.0.1 ") + getHostName(nodeId));
+    }
+    Files.move(
+        Files.write(directory.resolve("hosts.new"), lines),
+        directory.resolve("hosts"),
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static String getHostName(int nodeId) {
+    return "node-" + nodeId + ".lockstep.test";
+  }
+
+  private Process startJava(String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                JavaExecutable.PATH,
+                "-Xmx256m",
+                getHostsOption(),
+                "-cp",
+                System.getProperty("java.class.path")));
+    command.addAll(List.of(arguments));
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    processes.add(process);
+    return process;
+  }
+
+  private void runJava(String... arguments) throws IOException, InterruptedException {
+    Process process = startJava(arguments);
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  private static String increment(Process client) throws IOException {
+    client.getOutputStream().write(0);
+    client.getOutputStream().flush();
+    BufferedReader output = client.inputReader(UTF_8);
+    return output.readLine();
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void peersAndClientsFollowEveryServerToANewAddress() throws Exception {
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory).addJvmOptions(getHostsOption(), "-Xmx512m");
+    ClusterDirectory files = new ClusterDirectory(directory);
+    List<Address> addresses = files.prepareServers(options);
+    writeHostsFile(0);
+    List<String> names = new ArrayList<>();
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      Path file = files.getConfigurationFile(nodeId);
+      Files.writeString(file, Files.readString(file).replace("127.0.0.1", getHostName(nodeId)));
+      names.add(getHostName(nodeId) + ":" + addresses.get(nodeId).port());
+      servers.add(new ServerProcess(files, options, nodeId, NODE_COUNT));
+    }
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      Path log = files.getLogFile(nodeId);
+      Polling.waitUntil(
+          "a server to listen",
+          Duration.ofMinutes(2),
+          () -> Files.readString(log).contains("waiting for") ? null : Files.readString(log));
+    }
+    String serverList = String.join(",", names);
+    runJava(Main.class.getName(), "init", "--servers", serverList, "--shards", "2");
+    // This client never looks a name up again, so it depends on what the servers tell it.
+    Process client =
+        startJava("-Dsun.net.inetaddr.ttl=-1", CountingClient.class.getName(), serverList);
+    assertThat(increment(client)).isEqualTo("1");
+
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      servers.get(nodeId).kill();
+      writeHostsFile(nodeId + 1);
+      servers.set(nodeId, new ServerProcess(files, options, nodeId, NODE_COUNT));
+      runJava(Main.class.getName(), "status", "--servers", serverList, "--wait-healthy-s", "120");
+      assertThat(increment(client)).isEqualTo(String.valueOf(nodeId + 2));
+    }
+  }
+}
