@@ -192,7 +192,7 @@ final class RecoveryGate {
     boolean hasTimeoutPassed =
         context.nanoTime() - startNanos > context.getServices().timeouts().getElectionNanos();
     boolean isComplete =
-        absentNodeIds.isEmpty() && (hasTimeoutPassed || !mayHaveGrownUnseen(membership));
+        absentNodeIds.isEmpty() && !mayHaveGrownUnseen(membership, hasTimeoutPassed);
     boolean isVouchedFor = hasMajority && hasWitness(absentNodeIds);
     boolean hasEnoughReports = isComplete || (isVouchedFor && hasTimeoutPassed);
     isBehindQuarantine = hasEnoughReports && !isOpen() && hasQuarantinedCommitAfter(latestLog);
@@ -226,11 +226,16 @@ final class RecoveryGate {
         Epochs.getRecoveryId(raft.getReplicaId()));
   }
 
-  /** A sole voter adds members alone, so any node that has not reported may be one. */
-  private boolean mayHaveGrownUnseen(Membership membership) {
+  /**
+   * A sole voter adds members alone, so any node that has not reported may be one. After the
+   * timeout only connected nodes are awaited.
+   */
+  private boolean mayHaveGrownUnseen(Membership membership, boolean hasTimeoutPassed) {
     return membership.getVoters().size() == 1
         && directory.getDescriptor().replicaCount() > 1
-        && reportsByNode.size() < directory.getPeers().size();
+        && directory.getPeers().stream()
+            .filter(peer -> !hasTimeoutPassed || (peer.isAlive() && peer.reachesThisNode()))
+            .anyMatch(peer -> !reportsByNode.containsKey(peer.getNodeId()));
   }
 
   private boolean hasQuarantinedCommitAfter(LogPrefix latestLog) {

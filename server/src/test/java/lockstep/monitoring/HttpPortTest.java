@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.NodeAdmin;
 import lockstep.admin.client.Polling;
 import lockstep.client.LockstepClient;
@@ -166,9 +168,15 @@ class HttpPortTest {
       cluster.restart(2);
       awaitText(cluster.findHttpAddress(2), "/readyz", "200 OK");
 
-      assertThat(cluster.getStatus().nodeStatuses().get(2).replicas())
-          .hasSize(8)
-          .noneMatch(replica -> replica.role() == ReplicaRole.LEARNER);
+      ClusterStatus status = cluster.getStatus();
+      assertThat(status.nodeStatuses().get(2).replicas()).hasSize(8);
+      assertThat(
+              status.nodeStatuses().values().stream()
+                  .flatMap(node -> node.replicas().stream())
+                  .filter(replica -> replica.role() == ReplicaRole.LEADER)
+                  .flatMap(replica -> replica.members().stream()))
+          .isNotEmpty()
+          .allMatch(MemberStatus::isVoter);
     }
   }
 

@@ -125,8 +125,7 @@ public record ClusterStatus(
     if (route.isPresent() && !Epochs.isBase(route.get().term())) {
       return route.get().replicas();
     } else if (!replicas.isEmpty()) {
-      return Collections.max(
-              replicas.values(), Comparator.comparingLong(ReplicaStatus::commitIndex))
+      return Collections.max(replicas.values(), Comparator.comparingLong(ReplicaStatus::lastIndex))
           .members()
           .stream()
           .map(MemberStatus::nodeId)
