@@ -44,6 +44,12 @@
       (.interrupt (Thread/currentThread))
       (.join selection))))
 
+(defn- assign-taken-value!
+  "Records the calling thread as the taker, if a take from a Lockstep channel has won."
+  [[value port] clauses]
+  (when (and (remote? port) (some? value) (some #(identical? port %) clauses))
+    (.assignToCallingThread ^RemoteChannel port value)))
+
 (defn- select-blocking [original clauses & options]
   (if (any-remote? clauses)
     (let [_ (dispatch/check-blocking-in-dispatch)
@@ -54,7 +60,7 @@
           result (if box @box (await-selection selection parked-clause))]
       (if (instance? Throwable result)
         (throw result)
-        result))
+        (doto result (assign-taken-value! clauses))))
     (apply original clauses options)))
 
 (defn- park-go-block

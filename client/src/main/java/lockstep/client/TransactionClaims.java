@@ -76,7 +76,7 @@ final class TransactionClaims {
         if (pairs.get(index) instanceof RemoteChannel<?> channel
             && value != null
             && !isPredicted(channel.getName(), value)
-            && claimValue(channel, value)) {
+            && claimUnlessFinished(channel, value)) {
           predictedValues.add(value);
         }
       } catch (LockstepException expected) {
@@ -104,7 +104,7 @@ final class TransactionClaims {
       ObjectName source = heldDeliveries.findSourceChannel(value);
       RemoteChannel<?> channel =
           source == null || isPredicted(source, value) ? null : findChannel(call, source);
-      if (channel != null && claimValue(channel, value)) {
+      if (channel != null && claimUnlessFinished(channel, value)) {
         furtherValues.add((long) index);
       }
     }
@@ -144,7 +144,9 @@ final class TransactionClaims {
           markedIndex instanceof Long index
               ? call.markedValues().get(index.intValue())
               : findOriginal(call, channel, use.get(1), encoder);
-      boolean isClaimed = value != null && claimValue(channel, value);
+      boolean isClaimed =
+          value != null
+              && (isCheck ? claimUnlessFinished(channel, value) : claimValue(channel, value));
       if (!isClaimed) {
         TransactionClients.requireNoOtherHolder(call, channel);
       }
@@ -183,6 +185,11 @@ final class TransactionClaims {
                         .noneMatch(claimed -> Util.identical(claimed.getValue(), value)))
             .findFirst()
             .orElse(copy);
+  }
+
+  /** Only an acknowledgement can use a value that was already settled for an equal one. */
+  private boolean claimUnlessFinished(RemoteChannel<?> channel, Object value) {
+    return !heldDeliveries.isFinished(channel, value, caller) && claimValue(channel, value);
   }
 
   private boolean claimValue(RemoteChannel<?> channel, Object value) {

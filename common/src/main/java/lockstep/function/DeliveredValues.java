@@ -9,14 +9,30 @@ import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects that stand for a held or a revoked delivery in this process, for as long as anything
- * refers to them. A transaction marks them wherever they occur, so that a server can tell them from
- * equal values. All clients share the table, because a transaction is encoded before its client is
- * known. Thread-safe.
+ * The objects that stand for a delivery in this process, for as long as anything refers to them. A
+ * transaction marks them wherever they occur, so that a server can tell them from equal values. All
+ * clients share the table, because a transaction is encoded before its client is known.
+ * Thread-safe.
  */
 public final class DeliveredValues {
-  /** {@code clientToken} identifies the client that took the value, and must not refer to it. */
-  public record Origin(Object clientToken, ObjectName channel) {}
+  /** Where one object came from. */
+  public static final class Origin {
+    /** Identifies the client that took the value, and does not refer to it. */
+    public final Object clientToken;
+
+    public final ObjectName channel;
+
+    /** Whether its holder has acknowledged it or given it back. */
+    public volatile boolean isFinished;
+
+    private final ValueReference reference;
+
+    private Origin(Object clientToken, ObjectName channel, ValueReference reference) {
+      this.clientToken = clientToken;
+      this.channel = channel;
+      this.reference = reference;
+    }
+  }
 
   /** A key of {@link #ORIGINS}, which compares by the identity of its value. */
   private static final class ValueReference extends WeakReference<Object> {
@@ -56,16 +72,18 @@ public final class DeliveredValues {
     return value;
   }
 
-  public static void addValue(Object value, Origin origin) {
+  public static Origin addValue(Object value, Object clientToken, ObjectName channel) {
     Reference<?> reference;
     while ((reference = COLLECTED_VALUES.poll()) != null) {
       ORIGINS.remove(reference);
     }
-    ORIGINS.put(new ValueReference(value, COLLECTED_VALUES), origin);
+    Origin origin = new Origin(clientToken, channel, new ValueReference(value, COLLECTED_VALUES));
+    ORIGINS.put(origin.reference, origin);
+    return origin;
   }
 
-  public static void removeValue(Object value) {
-    ORIGINS.remove(new ValueReference(value, null));
+  public static void removeValue(Origin origin) {
+    ORIGINS.remove(origin.reference);
   }
 
   /** Returns null unless this very object stands for a delivery. */

@@ -94,3 +94,11 @@
                         future
                         await-value)))
           (finally (deliver proceed true)))))))
+
+(deftest future-of-a-handler-can-close-its-consumer
+  (let [channel (doto (lsa/chan *client* (create-name) 1) (lsa/put! :stop))
+        pending-consumer (promise)
+        consumer (lsa/consume channel (fn [_] (future (.close ^java.io.Closeable @pending-consumer))))]
+    (deliver pending-consumer consumer)
+    (await-value (.getCompletion consumer))
+    (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel))))))

@@ -94,6 +94,11 @@
           (close-channel! (lsa/chan producer name))))
       (is (= [[1 2] [3] nil] (repeatedly 3 #(a/poll! channel)))))))
 
+(deftest deleting-a-channel-discards-the-inputs-of-its-transducers
+  (let [name (create-name)]
+    (doto (lsa/chan *client* name 1 (partition-all 2)) (a/>!! :deleted) lsa/delete!)
+    (is (nil? (take-value (doto (lsa/chan *client* name 1) a/close!))))))
+
 (deftest alts-throws-if-do-alts-drops-the-metadata-of-its-callback
   (let [client (connect-client)
         source (lsa/chan client (create-name))

@@ -213,3 +213,29 @@
         (transact! channel task)
         (take-value channel))
       (is (= [1 1] ((juxt :buffered :held) (lsa/get-stats channel)))))))
+
+(def ^:private results-after-settlement [false false :lockstep/delivery-revoked :lockstep/delivery-revoked])
+
+(deftest settled-object-does-not-stand-for-the-delivery-of-another-thread
+  (doseq [settle! [lsa/ack! lsa/nack!]
+          take-from [a/<!! #(first (a/alts!! [%]))]]
+    (let [channel (open-channel {:id 1} {:id 1})
+          task (a/<!! channel)]
+      (settle! channel task)
+      (let [other-task (await-value (start-plain-thread #(take-from channel)))]
+        (is (= results-after-settlement
+               (use-job (create-job channel (ls/atom *client* (create-name) 0) task))))
+        (is (true? (lsa/held? channel other-task)))))))
+
+(deftest handler-that-has-acknowledged-does-not-stand-for-another-handler
+  (doseq [task [:tick {:id 1}]]
+    (let [channel (open-channel task task)
+          counter (ls/atom *client* (create-name) 0)
+          [first-started results] (repeatedly promise)]
+      (with-open [_ (lsa/consume channel
+                                 #(if (deliver first-started true)
+                                    (await-value results)
+                                    (do (lsa/ack! channel %)
+                                        (deliver results (use-job (create-job channel counter %)))))
+                                 {:concurrency 2})]
+        (is (= results-after-settlement (await-value results)))))))

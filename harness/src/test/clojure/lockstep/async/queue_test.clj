@@ -122,8 +122,11 @@
                                            (.close ^java.io.Closeable @consumer)
                                            (deliver failure [value (class error) attempt]))}))
       (is (= [task TimeoutException 1] (await-value failure)))
-      (deliver redelivered (a/<!! channel))
+      (deliver redelivered (take-value channel))
       (is (= (into [false nil] (repeat 3 :lockstep/delivery-revoked)) (await-value late-results)))
+      ;; A keyword does not tell its holder from the timed-out handler until that has returned.
+      (when (keyword? task)
+        (wait-until #(not= :lockstep/delivery-revoked (catch-type (lsa/held? channel task)))))
       (is (= [0 2 true] [@counter (lsa/delivery-count channel @redelivered)
                          (lsa/held? channel @redelivered)])))))
 

@@ -219,6 +219,19 @@ class JavaChannelTest {
   }
 
   @Test
+  void acknowledgedDeliveryIsNotRevokedWithTheHeldOnes() throws Exception {
+    List<Delivery<String>> deliveries;
+    try (LockstepClient holder = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<String> channel = holder.getChannels().openChannel("epoch", BUFFER);
+      channel.put("acknowledged");
+      channel.put("held");
+      deliveries = List.of(channel.take(), channel.take());
+      deliveries.get(0).ack();
+    }
+    assertThat(deliveries).map(Delivery::isRevoked).containsExactly(false, true);
+  }
+
+  @Test
   void deliversUntilAcknowledged() throws Exception {
     RemoteChannel<String> channel = client.getChannels().openChannel("deliveries", BUFFER);
     assertThat(channel.put("first")).isTrue();

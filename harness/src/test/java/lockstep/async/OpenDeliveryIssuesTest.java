@@ -56,6 +56,21 @@ class OpenDeliveryIssuesTest {
   @Test
   @ExpectedToFail(
       value =
+          "the inputs that a stateful transducer holds enter a channel that was created again after"
+              + " another client or a TTL deleted it",
+      withExceptions = AssertionError.class)
+  void inputsOfATransducerAreDeletedWithTheirChannel() throws Exception {
+    IFn partitionPairs = (IFn) Clojure.var("clojure.core/partition-all").invoke(2L);
+    openChannel(client, "recreated").withTransducer(partitionPairs, null).put("deleted");
+    openChannel(otherClient, "recreated").delete();
+    RemoteChannel<Object> channel = openChannel(client, "recreated");
+    channel.close();
+    assertThat(channel.take()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
           "a revoked holder of a keyword that is neither a handler nor the taking thread is refused"
               + " once, and then stands for the client's next delivery of that keyword",
       withExceptions = AssertionError.class)

@@ -73,7 +73,9 @@ public final class ChannelConsumer implements Closeable {
   @Override
   public void close() {
     stop();
-    if (!executor.ownsCurrentThread()) {
+    Delivery<?> handled = CallerContext.captureContext().handledDelivery;
+    boolean isHandler = handled != null && processor.equals(handled.runningProcessor);
+    if (!isHandler && !executor.ownsCurrentThread()) {
       completion.join();
     }
   }

@@ -9,6 +9,7 @@ import lockstep.client.core.TakerEpoch;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
+import lockstep.function.DeliveredValues;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
@@ -50,6 +51,15 @@ public final class Delivery<T> {
 
   /** Whether the shard has applied the application's ack or nack. */
   volatile boolean isSettledByCaller;
+
+  /** Whether it was settled by its caller, or its handler has succeeded. */
+  volatile boolean isFinished;
+
+  /** Present if it {@link #hasUniqueValue}; guarded like {@link #claimCount}. */
+  DeliveredValues.@Nullable Origin origin;
+
+  /** The consumer's processor, while a handler runs on it. */
+  volatile @Nullable DeliveryProcessor<?> runningProcessor;
 
   /** Whether no other delivery has the same value object. Set before it is published. */
   boolean hasUniqueValue;
@@ -128,9 +138,9 @@ public final class Delivery<T> {
     return channel.equals(source) && Util.equiv(value, other);
   }
 
-  /** Returns whether {@code other} is the object that was taken, and identifies this delivery. */
-  boolean isValueObject(Object other) {
-    return hasUniqueValue && Util.identical(value, other);
+  /** Returns whether the value is shared, or is a number, which loses its identity if unboxed. */
+  boolean hasScalarValue() {
+    return !hasUniqueValue || value instanceof Number;
   }
 
   public RemoteChannel<T> getChannel() {
@@ -162,7 +172,11 @@ public final class Delivery<T> {
    * not ask the shard.
    */
   public boolean isRevoked() {
-    return epoch == null || epoch.hasEnded() || isTimedOut || isKnownRevoked || isTakenBack;
+    return epoch == null
+        || (epoch.hasEnded() && !isFinished)
+        || isTimedOut
+        || isKnownRevoked
+        || isTakenBack;
   }
 
   /** Asks the shard whether this client still holds the value. */

@@ -76,7 +76,7 @@ final class DeliveryIndex {
         deliveries.size() > MAX_SCANNED_COUNT
             ? select(getGroup(new GroupKey(Util.hasheq(value), taker)), value, taker, isEligible)
             : null;
-    // A Java collection can equal a Clojure one that has another hash. Only scalars have a taker.
+    // A Java collection can equal a Clojure one that has another hash. A search of all finds it.
     return found != null || (taker != null && deliveries.size() > MAX_SCANNED_COUNT)
         ? found
         : select(deliveries, value, taker, isEligible);

@@ -334,6 +334,7 @@ final class DeliveryProcessor<T> {
       Consumer<@Nullable Throwable> receiver) {
     CompletionStage<?> stage = null;
     Throwable thrown = null;
+    delivery.runningProcessor = this;
     CallerContext.ThreadState thread = CallerContext.getThreadState();
     thread.handledDelivery = delivery;
     try {

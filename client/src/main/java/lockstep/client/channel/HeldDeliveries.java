@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,12 +29,18 @@ import org.jspecify.annotations.Nullable;
  *   <li>the oldest equal one. This is a guess, which {@link GuessedDeliveries} can correct.
  * </ol>
  *
+ * <p>After its own ack or nack, an object or a handler holds nothing. A further ack or nack selects
+ * only an equal delivery that is not known to belong to another thread or handler.
+ *
  * <p>A revoked delivery stays until a caller was refused for it, so that a late acknowledgement
  * does not match a redelivery. Revoked ones are also dropped whenever the count has doubled or the
  * budget has filled. Their value objects then stand for a placeholder.
  */
 public final class HeldDeliveries {
   private static final int MIN_PURGE_COUNT = 65_536;
+
+  /** Each weak reference lengthens a garbage collection, so a consumer keeps only this many. */
+  private static final int MAX_HANDLED_ORIGIN_COUNT = 1024;
 
   /** The memory of the deliveries at which {@link DeletionDetector} first checks them. */
   private static final long MIN_ROUND_BYTES = 1 << 20;
@@ -44,6 +51,9 @@ public final class HeldDeliveries {
 
   /** The revoked deliveries whose handlers are still running, and may yet acknowledge. */
   private final Set<Delivery<?>> revokedInHandlers = new LinkedHashSet<>();
+
+  /** The latest values of handlers that have succeeded. */
+  private final ArrayDeque<DeliveredValues.Origin> handledOrigins = new ArrayDeque<>();
 
   private long placeholderCount;
   private int count;
@@ -103,8 +113,7 @@ public final class HeldDeliveries {
     ObjectName channel = delivery.getId().channel();
     deliveriesByChannel.computeIfAbsent(channel, name -> new DeliveryIndex()).add(delivery);
     if (delivery.hasUniqueValue) {
-      DeliveredValues.addValue(
-          delivery.getValue(), new DeliveredValues.Origin(clientToken, channel));
+      delivery.origin = DeliveredValues.addValue(delivery.getValue(), clientToken, channel);
     }
     boolean wasFull = memory.isFull();
     addUsage(delivery, 1);
@@ -158,7 +167,7 @@ public final class HeldDeliveries {
     if (delivery.claimCount > 0) {
       return false;
     }
-    if (delivery.taker != null && !delivery.isSettled) {
+    if (delivery.taker != null && delivery.hasScalarValue() && !delivery.isSettled) {
       delivery.taker.selectedDelivery = delivery;
     }
     markRevoked(delivery);
@@ -167,10 +176,7 @@ public final class HeldDeliveries {
 
   /** Records that a blocking take returns {@code delivery} to the calling thread. */
   <T> @Nullable Delivery<T> assignToCallingThread(@Nullable Delivery<T> delivery) {
-    // A number loses its identity when it is unboxed.
-    if (delivery != null
-        && !delivery.isSettled
-        && (!delivery.hasUniqueValue || delivery.getValue() instanceof Number)) {
+    if (delivery != null && !delivery.isSettled) {
       CallerContext.ThreadState thread = CallerContext.getThreadState();
       Delivery<?> selected = thread.selectedDelivery;
       if (selected != null && selected.getChannel().equals(delivery.getChannel())) {
@@ -179,6 +185,39 @@ public final class HeldDeliveries {
       updateDelivery(delivery, () -> delivery.taker = thread);
     }
     return delivery;
+  }
+
+  /** As {@link #assignToCallingThread}, for the {@code value} that another thread has decoded. */
+  synchronized void assignValueToCallingThread(RemoteChannel<?> channel, Object value) {
+    DeliveryIndex index = deliveriesByChannel.get(channel.getName());
+    Delivery<?> identical = index == null ? null : index.findIdentical(value);
+    Delivery<?> delivery =
+        identical != null ? identical : findEqual(channel, value, HeldDeliveries::hasNoKnownHolder);
+    assignToCallingThread(delivery);
+  }
+
+  private static boolean hasNoKnownHolder(Delivery<?> delivery) {
+    return delivery.taker == null && !delivery.isHandled;
+  }
+
+  /** Returns whether {@code value} stands for a delivery that its holder has already settled. */
+  public synchronized boolean isFinished(
+      RemoteChannel<?> channel, Object value, CallerContext caller) {
+    DeliveredValues.Origin origin = findOrigin(value);
+    if (origin != null && origin.channel.equals(channel.getName())) {
+      return origin.isFinished;
+    }
+    Delivery<?> handled = filterEqual(caller.handledDelivery, channel, value);
+    return handled != null
+        && handled.isHandlerRunning
+        && handled.isFinished
+        && !handled.isGuessed
+        && !handled.isRevoked()
+        && findEqual(channel, value, other -> isAvailableTo(other, caller)) == null;
+  }
+
+  private static boolean isAvailableTo(Delivery<?> delivery, CallerContext caller) {
+    return hasNoKnownHolder(delivery) || caller.thread.equals(delivery.taker);
   }
 
   public synchronized boolean holdsAny(ObjectName channel) {
@@ -193,8 +232,13 @@ public final class HeldDeliveries {
 
   /** Returns the channel if this very object stands for a delivery to this client. */
   public @Nullable ObjectName findSourceChannel(Object value) {
+    DeliveredValues.Origin origin = findOrigin(value);
+    return origin == null ? null : origin.channel;
+  }
+
+  private DeliveredValues.@Nullable Origin findOrigin(Object value) {
     DeliveredValues.Origin origin = DeliveredValues.findOrigin(value);
-    return origin != null && origin.clientToken().equals(clientToken) ? origin.channel() : null;
+    return origin != null && origin.clientToken.equals(clientToken) ? origin : null;
   }
 
   /**
@@ -212,8 +256,13 @@ public final class HeldDeliveries {
       return null;
     }
     Predicate<Delivery<?>> isEligible = delivery -> !excluded.contains(delivery);
-    Delivery<?> own = findOwnDelivery(channel, value, caller, isEligible);
-    Delivery<?> delivery = own != null ? own : guessDelivery(channel, value, isEligible);
+    boolean isFinished = isFinished(channel, value, caller);
+    Delivery<?> own =
+        isFinished
+            ? findEqual(channel, value, isEligible.and(other -> isAvailableTo(other, caller)))
+            : findOwnDelivery(channel, value, caller, isEligible);
+    Delivery<?> delivery =
+        own != null || isFinished ? own : guessDelivery(channel, value, isEligible);
     if (delivery != null) {
       addClaim(delivery);
       delivery.isGuessed |= own == null;
@@ -223,10 +272,11 @@ public final class HeldDeliveries {
 
   /** Returns the delivery that {@link #claim} would select for the calling thread. */
   synchronized @Nullable Delivery<?> find(RemoteChannel<?> channel, @Nullable Object value) {
-    if (value == null) {
+    CallerContext caller = CallerContext.captureContext();
+    if (value == null || isFinished(channel, value, caller)) {
       return null;
     }
-    Delivery<?> own = findOwnDelivery(channel, value, CallerContext.captureContext(), any -> true);
+    Delivery<?> own = findOwnDelivery(channel, value, caller, any -> true);
     return own != null ? own : guessDelivery(channel, value, any -> true);
   }
 
@@ -253,14 +303,12 @@ public final class HeldDeliveries {
     }
     Delivery<?> taken = index == null ? null : index.findEqual(value, caller.thread, isEligible);
     if (taken != null) {
-      caller.thread.selectedDelivery = taken;
+      caller.thread.selectedDelivery = taken.hasScalarValue() ? taken : null;
       return taken;
     }
     Delivery<?> selected = filterEqual(caller.thread.selectedDelivery, channel, value);
     boolean hasEnded =
-        handled != null
-            ? handled.isRevoked() || (handled.isValueObject(value) && !handled.isGuessed)
-            : selected != null && selected.isRevoked();
+        handled != null ? handled.isRevoked() : selected != null && selected.isRevoked();
     return hasEnded ? createPlaceholder(channel, value) : null;
   }
 
@@ -340,9 +388,13 @@ public final class HeldDeliveries {
   /** Forgets {@code delivery}, which a caller has acknowledged or given back. Idempotent. */
   public synchronized void markAcknowledged(Delivery<?> delivery) {
     // A caller that was not told the outcome may repeat the acknowledgement.
-    if (!delivery.isSettled && !delivery.isRevoked() && !delivery.hadUnknownOutcome) {
-      DeliveredValues.removeValue(delivery.getValue());
+    if (!delivery.isSettled
+        && !delivery.isRevoked()
+        && !delivery.hadUnknownOutcome
+        && delivery.origin != null) {
+      delivery.origin.isFinished = true;
     }
+    delivery.isFinished = true;
     if (!delivery.isSettledByCaller && delivery.isGuessed && delivery.isHandled) {
       guessedDeliveries.addDelivery(delivery);
     }
@@ -382,6 +434,7 @@ public final class HeldDeliveries {
 
   synchronized void markHandlerEnded(Delivery<?> delivery) {
     delivery.isHandlerRunning = false;
+    delivery.runningProcessor = null;
     revokedInHandlers.remove(delivery);
   }
 
@@ -401,13 +454,24 @@ public final class HeldDeliveries {
     if (adoptedOutcome == null) {
       // What a failed handler has left running must not use the redelivery.
       delivery.isTakenBack = error != null && !delivery.isSettled;
-      if (!delivery.isSettled && !delivery.isRevoked()) {
-        DeliveredValues.removeValue(delivery.getValue());
+      if (!delivery.isRevoked()) {
+        finishHandledDelivery(delivery);
       }
       removeDelivery(delivery);
       guessedDeliveries.recordOutcome(delivery, error, this::isEqualValueHandled);
     }
     return adoptedOutcome;
+  }
+
+  private void finishHandledDelivery(Delivery<?> delivery) {
+    delivery.isFinished = true;
+    if (delivery.origin != null) {
+      delivery.origin.isFinished = true;
+      handledOrigins.add(delivery.origin);
+      if (handledOrigins.size() > MAX_HANDLED_ORIGIN_COUNT) {
+        DeliveredValues.removeValue(handledOrigins.remove());
+      }
+    }
   }
 
   private boolean isEqualValueHandled(Delivery<?> delivery) {

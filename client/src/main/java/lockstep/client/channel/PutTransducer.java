@@ -75,10 +75,21 @@ final class PutTransducer {
       return List.of();
     }
     List<Object> finalOutputs = complete();
+    resetState();
+    return finalOutputs;
+  }
+
+  /** Continues with a new state, because the channel was deleted with its values. */
+  synchronized void discardInputs() {
+    if (!isComplete && hasInput) {
+      resetState();
+    }
+  }
+
+  private void resetState() {
     reducer = createReducer();
     isComplete = false;
     hasInput = false;
-    return finalOutputs;
   }
 
   private @Nullable Object runStep(Supplier<Object> step) {

@@ -143,9 +143,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
     // A later delivery may belong to a channel that has been created again.
     HeldDeliveries held = channels.getHeldDeliveries();
     List<Delivery<?>> deliveries = held.listDeliveries(name);
+    List<PutTransducer> transducers = channels.transducers.listTransducers(name);
     Function<Result, @Nullable Void> decoder =
         result -> {
           deliveries.forEach(held::dropUnlessClaimed);
+          transducers.forEach(PutTransducer::discardInputs);
           return null;
         };
     execute(new Operation.DeleteChannel(name), "deleting ", decoder);
@@ -331,6 +333,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
     } catch (RuntimeException | Error e) {
       submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), UNDECODABLE_VALUE_DELAY));
       throw e;
+    }
+  }
+
+  /** Records that {@code alts!!} returns {@code value} from this channel to the calling thread. */
+  public void assignToCallingThread(Object value) {
+    if (!isAutoAck) {
+      channels.getHeldDeliveries().assignValueToCallingThread(this, value);
     }
   }
 

@@ -72,6 +72,12 @@ final class TransducerRegistry {
     return hasOutputs;
   }
 
+  synchronized List<PutTransducer> listTransducers(ObjectName channel) {
+    return entriesByChannel.getOrDefault(channel, Set.of()).stream()
+        .map(entry -> Objects.requireNonNull(entry.copy.transducer))
+        .toList();
+  }
+
   void flushAllChannels() {
     List<ObjectName> channels;
     synchronized (this) {
