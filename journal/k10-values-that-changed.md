@@ -9,13 +9,16 @@ A view of a Java collection decodes as a mutable copy.
 An unmodifiable, synchronized or checked wrapper is encoded as the collection behind it, so it keeps that comparator and identity. A case-insensitive
 `TreeMap` behind one had become case-sensitive (`JavaConstantsTest.unmodifiableViewKeepsItsCollection` failed without the fix).
 
-**Open: other views,** such as `subList` and `keySet`, and wrappers of a collection that a lambda sorts. The released manual promises a mutable copy, and programs rely on it: `create(List.of())` followed by an update that adds to
-the list. Refusing views, or keeping them unmodifiable, would break those. Restoring the link needs the private fields of their JDK classes,
-many of which are not serializable and so cannot be read from JDK 24 on without a warning.
+A view whose source is in the same value or call is encoded as that source and its bounds (tag 41, `LinkedViews`). The first view makes the writer scan the
+whole value, because a view can precede its source. Always writing the source was rejected: a top-ten `subList` would store the whole list, and a `keySet` its unencodable values.
+Refusing was rejected because a function that only returns a map with its `keySet` is right.
 
-**Open: constructors.** Each decoding of a stored Java record runs its canonical constructor, so one that is not idempotent changes the fields again.
-The JDK has no other way to create a record in a client: reflection and `Unsafe` both refuse its fields. `JavaConstantsTest.storedRecordKeepsItsFields` is expected to fail.
+**Kept: unmodifiable collections decode as mutable.** Both releases promise that, and `create(List.of())` followed by an update that adds to the list relies on it.
 
-**Tests.** `values-keep-their-identity-where-it-shows` failed without the fix. `JavaConstantsTest.storedViewFollowsItsCollection` is expected to fail.
+**Open.** Overlapping views without their source are independent copies. A wrapper of a collection whose comparator cannot be stored looks up by `equals`:
+the JVM does not give out the code of a non-serializable lambda, and refusing the wrapper broke working programs (see k164).
 
-**Cost.** An identity table for a value with several dates.
+**Tests.** `values-keep-their-identity-where-it-shows`, and in `JavaConstantsTest` `storedViewFollowsItsCollection`, `repeatedViewIsOneObject` and `wrapperKeepsASerializableLambda`,
+failed without the fix. `overlappingViewsFollowEachOther` and `wrapperKeepsANonSerializableLambda` are expected to fail.
+
+**Cost.** An identity table for a value with several dates. A second encoding of a value with a view. On JDK 24 and later, a warning about `Unsafe` if that value has another mutable collection.

@@ -37,6 +37,7 @@ import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.Handle;
 import lockstep.value.MissingClassError;
+import lockstep.value.MutableSnapshot;
 import lockstep.value.Reflection;
 import lockstep.value.StoreMarker;
 import lockstep.value.UnencodableValueException;

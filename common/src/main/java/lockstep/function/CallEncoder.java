@@ -268,7 +268,7 @@ public final class CallEncoder {
     return encodeWithoutExtensions(values).call().payload();
   }
 
-  private CapturedCall encodeWithoutExtensions(@Nullable Object[] values) {
+  CapturedCall encodeWithoutExtensions(@Nullable Object[] values) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
       PayloadWriter writer =
           new PayloadWriter(output, /* promotesCollections= */ false, /* canSetBindings= */ false);

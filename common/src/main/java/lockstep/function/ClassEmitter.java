@@ -68,7 +68,9 @@ final class ClassEmitter {
     fields.sort(Comparator.comparing(field -> field.name));
     for (FieldNode field : fields) {
       boolean isLinked = (field.access & Opcodes.ACC_STATIC) != 0 && field.value == null;
-      int access = isLinked ? field.access & ~Opcodes.ACC_FINAL : field.access;
+      // A decoder may replace a collection in a record with the copy that its constructor makes.
+      boolean isComponent = type.isRecord() && (field.access & Opcodes.ACC_STATIC) == 0;
+      int access = isLinked || isComponent ? field.access & ~Opcodes.ACC_FINAL : field.access;
       visitor.visitField(access, field.name, field.desc, null, field.value).visitEnd();
     }
     // Visiting a method modifies its labels, and other bundles share the model.

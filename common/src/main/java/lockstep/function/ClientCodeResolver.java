@@ -1,5 +1,7 @@
 package lockstep.function;
 
+import clojure.lang.IPersistentMap;
+import java.lang.reflect.Field;
 import java.util.Comparator;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
@@ -22,8 +24,19 @@ final class ClientCodeResolver implements CodeResolver {
   }
 
   @Override
-  public byte[] encodeComparator(Comparator<?> comparator) {
+  public Object allocateRecord(Class<?> type, Field[] fields, @Nullable Object[] values)
+      throws ReflectiveOperationException {
+    return RecordAllocator.allocateRecord(type, fields, values);
+  }
+
+  @Override
+  public byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys) {
     CapturedCall call = encoder.encodeNestedFunction(comparator);
+    IPersistentMap bindings =
+        ComparatorBindings.selectBindings(comparator, keys, call.code().boundVars);
+    if (bindings.count() > 0) {
+      call = encoder.encodeWithoutExtensions(new Object[] {comparator, bindings});
+    }
     return StoredComparator.CODEC.encode(
         new StoredComparator(call.bundle(), call.call().payload()));
   }

@@ -10,9 +10,11 @@ import java.lang.reflect.Field;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import lockstep.value.CodeResolver;
 import lockstep.value.Reflection;
@@ -38,6 +40,7 @@ abstract class FunctionWriter extends ValueWriter {
   /** The objects with identity written so far, with their back reference numbers. */
   private @Nullable IdentityHashMap<Object, Integer> instanceNumbers;
 
+  private @Nullable Object @Nullable [] callValues;
   private int instanceCount;
   private int instanceDepth;
 
@@ -181,7 +184,7 @@ abstract class FunctionWriter extends ValueWriter {
   }
 
   @Override
-  protected final void writeCustomComparator(Comparator<?> comparator) {
+  protected final void writeCustomComparator(Comparator<?> comparator, Object collection) {
     writeValue(comparator);
   }
 
@@ -215,6 +218,20 @@ abstract class FunctionWriter extends ValueWriter {
     writeFields(instance, layout);
   }
 
+  @Override
+  protected final List<?> listRootValues() {
+    return callValues == null ? super.listRootValues() : Arrays.asList(callValues);
+  }
+
+  @Override
+  protected final List<?> listFieldValues(Object instance) {
+    return instance instanceof StoreMarker
+        ? List.of()
+        : Arrays.stream(ClassLayout.of(instance.getClass()).fields)
+            .map(field -> Reflection.getValue(field, instance))
+            .toList();
+  }
+
   final void writeFields(Object instance, ClassLayout layout) {
     instanceDepth++;
     for (Field field : layout.fields) {
@@ -236,6 +253,7 @@ abstract class FunctionWriter extends ValueWriter {
 
   /** Writes the values of a call. Its dynamic bindings follow, and nil ends them. */
   final void writeCallValues(@Nullable Object[] values) {
+    callValues = callValues == null ? values : callValues;
     output.writeVarLong(values.length);
     for (Object value : values) {
       writeCallValue(value);

@@ -5,6 +5,7 @@ import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which built-in code a bundle or a call may name. A method refuses by throwing an
@@ -29,8 +30,8 @@ public interface LinkPolicy {
     CallerOutputs.emitOutput(output);
   }
 
-  /** Receives the mutable constants of a bundle whose code is about to run, as an identity set. */
-  default void protectData(Set<Object> objects) {}
+  /** Receives the {@link SharedData} of a bundle whose code is about to run. */
+  default void protectData(Predicate<Object> isShared, Set<Object> accessOrderedMaps) {}
 
   /** Returns the error with which running code is refused. */
   default Error refuseCall(String message) {

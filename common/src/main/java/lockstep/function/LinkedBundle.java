@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import lockstep.value.HandleResolver;
 import lockstep.value.UnencodableValueException;
@@ -32,14 +31,14 @@ public final class LinkedBundle {
   private final LinkedCode code;
   private final ValueCodec valueCodec;
   private final boolean hasRecordClasses;
-  private final Set<Object> mutableObjects;
+  private final SharedData sharedData;
 
   /** A recent call. A validator, or the update of a hot atom, has the same payload every time. */
   private volatile @Nullable SampledCall sampledCall;
 
   private LinkedBundle(LinkedCode code) {
     code.linkData();
-    this.mutableObjects = code.mutableData.toIdentitySet();
+    this.sharedData = new SharedData(code.mutableData);
     this.hasRecordClasses = code.hasRecordClasses();
     this.code = code;
     this.valueCodec = new ValueCodec(code.handleResolver, code);
@@ -98,7 +97,9 @@ public final class LinkedBundle {
    * result, so the caller must not modify its values.
    */
   public DecodedCall decodeCall(byte[] payload) {
-    code.policy.protectData(mutableObjects);
+    if (!sharedData.isEmpty()) {
+      code.policy.protectData(sharedData, sharedData.getAccessOrderedMaps());
+    }
     SampledCall sample = sampledCall;
     if (sample != null && Arrays.equals(sample.payload(), payload)) {
       return sample.decoded();

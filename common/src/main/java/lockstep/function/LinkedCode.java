@@ -1,6 +1,7 @@
 package lockstep.function;
 
 import clojure.lang.Associative;
+import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
@@ -12,6 +13,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.time.Clock;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -223,13 +225,26 @@ final class LinkedCode implements CodeResolver {
   }
 
   @Override
-  public byte[] encodeComparator(Comparator<?> comparator) {
+  public Object allocateRecord(Class<?> type, Field[] fields, @Nullable Object[] values)
+      throws ReflectiveOperationException {
+    return RecordAllocator.allocateRecord(type, fields, values);
+  }
+
+  @Override
+  public byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys) {
+    List<Var> boundVars = new ArrayList<>();
+    for (Object var : RT.toArray(RT.keys(Var.getThreadBindings()))) {
+      if (hasDefinition(var)) {
+        boundVars.add((Var) var);
+      }
+    }
+    boundVars.sort(Comparator.comparing(definitionIndexes::get));
+    IPersistentMap bindings = ComparatorBindings.selectBindings(comparator, keys, boundVars);
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
       LinkedWriter writer = new LinkedWriter(output);
-      writer.writeCallValues(new Object[] {comparator});
-      Object bindings = writer.usesBundle ? new StoredBindings(this).captureBindings() : null;
-      StoredBindings.writeBindings(
-          writer, (Associative) RT.dissoc(bindings, BuiltIns.EXTENSION_TABLE));
+      writer.writeCall(
+          bindings.count() == 0 ? new Object[] {comparator} : new Object[] {comparator, bindings},
+          null);
       return StoredComparator.CODEC.encode(
           new StoredComparator(
               writer.usesBundle ? getEmbeddedBundle() : null, output.toByteArray()));

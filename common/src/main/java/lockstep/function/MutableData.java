@@ -3,6 +3,7 @@ package lockstep.function;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import lockstep.value.MutableSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable list of decoded arrays, dates and Java collections, which detects their changes. */

@@ -15,8 +15,9 @@ import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The comparator of a stored sorted collection: a call whose only value is the comparator. It
- * embeds its bundle, so the collection does not depend on what a shard has installed.
+ * The comparator of a stored sorted collection: a call whose values are the comparator and, if it
+ * needs any, its {@link ComparatorBindings}. It embeds its bundle, so the collection does not
+ * depend on what a shard has installed.
  */
 record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
   static final Codec<StoredComparator> CODEC = Codec.of(StoredComparator.class);
@@ -50,7 +51,7 @@ record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
             : policy.loadBundle(bundle);
     DecodedCall call = linked.decodeCall(payload);
     Object[] values = call.values();
-    if (values.length != 1 || !(values[0] instanceof Comparator<?>)) {
+    if (values.length == 0 || !(values[0] instanceof Comparator<?>)) {
       throw new MalformedDataException("a stored comparator does not implement Comparator");
     }
     Comparator<Object> comparator = (Comparator<Object>) values[0];
@@ -58,11 +59,11 @@ record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
       return comparator;
     }
     ValueCodec source = new ValueCodec(handleResolver, elementResolver);
-    StoredBindings bindings = linked.getStoredBindings();
+    Associative bindings = values.length > 1 && values[1] instanceof Associative map ? map : null;
     return (first, second) ->
         compareWithBindings(
             comparator,
-            bindings.findOverrides(call.bindings()),
+            bindings,
             linked.convertValue(first, source, call),
             linked.convertValue(second, source, call));
   }

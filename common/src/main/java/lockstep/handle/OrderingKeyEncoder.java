@@ -77,12 +77,13 @@ final class OrderingKeyEncoder {
       return Numbers.reduceBigInt(integer);
     } else if (key instanceof Symbol symbol) {
       return symbol.withMeta(null);
+    } else if (key instanceof Boolean flag) {
+      return flag.booleanValue();
     } else if (key == null
         || key instanceof Long
         || key instanceof String
         || key instanceof Keyword
         || key instanceof UUID
-        || key instanceof Boolean
         || key instanceof Character
         || key instanceof Enum) {
       return key;

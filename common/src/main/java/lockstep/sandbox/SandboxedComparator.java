@@ -10,11 +10,13 @@ import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import lockstep.function.CallEncoder;
 import lockstep.function.CapturedCall;
+import lockstep.function.verifier.VerificationException;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.ComparisonEvaluator;
+import lockstep.value.PartialValue;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
 import lockstep.value.ValueLimitException;
@@ -61,8 +63,32 @@ public final class SandboxedComparator implements Comparator<Object> {
     return RT.intCast(codec.decode(((Result.Returned) result).value()));
   }
 
+  /**
+   * Passes the parts of {@code pair} that cannot be copied, and delays that the comparator does not
+   * use, as placeholders.
+   */
   private Result evaluatePair(Object pair) {
-    byte[] elements = encodeAsState(pair);
+    PartialValue partial = codec.encodePartially(pair);
+    if (partial.isComplete() || partial.omitsDelay()) {
+      Result result = evaluateCopy(pair, partial.bytes());
+      if (partial.isComplete() || result instanceof Result.Returned) {
+        return result;
+      }
+    }
+    try {
+      return evaluateCopy(pair, encodeAsState(pair));
+    } catch (UnencodableValueException | ValueLimitException | VerificationException e) {
+      Result result = evaluateCopy(pair, partial.bytes());
+      return result instanceof Result.Failed failure
+          ? new Result.Failed(
+              FailureKind.FUNCTION_REJECTED,
+              failure.message() + " (a part of an element has no copy: " + e.getMessage() + ")")
+          : result;
+    }
+  }
+
+  /** If {@code elements}, the encoding of {@code pair}, is null, the call holds {@code pair}. */
+  private Result evaluateCopy(Object pair, byte @Nullable [] elements) {
     while (true) {
       CapturedCall call = encoder.encode(elements == null ? pair : null, PRINTING_FUNCTION);
       Result result = evaluator.compareElements(call.call(), call.bundle(), elements);

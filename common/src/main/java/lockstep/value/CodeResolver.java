@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import java.lang.reflect.Field;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,17 @@ public interface CodeResolver {
     return JavaValues.findEnum(findClass(typeName), name);
   }
 
-  /** Returns a self-contained encoding of {@code comparator}, including its code. */
-  byte[] encodeComparator(Comparator<?> comparator);
+  /** Creates the Java record {@code type} without a constructor, and assigns its {@code fields}. */
+  default Object allocateRecord(Class<?> type, Field[] fields, @Nullable Object[] values)
+      throws ReflectiveOperationException {
+    throw new InstantiationException("this process has no application classes: " + type.getName());
+  }
+
+  /**
+   * Returns a self-contained encoding of {@code comparator}, including its code and the dynamic
+   * bindings that the order of {@code keys} needs.
+   */
+  byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys);
 
   /** Loads the result of {@link #encodeComparator}. */
   Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver);

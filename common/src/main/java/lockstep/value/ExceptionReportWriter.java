@@ -90,6 +90,12 @@ final class ExceptionReportWriter extends ValueWriter {
     output.writeString(describeObject(value));
   }
 
+  /** The search for a source would realize the parts that a report omits. */
+  @Override
+  @Nullable LinkedViews findLinkedViews() {
+    return null;
+  }
+
   @Override
   void writeExceptionPart(@Nullable Object part) {
     if (isInPart) {

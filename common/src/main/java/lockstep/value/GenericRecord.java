@@ -50,6 +50,9 @@ public abstract class GenericRecord
   private @Nullable IPersistentMap extensions;
   private @Nullable IPersistentMap metadata;
 
+  /** The record that this one was converted from, until a field or an extension changes. */
+  private @Nullable GenericRecord storedVersion;
+
   protected GenericRecord() {}
 
   /** Returns a record of the same class with the given content. */
@@ -64,10 +67,22 @@ public abstract class GenericRecord
       copy.fields = newFields;
       copy.extensions = RT.count(newExtensions) == 0 ? null : newExtensions;
       copy.metadata = newMetadata;
+      copy.storedVersion = null;
       return copy;
     } catch (CloneNotSupportedException e) {
       throw new AssertionError(e);
     }
+  }
+
+  /** Returns a copy that is encoded with the content of {@code version}, unless that is null. */
+  final GenericRecord withStoredVersion(@Nullable GenericRecord version) {
+    GenericRecord copy = createCopy(descriptor, fields, extensions, metadata);
+    copy.storedVersion = version;
+    return copy;
+  }
+
+  final GenericRecord getStoredVersion() {
+    return storedVersion == null ? this : storedVersion;
   }
 
   final RecordDescriptor getDescriptor() {
@@ -254,7 +269,7 @@ public abstract class GenericRecord
 
   @Override
   public IObj withMeta(IPersistentMap newMetadata) {
-    return createCopy(descriptor, fields, extensions, newMetadata);
+    return createCopy(descriptor, fields, extensions, newMetadata).withStoredVersion(storedVersion);
   }
 
   @Override

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The encodings of the collections of {@code java.util}. */
 @SuppressWarnings("JdkObsolete")
-final class JavaCollections {
+public final class JavaCollections {
   /** The ordinals are part of the wire and disk formats. */
   private enum Kind {
     LIST,
@@ -79,14 +79,18 @@ final class JavaCollections {
         }
       };
 
+  /** The code of a comparator that is being tried can refer to a wrapper of its own collection. */
+  private static final ThreadLocal<Set<Object>> TRIED_COMPARATORS =
+      ThreadLocal.withInitial(() -> Collections.newSetFromMap(new IdentityHashMap<>()));
+
   private JavaCollections() {}
 
   /**
    * Returns the collection whose kind, comparator and identity {@code collection} is encoded with:
-   * the innermost one that it wraps. It does not enter one that is sorted by a lambda, because most
-   * lambdas cannot be stored.
+   * the innermost one that it wraps. It does not enter one that has no encoding, such as one that a
+   * non-serializable lambda sorts.
    */
-  static Object findBackingCollection(Object collection) {
+  static Object findBackingCollection(Object collection, CodeResolver codeResolver) {
     Object wrapped =
         WRAPPED_FIELDS
             .get(collection.getClass())
@@ -95,10 +99,32 @@ final class JavaCollections {
     if (wrapped == null || !isSupported(wrapped.getClass())) {
       return collection;
     }
-    Comparator<?> comparator = findComparator(wrapped);
-    return comparator != null && comparator.getClass().isHidden()
+    return hasDefaults(wrapped) || !canEncodeComparator(findComparator(wrapped), codeResolver)
         ? collection
-        : findBackingCollection(wrapped);
+        : findBackingCollection(wrapped, codeResolver);
+  }
+
+  private static boolean canEncodeComparator(
+      @Nullable Comparator<?> comparator, CodeResolver codeResolver) {
+    if (comparator == null
+        || comparator instanceof DecodedComparator
+        || ValueKind.of(comparator.getClass()) == ValueKind.SCALAR
+        || !TRIED_COMPARATORS.get().add(comparator)) {
+      return true;
+    }
+    try {
+      codeResolver.encodeComparator(comparator, List.of());
+      return true;
+    } catch (RuntimeException refusal) {
+      return false;
+    } finally {
+      TRIED_COMPARATORS.get().remove(comparator);
+    }
+  }
+
+  private static boolean hasDefaults(Object collection) {
+    return collection instanceof Properties properties
+        && !properties.keySet().containsAll(properties.stringPropertyNames());
   }
 
   private static @Nullable Comparator<?> findComparator(Object collection) {
@@ -127,19 +153,23 @@ final class JavaCollections {
         || collection.getClass().getName().indexOf('$') < 0;
   }
 
+  /** Returns whether two occurrences of {@code collection} must decode as one object. */
+  static boolean hasIdentity(Object collection) {
+    return isMutable(collection) || CollectionViews.isView(collection);
+  }
+
   static void writeCollection(ValueWriter writer, Object collection) {
     if (!ValueWriter.isImmutableJavaCollection(collection)) {
       writer.onMutableValue(collection);
     }
-    Object backing = findBackingCollection(collection);
+    Object backing = findBackingCollection(collection, writer.codeResolver);
     Kind kind = getKind(backing);
     writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
     if (kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET) {
-      writer.writeComparator(findComparator(backing));
+      writer.writeComparator(findComparator(backing), backing);
     } else if (kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
       writer.writeValue(findEnumConstant(backing));
-    } else if (backing instanceof Properties properties
-        && !properties.keySet().containsAll(properties.stringPropertyNames())) {
+    } else if (hasDefaults(backing)) {
       throw new UnencodableValueException(
           "cannot encode java.util.Properties with defaults; copy them into it");
     }
@@ -152,6 +182,12 @@ final class JavaCollections {
     }
   }
 
+  /** Returns whether a lookup changes the order of {@code collection}. */
+  public static boolean isAccessOrdered(Object collection) {
+    return collection instanceof LinkedHashMap
+        && (Boolean) ACCESS_ORDER.getRequiredValue(collection);
+  }
+
   private static Kind getKind(Object collection) {
     if (collection instanceof GenericEnumCollection generic && generic.hasOnlyConstants()) {
       return collection instanceof Map ? Kind.ENUM_MAP : Kind.ENUM_SET;
@@ -162,10 +198,7 @@ final class JavaCollections {
     } else if (collection instanceof Properties) {
       return Kind.PROPERTIES;
     } else if (collection instanceof Map) {
-      return collection instanceof LinkedHashMap
-              && (Boolean) ACCESS_ORDER.getRequiredValue(collection)
-          ? Kind.ACCESS_ORDERED_MAP
-          : Kind.MAP;
+      return isAccessOrdered(collection) ? Kind.ACCESS_ORDERED_MAP : Kind.MAP;
     } else if (collection instanceof EnumSet) {
       return Kind.ENUM_SET;
     } else if (collection instanceof Set) {
@@ -204,7 +237,8 @@ final class JavaCollections {
     Comparator<Object> comparator = isSorted ? reader.readComparator() : null;
     Object constant = kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP ? reader.readValue() : null;
     int previousShippedCount = reader.shippedValueCount;
-    @Nullable Object[] content = reader.readValues(reader.readCount(kind.isMap() ? 2 : 1));
+    @Nullable Object[] content =
+        reader.readEntries(reader.readCount(kind.isMap() ? 2 : 1), kind.isMap(), comparator);
     List<Object> values = Arrays.asList(content);
     boolean hasSubstitutes = reader.substituteCount != previousSubstituteCount;
     try {

@@ -3,6 +3,7 @@ package lockstep.value;
 import static java.lang.invoke.MethodType.methodType;
 
 import clojure.lang.Util;
+import java.io.Serializable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An instance field of a value, which may belong to a JDK class that has no accessor for it. The
  * JDK does not open its classes to reflection, so such a field is accessed as serialization
- * libraries do: through {@link SerializedFields}, and before JDK 24 through {@code
- * sun.misc.Unsafe}, whose use later releases warn about. Thread-safe.
+ * libraries do: through {@link SerializedFields}, or else through {@code sun.misc.Unsafe}, whose
+ * use JDK 24 and later warn about. Thread-safe.
  */
 final class JdkField {
   private record Accessors(MethodHandle getter, MethodHandle setter) {}
@@ -81,7 +82,7 @@ final class JdkField {
         Accessors typed =
             field.trySetAccessible()
                 ? new Accessors(lookup.unreflectGetter(field), lookup.unreflectSetter(field))
-                : SerializedFields.IS_SUPPORTED ? createSerialAccessors() : createUnsafeAccessors();
+                : hasSerialAccess() ? createSerialAccessors() : createUnsafeAccessors();
         known =
             new Accessors(
                 typed.getter().asType(methodType(Object.class, Object.class)),
@@ -93,6 +94,12 @@ final class JdkField {
       accessors = known;
     }
     return known;
+  }
+
+  private boolean hasSerialAccess() {
+    return SerializedFields.IS_SUPPORTED
+        && Serializable.class.isAssignableFrom(field.getDeclaringClass())
+        && !isTransient();
   }
 
   private Accessors createSerialAccessors() throws ReflectiveOperationException {

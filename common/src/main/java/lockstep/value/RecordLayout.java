@@ -93,7 +93,8 @@ public final class RecordLayout {
 
   /**
    * Distributes the fields and extensions of a record of the version {@code source}. A field that
-   * this version lacks is omitted if it has its default value, which that version restores.
+   * this version lacks is omitted if it is nil. So is a primitive zero of a Java record, which code
+   * reads only through a class that restores it.
    */
   Content assignByKey(
       RecordDescriptor source, @Nullable Object[] entries, @Nullable IPersistentMap extensions) {
@@ -107,7 +108,8 @@ public final class RecordLayout {
     for (int index = 0; index < entries.length && remaining.count() > 0; index += 2) {
       Object value = entries[index + 1];
       if (value == null
-          || (source.typedKeys().contains(entries[index])
+          || (source.hasFlag(RecordDescriptor.JAVA_RECORD)
+              && source.typedKeys().contains(entries[index])
               && value.equals(getDefaultValue(getUnboxedType(value))))) {
         remaining = remaining.without(entries[index]);
       }
@@ -122,14 +124,13 @@ public final class RecordLayout {
   @Nullable IPersistentMap createFields(@Nullable Object[] fieldValues) {
     @Nullable Object[] entries = new Object[2 * keys.length];
     for (int index = 0; index < keys.length; index++) {
-      Object slot = Array.newInstance(getUnboxedType(defaultValues[index]), 1);
+      entries[2 * index] = keys[index];
       try {
-        Array.set(slot, 0, fieldValues[index]);
+        entries[2 * index + 1] =
+            Reflection.convertValue(getUnboxedType(defaultValues[index]), fieldValues[index]);
       } catch (IllegalArgumentException e) {
         return null;
       }
-      entries[2 * index] = keys[index];
-      entries[2 * index + 1] = Reflection.getElement(slot, 0);
     }
     return new PersistentArrayMap(entries);
   }

@@ -71,11 +71,8 @@ final class RecordType {
   private final Keyword[] keys;
   private final Constructor<?> constructor;
 
-  /**
-   * Only a shipped Java record has one. It runs no application code, and its last parameter is
-   * unused.
-   */
-  private final @Nullable Constructor<?> restoringConstructor;
+  /** Null for a Clojure record. */
+  private final @Nullable JavaRecordFactory javaFactory;
 
   /** The components of a Java record, or only the extension map of a Clojure record. */
   private final Field[] fields;
@@ -105,22 +102,9 @@ final class RecordType {
               .orElseThrow(NoSuchMethodException::new);
     }
     constructor.setAccessible(true);
-    restoringConstructor = isJavaRecord ? findRestoringConstructor(type, keys.length) : null;
+    javaFactory = isJavaRecord ? new JavaRecordFactory(constructor, fields) : null;
     Field.setAccessible(fields, true);
     layout = RecordLayout.fromTypes(createDescriptor(type), keys, constructor.getParameterTypes());
-  }
-
-  private static @Nullable Constructor<?> findRestoringConstructor(
-      Class<?> type, int componentCount) {
-    return Arrays.stream(type.getDeclaredConstructors())
-        .filter(
-            candidate ->
-                candidate.isSynthetic()
-                    && candidate.getParameterCount() == componentCount + 1
-                    && candidate.getParameterTypes()[componentCount] == Void.class
-                    && candidate.trySetAccessible())
-        .findFirst()
-        .orElse(null);
   }
 
   static RecordLayout getLayout(Class<?> type) {
@@ -154,7 +138,8 @@ final class RecordType {
 
   static void writeRecord(ValueWriter writer, Object record) {
     writer.writeMetadata(RT.meta(record));
-    if (record instanceof GenericRecord generic) {
+    if (record instanceof GenericRecord converted) {
+      GenericRecord generic = converted.getStoredVersion();
       writeHeader(writer, generic.getDescriptor());
       writer.output.writeVarLong(generic.getFields().count());
       generic.forEachField(writer::writeEntry);
@@ -276,7 +261,14 @@ final class RecordType {
       RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
       IPersistentMap fields = layout.createFields(content.fieldValues());
       if (fields != null) {
-        return prototype.createCopy(layout.descriptor, fields, content.extensions(), null);
+        reader.convertedRecordCount++;
+        GenericRecord converted =
+            prototype.createCopy(layout.descriptor, fields, content.extensions(), null);
+        // A sorted collection stores its keys in the version that determined their order.
+        return reader.isInSortedKey
+            ? converted
+            : converted.withStoredVersion(
+                prototype.createCopy(stored, new PersistentArrayMap(entries), extensions, null));
       }
       prototype = null;
     }
@@ -293,12 +285,14 @@ final class RecordType {
       @Nullable Object[] entries,
       @Nullable IPersistentMap extensions) {
     @Nullable Object[] arguments = new Object[constructor.getParameterCount()];
-    if (layout.hasSameKeys(entries)) {
+    boolean hasSameKeys = layout.hasSameKeys(entries);
+    if (hasSameKeys) {
       for (int index = 0; index < keys.length; index++) {
         arguments[index] = entries[2 * index + 1];
       }
     } else {
       RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
+      reader.convertedRecordCount++;
       System.arraycopy(content.fieldValues(), 0, arguments, 0, keys.length);
       extensions = content.extensions();
     }
@@ -308,13 +302,12 @@ final class RecordType {
       return null;
     }
     try {
-      // The caller's own record has passed its constructor. A stored one may be of another version.
-      if (restoringConstructor != null && reader.holdsCode()) {
-        return restoringConstructor.newInstance(Arrays.copyOf(arguments, arguments.length + 1));
-      } else if (isJavaRecord && reader.deferredTables != null) {
-        reader.deferredTables.fillTables();
-      }
-      return constructor.newInstance(arguments);
+      return javaFactory == null
+          ? constructor.newInstance(arguments)
+          : javaFactory.createRecord(
+              reader,
+              arguments,
+              index -> hasSameKeys || new PersistentArrayMap(entries).containsKey(keys[index]));
     } catch (IllegalArgumentException e) {
       return null;
     } catch (InvocationTargetException e) {

@@ -46,6 +46,17 @@ public final class Reflection {
     return array instanceof boolean[] flags ? (Object) flags[index] : Array.get(array, index);
   }
 
+  /**
+   * Widens {@code value} as a reflective call does for a parameter of {@code type}.
+   *
+   * @throws IllegalArgumentException if {@code type} cannot hold it
+   */
+  static @Nullable Object convertValue(Class<?> type, @Nullable Object value) {
+    Object slot = Array.newInstance(type, 1);
+    Array.set(slot, 0, value);
+    return getElement(slot, 0);
+  }
+
   static void setValue(Field field, Object instance, @Nullable Object value) {
     try {
       field.set(instance, value);

@@ -9,7 +9,10 @@ import clojure.lang.Util;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +78,25 @@ final class SortedCollectionBuilder {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns {@code values} in ascending order of keys, or unchanged if {@code comparator} fails.
+   */
+  static @Nullable Object[] sortEntries(
+      Comparator<Object> comparator, @Nullable Object[] values, boolean isMap) {
+    int valuesPerEntry = isMap ? 2 : 1;
+    List<List<Object>> entries = new ArrayList<>();
+    for (int index = 0; index < values.length; index += valuesPerEntry) {
+      entries.add(Arrays.asList(values).subList(index, index + valuesPerEntry));
+    }
+    try {
+      entries.sort((left, right) -> comparator.compare(left.get(0), right.get(0)));
+    } catch (RuntimeException e) {
+      // The collection stays readable, and a lookup reports the failure.
+      return values;
+    }
+    return entries.stream().flatMap(List::stream).toArray();
   }
 
   /** Returns the collection of {@code values} in the given order, without comparing them. */

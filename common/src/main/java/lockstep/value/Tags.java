@@ -56,6 +56,9 @@ final class Tags {
    */
   static final int SHARED_DATE = 40;
 
+  /** A view whose source is in the same value; see {@link LinkedViews}. */
+  static final int JAVA_VIEW = 41;
+
   /** Set in the kind byte of a {@link #HANDLE}. */
   static final int AUTO_ACK_FLAG = 0x40;
 

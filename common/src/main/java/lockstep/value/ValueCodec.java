@@ -51,6 +51,11 @@ public final class ValueCodec {
     }
   }
 
+  /** As {@link #encode}, with placeholders for the parts that it cannot encode. */
+  public PartialValue encodePartially(Object value) {
+    return PartialValue.encodeValue(value, codeResolver);
+  }
+
   /** As {@link #encode}. */
   public CodedValue encodeAndClassify(@Nullable Object value) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {

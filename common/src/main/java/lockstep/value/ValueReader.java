@@ -52,6 +52,12 @@ public class ValueReader {
   /** How many records and enum constants were decoded without their class. */
   int substituteCount;
 
+  /** How many records were converted from another version of their class. */
+  int convertedRecordCount;
+
+  /** Whether the current value is part of a key that a custom comparator orders. */
+  boolean isInSortedKey;
+
   private Map<String, RecordLayout> genericLayouts = Map.of();
   private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordType.ResolvedType> recordTypes;
@@ -317,6 +323,7 @@ public class ValueReader {
       case Tags.ENUM -> JavaValues.readEnum(this);
       case Tags.JAVA_COLLECTION ->
           addSharedObject(reportMutable(JavaCollections.readCollection(this)));
+      case Tags.JAVA_VIEW -> addSharedObject(LinkedViews.readView(this));
       case Tags.OPTIONAL -> Optional.ofNullable(readValue());
       default -> readExtension(tag);
     };
@@ -488,7 +495,7 @@ public class ValueReader {
     Comparator<Object> custom = readComparator();
     Comparator<Object> comparator = custom == null ? RT.DEFAULT_COMPARATOR : custom;
     int previousSubstituteCount = substituteCount;
-    @Nullable Object[] values = readValues(count);
+    @Nullable Object[] values = readEntries(count, isMap, custom);
     // A class may have changed its natural order. Comparing anything else would need absent code.
     boolean isOrderTrusted =
         custom != null || deferredTables != null || substituteCount != previousSubstituteCount;
@@ -503,6 +510,31 @@ public class ValueReader {
     } catch (RuntimeException e) {
       throw new MalformedDataException("the keys of a sorted collection are not comparable", e);
     }
+  }
+
+  /**
+   * Reads {@code count} values, which for a map alternate keys and values. If a key has a record of
+   * another version, a non-null {@code comparator} sorts them again.
+   */
+  final @Nullable Object[] readEntries(
+      int count, boolean isMap, @Nullable Comparator<Object> comparator) {
+    if (comparator == null) {
+      return readValues(count);
+    }
+    @Nullable Object[] values = new Object[count];
+    boolean wasInSortedKey = isInSortedKey;
+    boolean hasConvertedKey = false;
+    for (int index = 0; index < count; index++) {
+      boolean isKey = !isMap || index % 2 == 0;
+      int previousCount = convertedRecordCount;
+      isInSortedKey = wasInSortedKey || isKey;
+      values[index] = readValue();
+      hasConvertedKey |= isKey && convertedRecordCount != previousCount;
+    }
+    isInSortedKey = wasInSortedKey;
+    return hasConvertedKey && deferredTables == null
+        ? SortedCollectionBuilder.sortEntries(comparator, values, isMap)
+        : values;
   }
 
   /** Returns null for the default order. */

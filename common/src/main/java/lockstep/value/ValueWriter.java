@@ -21,6 +21,7 @@ import clojure.lang.Symbol;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
@@ -50,6 +51,8 @@ public class ValueWriter {
   private @Nullable Map<StackTraceElement, Integer> frameIndexes;
   private @Nullable SharedObjects sharedObjects;
   private @Nullable SharedObjects sharedDates;
+  private @Nullable LinkedViews linkedViews;
+  private @Nullable Object rootValue;
 
   private final AFn entryWriter =
       new AFn() {
@@ -80,6 +83,9 @@ public class ValueWriter {
       output.writeByte(Tags.DOUBLE);
       output.writeFixedLong(Double.doubleToRawLongBits(number));
     } else {
+      if (depth == 0 && rootValue == null) {
+        rootValue = value;
+      }
       if (++depth > MAX_DEPTH) {
         throw new ValueLimitException(
             "the value is nested more than " + MAX_DEPTH + " levels deep; flatten it");
@@ -116,8 +122,20 @@ public class ValueWriter {
   }
 
   /** Writes a comparator, other than the default one, that has no stored form yet. */
-  protected void writeCustomComparator(Comparator<?> comparator) {
-    writeStoredComparator(codeResolver.encodeComparator(comparator));
+  protected void writeCustomComparator(Comparator<?> comparator, Object collection) {
+    Iterable<?> keys =
+        collection instanceof Map<?, ?> map ? map.keySet() : (Iterable<?>) collection;
+    writeStoredComparator(codeResolver.encodeComparator(comparator, keys));
+  }
+
+  /** Returns the outermost values, in which a view looks for its source. */
+  protected List<?> listRootValues() {
+    return Collections.singletonList(rootValue);
+  }
+
+  /** Returns the values that {@link #writeExtension} writes as the fields of {@code instance}. */
+  protected List<?> listFieldValues(Object instance) {
+    return List.of();
   }
 
   protected void onQualifiedKeyword(Keyword keyword) {}
@@ -206,12 +224,12 @@ public class ValueWriter {
       }
       case SORTED_MAP -> {
         writeCollectionHeader(Tags.SORTED_MAP, value);
-        writeClojureComparator(((PersistentTreeMap) value).comparator());
+        writeClojureComparator(((PersistentTreeMap) value).comparator(), value);
         ((IKVReduce) value).kvreduce(entryWriter, null);
       }
       case SORTED_SET -> {
         writeCollectionHeader(Tags.SORTED_SET, value);
-        writeClojureComparator(((PersistentTreeSet) value).comparator());
+        writeClojureComparator(((PersistentTreeSet) value).comparator(), value);
         writeElements((Iterable<?>) value);
       }
       case HASH_SET -> writeCollection(Tags.HASH_SET, value);
@@ -239,9 +257,11 @@ public class ValueWriter {
       sharedObjects = new SharedObjects();
     }
     Object identity =
-        kind == ValueKind.JAVA_COLLECTION ? JavaCollections.findBackingCollection(value) : value;
+        kind == ValueKind.JAVA_COLLECTION
+            ? JavaCollections.findBackingCollection(value, codeResolver)
+            : value;
     int index = sharedObjects.findIndex(identity);
-    if (index >= 0 && (kind != ValueKind.JAVA_COLLECTION || JavaCollections.isMutable(identity))) {
+    if (index >= 0 && (kind != ValueKind.JAVA_COLLECTION || isSharedCollection(value, identity))) {
       output.writeHeader(Tags.SHARED_OBJECT, index);
       return;
     }
@@ -260,9 +280,34 @@ public class ValueWriter {
         Exceptions.writeException(this, (Throwable) value);
       }
       case ARRAY -> JavaValues.writeArray(this, value);
-      default -> JavaCollections.writeCollection(this, value);
+      default -> {
+        LinkedViews views = CollectionViews.isView(identity) ? findLinkedViews() : null;
+        if (views == null || !views.writeView(identity)) {
+          JavaCollections.writeCollection(this, value);
+        }
+      }
     }
     sharedObjects.addObject(identity);
+  }
+
+  /**
+   * Returns whether {@code collection} decodes as the same object as the earlier occurrence of its
+   * {@code backing} collection. Otherwise it decodes as a copy, as an immutable one does.
+   */
+  private boolean isSharedCollection(Object collection, Object backing) {
+    if (!JavaCollections.hasIdentity(backing)) {
+      return false;
+    }
+    LinkedViews views = JavaCollections.hasIdentity(collection) ? null : findLinkedViews();
+    return views == null || views.isModifiable(backing);
+  }
+
+  /** Returns null if this writer does not search its value, and so writes each view as a copy. */
+  @Nullable LinkedViews findLinkedViews() {
+    if (linkedViews == null) {
+      linkedViews = new LinkedViews(this);
+    }
+    return linkedViews;
   }
 
   /** A subvec of a {@code vector-of} converts the elements that are added, as its source does. */
@@ -386,25 +431,25 @@ public class ValueWriter {
     }
   }
 
-  private void writeClojureComparator(Comparator<?> comparator) {
-    writeComparator(comparator == RT.DEFAULT_COMPARATOR ? null : comparator);
+  private void writeClojureComparator(Comparator<?> comparator, Object collection) {
+    writeComparator(comparator == RT.DEFAULT_COMPARATOR ? null : comparator, collection);
   }
 
   /** Writes the comparator of a sorted collection; null stands for the default order. */
-  final void writeComparator(@Nullable Comparator<?> comparator) {
+  final void writeComparator(@Nullable Comparator<?> comparator, Object collection) {
     isPlain &= comparator == null;
     if (comparator instanceof DecodedComparator decoded) {
       byte[] storedForm = decoded.getStoredForm();
       if (storedForm != null) {
         writeStoredComparator(storedForm);
       } else {
-        writeComparator(decoded.getDelegate());
+        writeComparator(decoded.getDelegate(), collection);
       }
     } else if (comparator == null || ValueKind.of(comparator.getClass()) == ValueKind.SCALAR) {
       writeValue(comparator);
     } else {
       try {
-        writeCustomComparator(comparator);
+        writeCustomComparator(comparator, collection);
       } catch (UnencodableValueException e) {
         throw e.prependPath("the comparator of a sorted collection");
       }

@@ -80,3 +80,31 @@
       'Comparable '(compareTo [_ other] (compare id (:id other))))
     (is (= [] (ls/dosync (filterv :fragile @parcels))))
     (is (= ["P-1" "P-2"] (swap! parcels #(mapv str (sort %)))))))
+
+(defn- remove-all-in-order [queue]
+  (mapv (fn [_] (:id (ffirst (swap-vals! queue #(disj % (first %)))))) @queue))
+
+(deftest stored-functions-see-a-zero-that-the-caller-has-no-field-for
+  (let [parcels (mapv (define-parcel '[id ^long priority]) (for [id (range -2 3)] {:id id :priority id}))
+        queue (create-atom (apply sorted-set-by #(compare (:priority %1) (:priority %2)) parcels))
+        van (create-atom {:parcels parcels} :validator (fn [van] (every? #(< (:priority %) 10) (:parcels van))))]
+    (define-parcel '[id])
+    (is (= (range -2 3) (remove-all-in-order queue)))
+    (is (= 1 (:trip-count (swap! van assoc :trip-count 1))))
+    (is (= 1 (:trip-count (reset! van @van))))))
+
+(deftest an-update-does-not-convert-the-records-that-it-leaves-unchanged
+  (let [state (create-atom {:parcel (with-meta ((define-parcel '[^long id]) {:id 1}) {:source :scan})})]
+    (define-parcel '[^double id ^long weight])
+    (swap! state assoc :version 2)
+    (is (= ((define-parcel '[^long id]) {:id 1}) (:parcel @state)))))
+
+(deftest a-sorted-set-finds-its-elements-in-another-version
+  (let [parcels (map (define-parcel '[id]) (for [id (range 10)] {:id id}))
+        queue (create-atom (apply sorted-set-by #(compare (hash %1) (hash %2)) parcels))]
+    (doseq [fields '[[id note] [id] [id ^long weight]]]
+      (define-parcel fields)
+      (is (ls/dosync (every? @queue @queue)))
+      (is (every? @queue @queue))
+      (swap! queue vary-meta assoc :field-count (count fields)))
+    (is (= (range 10) (sort (remove-all-in-order queue))))))

@@ -1,6 +1,8 @@
 (ns lockstep.objects.stored-comparator-test
   "A stored comparator runs in the sandbox with its own bindings, also in a client that reads it."
-  (:require [clojure.test :refer [are deftest is testing use-fixtures]]
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [are deftest is testing use-fixtures]]
+            [lockstep.async :as lsa]
             [lockstep.objects.fixture :as fixture :refer [catch-error-type catch-exception create-atom]])
   (:import (lockstep.objects SampleTypes$Priority)))
 
@@ -61,3 +63,37 @@
         (is (= [5 4 3 1] (seq (swap! numbers conj 4)))))
       (testing "so its order stays that of the stored elements"
         (is (= [5 4 3 2 1] (seq (conj @numbers 2))))))))
+
+(deftest a-comparator-that-a-client-encodes-keeps-its-bindings
+  (let [channel (lsa/chan fixture/client (fixture/generate-name) 1)]
+    (binding [*direction* -1]
+      (a/>!! channel (sorted-set-by #(* *direction* (compare %1 %2)) 1 3)))
+    (is (= [3 2 1] (seq (conj (a/<!! channel) 2))))))
+
+(deftest a-stored-comparator-omits-bindings-that-did-not-order-its-elements
+  (let [numbers (into (sorted-set-by #(* *direction* (compare %1 %2))) (range 7))
+        stored (binding [*direction* -1] (create-atom numbers))]
+    (is (= (range 7) (seq (swap! stored into (range 7))))))
+  (let [prices (sorted-set-by #(compare (* 2 %1) (* 2 %2)) 100.1M)
+        stored (with-precision 2 (create-atom prices))]
+    (is (= [100.1M 100.2M] (seq (swap! stored conj 100.2M))))
+    (is (= [100.1M 100.2M] (seq (with-precision 2 (swap! stored conj 100.3M)))))))
+
+(def ^:dynamic *orders* nil)
+
+(deftest a-stored-comparator-omits-bindings-that-it-does-not-read
+  (let [sets (create-atom nil)]
+    (binding [*orders* (vec (range 20000)) *direction* -1]
+      (swap! sets (fn [_] (mapv (fn [id] (sorted-set-by #(* *direction* (compare %1 %2)) id -2)) (take 100 *orders*)))))
+    (is (= [0 -1 -2] (seq (conj (first @sets) -1))))))
+
+(deftest an-element-in-a-client-may-hold-local-objects
+  (let [queue (read-set #(compare (:id %1) (:id %2)) {:id 1} {:id 3})
+        action (delay :done)]
+    (doseq [object [(atom 0) (promise) (java.io.StringReader. "") #(slurp "manifest") (range) action]]
+      (is (= [1 2 3] (map :id (conj queue (with-meta {:id 2 :object object} {:object object}))))))
+    (is (not (realized? action)))
+    (is (= :lockstep/function-rejected (catch-error-type (conj queue {:id (atom 2)}))))
+    (is (contains? (read-set #(compare (force (:id %1)) (force (:id %2))) {:id 1}) {:id (delay 1)}))
+    (is (= :lockstep/function-rejected
+           (catch-error-type (conj (read-set #(compare (str (:id %1)) (str (:id %2))) {:id 1}) {:id (atom 2)}))))))

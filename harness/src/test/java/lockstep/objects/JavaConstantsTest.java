@@ -3,16 +3,27 @@ package lockstep.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.Serializable;
+import java.text.Collator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedList;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import lockstep.client.LockstepClient;
@@ -26,12 +37,21 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares lambdas that use static fields, records and enums with their local execution. */
-@SuppressWarnings({"ImmutableEnumChecker", "ReferenceEquality"})
+@SuppressWarnings({"ImmutableEnumChecker", "JdkObsolete", "ReferenceEquality"})
 class JavaConstantsTest {
   private static final Map<Tariff, Long> SURCHARGES = Map.of(Tariff.EXPRESS, 30L);
   private static final Set<DepotCode> DEPOTS = Set.of(DepotCode.DEFAULT, new DepotCode("B2"));
   private static final long[] RATES = {1, 2};
   private static final String[] LABELS = {"a"};
+
+  private static final char[] LETTERS = {'a'};
+  private static final List<Long> WEIGHTS = new ArrayList<>(List.of(1L, 2L));
+  private static final Set<String> ZONES = new HashSet<>(Set.of("north"));
+  private static final TreeSet<Long> HOURS = new TreeSet<>(Set.of(1L, 5L));
+  private static final Map<String, Long> FEES = new HashMap<>(Map.of("north", 1L));
+  private static final TreeMap<Long, Long> PRICES = new TreeMap<>(Map.of(1L, 10L, 5L, 50L));
+  private static final Map<String, Long> RECENT_FEES =
+      new LinkedHashMap<>(4, 1, /* accessOrder= */ true);
 
   private static TestCluster cluster;
   private static LockstepClient client;
@@ -64,6 +84,46 @@ class JavaConstantsTest {
 
     Route {
       stops = new ArrayList<>(stops);
+    }
+  }
+
+  record Measurement(long grams, int count, double ratio, boolean isNet, char unit) {
+    Measurement {
+      grams *= 1000;
+      count = Math.max(0, count - 1);
+      ratio /= 2;
+      isNet = !isNet;
+      unit++;
+    }
+  }
+
+  record Barcode(String text) {
+    Barcode {
+      text = "#" + Long.parseLong(text);
+    }
+  }
+
+  record RoundTrip(List<String> stops, List<List<String>> legs) {
+    RoundTrip {
+      stops.add("depot");
+      legs.forEach(leg -> leg.add("depot"));
+    }
+  }
+
+  record Manifest(String title, List<String> items) {
+    Manifest {
+      title = "manifest " + title;
+      items = List.copyOf(items);
+    }
+  }
+
+  record RateTable(Map<String, Long> rates) {
+    static final RateTable DEFAULT = new RateTable(Map.of("north", 7L));
+
+    RateTable {
+      Map<String, Long> copy = new TreeMap<>(String::compareToIgnoreCase);
+      copy.putAll(rates);
+      rates = Collections.unmodifiableMap(copy);
     }
   }
 
@@ -197,23 +257,112 @@ class JavaConstantsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "concurrent calls can see a change that a function makes and undoes through a view",
-      withExceptions = AssertionError.class)
   void changeThroughAViewIsRefusedEvenIfItIsUndone() {
     assertRefused(
         unused -> {
           List<String> view = Arrays.asList(LABELS);
           return view.set(0, view.set(0, "changed"));
         });
+    assertRefused(unused -> WEIGHTS.subList(0, 1).set(0, WEIGHTS.subList(0, 1).set(0, 9L)));
+    assertRefused(unused -> HOURS.headSet(5L).add(2L) && HOURS.descendingSet().remove(2L));
+    assertRefused(unused -> PRICES.headMap(5L).put(1L, PRICES.descendingMap().put(1L, 9L)));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stored Java record changes if its constructor is not idempotent",
-      withExceptions = AssertionError.class)
+  void changeThroughAnIteratorOrAnEntryIsRefusedEvenIfItIsUndone() {
+    assertRefused(
+        unused -> {
+          ListIterator<Long> iterator = WEIGHTS.subList(0, 1).listIterator();
+          Long weight = iterator.next();
+          iterator.set(9L);
+          iterator.set(weight);
+          return weight;
+        });
+    assertRefused(unused -> changeAndRestoreEntry(FEES));
+    assertRefused(unused -> changeAndRestoreEntry(PRICES));
+    assertRefused(unused -> changeAndRestoreEntry(State.ON_VAN.costs));
+  }
+
+  private static Long changeAndRestoreEntry(Map<?, Long> map) {
+    Map.Entry<?, Long> entry = map.entrySet().iterator().next();
+    return entry.setValue(entry.setValue(9L));
+  }
+
+  @Test
+  void changeByAJdkMethodIsRefusedEvenIfItIsUndone() {
+    assertRefused(
+        unused -> {
+          WEIGHTS.sort(Collections.reverseOrder());
+          Collections.sort(WEIGHTS);
+          return 0L;
+        });
+    assertRefused(
+        unused -> {
+          FEES.putIfAbsent("south", 2L);
+          return FEES.keySet().removeIf("south"::equals);
+        });
+    assertRefused(
+        unused -> {
+          "b".getChars(0, 1, LETTERS, 0);
+          "a".getChars(0, 1, LETTERS, 0);
+          return 0L;
+        });
+    assertRefused(
+        unused -> {
+          List<String> original = List.of(LABELS[0]);
+          return List.of("b").toArray(LABELS).length + original.toArray(LABELS).length;
+        });
+  }
+
+  @Test
+  void lookupThatReordersASharedMapIsRefusedEvenIfItIsUndone() {
+    RECENT_FEES.put("north", 1L);
+    RECENT_FEES.put("south", 2L);
+    assertRefused(
+        unused -> RECENT_FEES.getOrDefault("north", 0L) + RECENT_FEES.getOrDefault("south", 0L));
+  }
+
+  @Test
+  void mapMayHoldItsOwnKeySet() {
+    Map<String, Object> row = new HashMap<>();
+    row.put("columns", row.keySet());
+    assertSameResult(List.of(row), rows -> rows);
+  }
+
+  @Test
+  void methodThatChangesNoSharedDataIsAllowed() {
+    assertSameResult(
+        0L,
+        unused -> {
+          Collections.sort(WEIGHTS);
+          Arrays.sort(RATES);
+          Map<String, Long> fees = new HashMap<>(FEES);
+          return List.of(
+              FEES.computeIfAbsent("north", zone -> 2L),
+              ZONES.removeIf("south"::equals),
+              List.of("b", "c").toArray(LABELS).length,
+              changeAndRestoreEntry(fees),
+              fees.keySet().remove("north"),
+              new TreeSet<>(HOURS).headSet(5L).add(2L));
+        });
+  }
+
+  @Test
   void storedRecordKeepsItsFields() {
     assertSameResult(new DepotCode("A1"), code -> code);
+    assertSameResult(new DepotCode("A1"), code -> ((DepotCode) code).text());
+    assertSameResult(new Measurement(2, 2, 1, true, 'a'), measurement -> measurement);
+    assertSameResult(new Barcode("12"), barcode -> barcode);
+    assertSameResult(
+        new RoundTrip(new ArrayList<>(List.of("north")), List.of(new ArrayList<>())), trip -> trip);
+  }
+
+  @Test
+  void storedRecordKeepsItsUnmodifiableCopy() {
+    Manifest manifest = new Manifest("A", List.of("box"));
+    Manifest decoded = (Manifest) runShipped(manifest, value -> value);
+    assertThat(decoded).isEqualTo(manifest);
+    assertThat(decoded.items()).isUnmodifiable();
   }
 
   @Test
@@ -223,12 +372,116 @@ class JavaConstantsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stored view no longer follows the collection behind it",
-      withExceptions = AssertionError.class)
   void storedViewFollowsItsCollection() {
     List<Long> numbers = new ArrayList<>(List.of(1L));
     assertSameResult(List.of(numbers.subList(0, 1), numbers), JavaConstantsTest::clearFirstList);
+    List<Long> queue = new LinkedList<>(List.of(1L, 2L, 3L, 4L));
+    assertViewIsLinked(queue.subList(1, 4).subList(1, 2), queue);
+    Map<String, Long> fees = new HashMap<>(FEES);
+    assertViewIsLinked(fees.keySet(), fees);
+    TreeMap<Long, Long> prices = new TreeMap<>(Map.of(1L, 1L, 2L, 2L, 3L, 3L, 4L, 4L));
+    assertViewIsLinked(prices.subMap(1L, false, 3L, true).descendingKeySet(), prices);
+    TreeSet<Long> hours = new TreeSet<>(Set.of(1L, 2L, 3L, 4L));
+    assertViewIsLinked(hours.tailSet(3L), hours);
+    assertViewIsLinked(hours.headSet(4L, false).descendingSet(), hours);
+    String[] labels = {"a"};
+    assertSameResult(
+        List.of(Arrays.asList(labels), labels),
+        pair -> {
+          ((String[]) ((List<?>) pair).get(1))[0] = "b";
+          return ((List<?>) pair).get(0);
+        });
+  }
+
+  /** Stores both as captured locals, which a second call then changes through {@code view}. */
+  private static void assertViewIsLinked(Collection<?> view, Object source) {
+    AtomHandle<Object> atom = client.atom(UUID.randomUUID().toString());
+    atom.create(0L);
+    atom.update(unused -> List.of(view, source));
+    Object result = atom.update(JavaConstantsTest::removeFirstElement);
+    assertThat(result).hasToString(removeFirstElement(List.of(view, source)).toString());
+  }
+
+  private static Object removeFirstElement(Object collections) {
+    Iterator<?> iterator = ((Collection<?>) ((List<?>) collections).get(0)).iterator();
+    iterator.next();
+    iterator.remove();
+    return collections;
+  }
+
+  @Test
+  void recordKeepsTheComparatorThatItsConstructorSets() {
+    RateTable captured = new RateTable(Map.of("north", 8L));
+    assertSameResult("NORTH", zone -> captured.rates().get(zone));
+    assertSameResult("NORTH", zone -> RateTable.DEFAULT.rates().get(zone));
+    assertSameResult(captured, table -> ((RateTable) table).rates().get("NORTH"));
+  }
+
+  @Test
+  void wrapperOfACollectionWithoutAnEncodingIsCopied() {
+    Properties defaults = new Properties();
+    defaults.setProperty("south", "2");
+    List<Map<Object, Object>> maps =
+        List.of(
+            new TreeMap<>(Comparator.comparing(Object::toString).reversed()),
+            new TreeMap<>(Collator.getInstance()),
+            new Properties(defaults));
+    for (Map<Object, Object> map : maps) {
+      map.put("north", "1");
+      Map<Object, Object> wrapper = Collections.unmodifiableMap(map);
+      assertSameResult("north", zone -> wrapper.get(zone));
+      assertSameResult(wrapper, stored -> ((Map<?, ?>) stored).get("north"));
+    }
+  }
+
+  @Test
+  void eachOccurrenceOfAnUnmodifiableWrapperIsACopy() {
+    List<Long> wrapper = Collections.unmodifiableList(new ArrayList<>(List.of(1L)));
+    assertThat(runShipped(List.of(wrapper, wrapper), JavaConstantsTest::clearFirstList))
+        .isEqualTo(List.of(List.of(), List.of(1L)));
+  }
+
+  @Test
+  void repeatedViewIsOneObject() {
+    List<Long> view = new ArrayList<>(List.of(1L, 2L)).subList(0, 1);
+    assertSameResult(List.of(view, view), JavaConstantsTest::clearFirstList);
+  }
+
+  @Test
+  void viewIsStoredWithoutTheRestOfItsCollection() {
+    Map<String, Object> threads = new HashMap<>(Map.of("main", Thread.currentThread()));
+    assertSameResult(List.of(threads.keySet(), new HashMap<>(FEES)), value -> value);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "overlapping views become independent if the value lacks their collection",
+      withExceptions = AssertionError.class)
+  void overlappingViewsFollowEachOther() {
+    TreeSet<Long> hours = new TreeSet<>(HOURS);
+    assertSameResult(
+        List.of(hours.headSet(5L), hours.headSet(9L)), JavaConstantsTest::removeFirstElement);
+  }
+
+  @Test
+  void wrapperKeepsASerializableLambda() {
+    assertWrapperIgnoresCase((Comparator<String> & Serializable) String::compareToIgnoreCase);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a wrapper of a collection that a non-serializable lambda sorts looks up by equals",
+      withExceptions = AssertionError.class)
+  void wrapperKeepsANonSerializableLambda() {
+    assertWrapperIgnoresCase(String::compareToIgnoreCase);
+  }
+
+  private static void assertWrapperIgnoresCase(Comparator<String> comparator) {
+    Set<String> zones = new TreeSet<>(comparator);
+    zones.add("north");
+    Set<String> wrapper = Collections.unmodifiableSet(zones);
+    assertSameResult(wrapper, stored -> ((Set<?>) stored).contains("NORTH"));
+    assertSameResult("NORTH", zone -> wrapper.contains(zone));
   }
 
   @Test

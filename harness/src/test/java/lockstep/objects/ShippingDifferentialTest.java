@@ -3,12 +3,21 @@ package lockstep.objects;
 import static lockstep.test.ClojureTests.runNamespace;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the Clojure tests that compare shipped code and its data with local execution. */
 class ShippingDifferentialTest {
   @Test
   void storedComparators() {
     runNamespace("lockstep.objects.stored-comparator-test");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stored comparator does not see its caller's bindings of application Vars",
+      withExceptions = AssertionError.class)
+  void storedComparatorSeesTheBindingsOfItsCaller() {
+    runNamespace("lockstep.objects.comparator-binding-test");
   }
 
   @Test

@@ -56,7 +56,7 @@ final class ValuePrinter implements HandleResolver, CodeResolver {
   }
 
   @Override
-  public byte[] encodeComparator(Comparator<?> comparator) {
+  public byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys) {
     throw new UnsupportedOperationException("printing encodes nothing");
   }
 

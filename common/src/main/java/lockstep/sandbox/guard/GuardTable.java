@@ -22,6 +22,30 @@ public final class GuardTable {
   private static final Set<String> BIG_NUMBER_CLASSES =
       Set.of("java/math/BigDecimal", "java/math/BigInteger");
 
+  private static final List<String> COLLECTION_CLASSES =
+      List.of(
+          "java.util.ArrayDeque",
+          "java.util.ArrayList",
+          "java.util.Collection",
+          "java.util.Deque",
+          "java.util.EnumMap",
+          "java.util.EnumSet",
+          "java.util.HashMap",
+          "java.util.HashSet",
+          "java.util.LinkedHashMap",
+          "java.util.LinkedHashSet",
+          "java.util.LinkedList",
+          "java.util.List",
+          "java.util.Map",
+          "java.util.NavigableMap",
+          "java.util.NavigableSet",
+          "java.util.Queue",
+          "java.util.Set",
+          "java.util.SortedMap",
+          "java.util.SortedSet",
+          "java.util.TreeMap",
+          "java.util.TreeSet");
+
   /** Methods of big numbers whose time is at most linear in the size of their operands. */
   private static final Set<String> LINEAR_NUMBER_METHODS =
       Set.of("bitLength", "equals", "hashCode", "scale", "signum", "toByteArray", "unscaledValue");
@@ -85,7 +109,11 @@ public final class GuardTable {
     if (precheck == null) {
       return;
     }
-    for (String owner : precheck.owners()) {
+    List<String> owners = new ArrayList<>(List.of(precheck.owners()));
+    if (owners.remove(Precheck.ANY_COLLECTION)) {
+      owners.addAll(COLLECTION_CLASSES);
+    }
+    for (String owner : owners) {
       for (String method : precheck.methods()) {
         PRECHECKS
             .computeIfAbsent(owner.replace('.', '/'), key -> new HashMap<>())
@@ -111,7 +139,9 @@ public final class GuardTable {
       }
     }
     for (Method guard : PRECHECKS.getOrDefault(owner, Map.of()).getOrDefault(name, List.of())) {
-      if (startsWithParameters(operands, guard.getParameterTypes())) {
+      if (startsWithParameters(operands, guard.getParameterTypes())
+          && (operands.length == guard.getParameterCount()
+              || !guard.getAnnotation(Precheck.class).isExactArity())) {
         checks.add(new Check(guard, 0));
       }
     }

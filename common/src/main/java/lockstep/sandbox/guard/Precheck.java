@@ -13,9 +13,15 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
 @interface Precheck {
+  /** An owner that stands for each allowed type that a decoded Java collection or map can have. */
+  String ANY_COLLECTION = "java.util.*";
+
   /** Binary class names, as call sites name them. */
   String[] owners();
 
   /** Method names, with {@code <init>} for constructors. */
   String[] methods();
+
+  /** Whether it omits the overloads that have further operands. */
+  boolean isExactArity() default false;
 }

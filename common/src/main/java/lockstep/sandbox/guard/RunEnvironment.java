@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import lockstep.protocol.CallSeeds;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,10 @@ public final class RunEnvironment {
   private @Nullable String unrepeatableOperation;
   private @Nullable Set<Object> localVars;
 
-  /** An identity set for each bundle of the run that has mutable constants. */
-  private final List<Set<Object>> sharedData = new ArrayList<>();
+  /** A predicate for each bundle of the run that has mutable constants. */
+  private final List<Predicate<Object>> sharedData = new ArrayList<>();
+
+  private final List<Set<Object>> sharedAccessOrderedMaps = new ArrayList<>();
 
   RunEnvironment() {}
 
@@ -54,6 +57,7 @@ public final class RunEnvironment {
     unrepeatableOperation = null;
     localVars = null;
     sharedData.clear();
+    sharedAccessOrderedMaps.clear();
     setClientSeed(null);
   }
 
@@ -90,19 +94,26 @@ public final class RunEnvironment {
   }
 
   /**
-   * Makes {@link SharedDataGuards} refuse this run's writes to the elements of the identity set
-   * {@code objects}.
+   * Makes {@link SharedDataGuards} refuse this run's writes to the objects that match {@code
+   * isShared}, and its lookups in the identity set {@code accessOrderedMaps}.
    */
-  @SuppressWarnings("ReferenceEquality")
-  public void addSharedData(Set<Object> objects) {
-    if (!objects.isEmpty() && sharedData.stream().noneMatch(known -> known == objects)) {
-      sharedData.add(objects);
+  public void addSharedData(Predicate<Object> isShared, Set<Object> accessOrderedMaps) {
+    if (!sharedData.contains(isShared)) {
+      sharedData.add(isShared);
+      if (!accessOrderedMaps.isEmpty()) {
+        sharedAccessOrderedMaps.add(accessOrderedMaps);
+      }
     }
+  }
+
+  boolean isSharedAccessOrderedMap(Object map) {
+    return !sharedAccessOrderedMaps.isEmpty()
+        && sharedAccessOrderedMaps.stream().anyMatch(maps -> maps.contains(map));
   }
 
   boolean isSharedData(@Nullable Object object) {
     for (int index = 0; index < sharedData.size(); index++) {
-      if (sharedData.get(index).contains(object)) {
+      if (object != null && sharedData.get(index).test(object)) {
         return true;
       }
     }

@@ -17,6 +17,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.sandbox.guard.Guard;
 import lockstep.value.Handle;
 import lockstep.value.HandleResolver;
+import lockstep.value.PartialValue;
 
 /**
  * Links bundles in the sandbox of a client, where handles give no access to the cluster.
@@ -80,7 +81,10 @@ final class ComparatorLinker extends SandboxLinkPolicy implements HandleResolver
     return switch (kind) {
       case ATOM -> new AtomHandle<>(store, name);
       case REF -> new RefHandle<>(store, name);
-      case CHANNEL -> new ChannelName(kind, name);
+      case CHANNEL ->
+          name.equals(PartialValue.PLACEHOLDER_NAME)
+              ? new LocalObjectPlaceholder()
+              : new ChannelName(kind, name);
     };
   }
 

@@ -4,6 +4,7 @@ import clojure.lang.Var;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.Set;
+import java.util.function.Predicate;
 import lockstep.function.LinkPolicy;
 import lockstep.function.verifier.VerificationException;
 import lockstep.sandbox.guard.Guard;
@@ -45,7 +46,7 @@ abstract class SandboxLinkPolicy implements LinkPolicy {
   }
 
   @Override
-  public void protectData(Set<Object> objects) {
-    RunEnvironment.getCurrent().addSharedData(objects);
+  public void protectData(Predicate<Object> isShared, Set<Object> accessOrderedMaps) {
+    RunEnvironment.getCurrent().addSharedData(isShared, accessOrderedMaps);
   }
 }

@@ -1,24 +1,54 @@
-package lockstep.function;
+package lockstep.value;
 
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** A shallow copy of an array, a date or a Java collection, which detects a later change. */
-final class MutableSnapshot {
-  final Object value;
-  private final Object content;
+public final class MutableSnapshot {
+  public final Object value;
+  final Object content;
 
-  MutableSnapshot(Object value) {
+  public MutableSnapshot(Object value) {
     this.value = value;
     this.content = copyContent(value);
   }
 
-  boolean isModified() {
+  static boolean isSupported(Object value) {
+    return value instanceof Date
+        || value.getClass().isArray()
+        || ValueKind.of(value.getClass()) == ValueKind.JAVA_COLLECTION;
+  }
+
+  /** Undoes any change since this snapshot. */
+  @SuppressWarnings({"JavaUtilDate", "unchecked"})
+  void restoreContent() {
+    if (!isModified()) {
+      return;
+    }
+    if (value instanceof Date date) {
+      date.setTime(((Date) content).getTime());
+    } else if (value instanceof Collection<?> collection) {
+      collection.clear();
+      Collections.addAll((Collection<Object>) collection, (Object[]) content);
+    } else if (value instanceof Map<?, ?> map) {
+      map.clear();
+      Object[] keysAndValues = (Object[]) content;
+      int keyCount = keysAndValues.length / 2;
+      for (int index = 0; index < keyCount; index++) {
+        ((Map<Object, Object>) map).put(keysAndValues[index], keysAndValues[keyCount + index]);
+      }
+    } else {
+      System.arraycopy(content, 0, value, 0, Array.getLength(value));
+    }
+  }
+
+  public boolean isModified() {
     if (!(content instanceof Object[] previous)) {
       return !Objects.deepEquals(content, value);
     }
@@ -31,7 +61,7 @@ final class MutableSnapshot {
   }
 
   @SuppressWarnings("JavaUtilDate")
-  private static Object copyContent(Object value) {
+  static Object copyContent(Object value) {
     if (value instanceof Date date) {
       return date.clone();
     } else if (value instanceof Collection<?> collection) {

@@ -1,0 +1,226 @@
+package lockstep.value;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a Java record with its encoded fields. They have already passed the canonical
+ * constructor, which may change them again if it is not idempotent. Thread-safe.
+ */
+final class JavaRecordFactory {
+  private final Constructor<?> canonicalConstructor;
+  private final Field[] fields;
+
+  /**
+   * Only a shipped record has one. It runs no application code, and its last parameter is unused.
+   */
+  private final @Nullable Constructor<?> restoringConstructor;
+
+  JavaRecordFactory(Constructor<?> canonicalConstructor, Field[] fields) {
+    this.canonicalConstructor = canonicalConstructor;
+    this.fields = fields;
+    this.restoringConstructor =
+        Arrays.stream(canonicalConstructor.getDeclaringClass().getDeclaredConstructors())
+            .filter(
+                candidate ->
+                    candidate.isSynthetic()
+                        && candidate.getParameterCount() == fields.length + 1
+                        && candidate.getParameterTypes()[fields.length] == Void.class
+                        && candidate.trySetAccessible())
+            .findFirst()
+            .orElse(null);
+  }
+
+  /**
+   * Creates a record of {@code values}. For a stored record, the canonical constructor supplies the
+   * fields that are absent or null, and equal copies such as the result of {@code List.copyOf}.
+   *
+   * @param isStored tests whether the encoding has the field of an index
+   * @throws IllegalArgumentException if a field cannot hold its value
+   */
+  Object createRecord(ValueReader reader, @Nullable Object[] values, IntPredicate isStored)
+      throws ReflectiveOperationException {
+    if (restoringConstructor != null && reader.holdsCode()) {
+      Object record = restoreRecord(reader, values);
+      if (reader.deferredTables == null) {
+        adoptUnmodifiableCopies(record, values);
+      } else {
+        reader.deferredTables.addFinalAction(() -> adoptUnmodifiableCopies(record, values));
+      }
+      return record;
+    } else if (reader.deferredTables != null) {
+      reader.deferredTables.fillTables();
+    }
+    Object constructed;
+    try {
+      constructed = constructRecord(values);
+    } catch (InvocationTargetException e) {
+      if (isFatal(e.getCause()) || !hasAllFields(isStored)) {
+        throw e;
+      }
+      return restoreRecord(reader, values);
+    }
+    @Nullable Object[] constructedValues = getFieldValues(constructed);
+    BitSet changedIndexes = findChangedFields(values, constructedValues);
+    BitSet restoredIndexes = new BitSet();
+    for (int index = 0; index < changedIndexes.length(); index++) {
+      restoredIndexes.set(
+          index, changedIndexes.get(index) && values[index] != null && isStored.test(index));
+    }
+    if (!restoredIndexes.isEmpty() && !restoredIndexes.equals(changedIndexes)) {
+      // A constructor that fills a missing field may convert the others from the older version.
+      restoredIndexes.and(findUnstableFields(constructedValues));
+    }
+    if (restoredIndexes.isEmpty()) {
+      return constructed;
+    }
+    restoredIndexes.stream().forEach(index -> constructedValues[index] = values[index]);
+    return restoreRecord(reader, constructedValues);
+  }
+
+  /**
+   * Gives a record of a call or a bundle the unmodifiable collections that its constructor makes of
+   * {@code values}. Their encoding lacks that property, and any comparator that cannot be stored.
+   */
+  private void adoptUnmodifiableCopies(Object record, @Nullable Object[] values) {
+    if (Arrays.stream(values).noneMatch(JavaRecordFactory::isJavaCollection)) {
+      return;
+    }
+    @Nullable Object[] copies;
+    try {
+      copies = getFieldValues(constructRecord(values));
+    } catch (ReflectiveOperationException e) {
+      if (e.getCause() instanceof Error error && isFatal(error)) {
+        throw error;
+      }
+      return;
+    }
+    for (int index = 0; index < fields.length; index++) {
+      Object value = values[index];
+      if (value != null && isJavaCollection(value) && isCopy(copies[index], value)) {
+        Set<Object> elements = Collections.newSetFromMap(new IdentityHashMap<>());
+        Collections.addAll(elements, (Object[]) MutableSnapshot.copyContent(value));
+        if (!addsMutableObject(copies[index], elements)) {
+          Reflection.setValue(fields[index], record, copies[index]);
+        }
+      }
+    }
+  }
+
+  /** The sandbox detects changes only of mutable objects that were decoded. */
+  private static boolean addsMutableObject(@Nullable Object value, Set<Object> decodedObjects) {
+    if (value == null || decodedObjects.contains(value) || !MutableSnapshot.isSupported(value)) {
+      return false;
+    }
+    return JavaCollections.hasIdentity(value)
+        || !isJavaCollection(value)
+        || Arrays.stream((Object[]) MutableSnapshot.copyContent(value))
+            .anyMatch(element -> addsMutableObject(element, decodedObjects));
+  }
+
+  private static boolean isJavaCollection(@Nullable Object value) {
+    return value != null && ValueKind.of(value.getClass()) == ValueKind.JAVA_COLLECTION;
+  }
+
+  private @Nullable Object[] getFieldValues(Object record) {
+    @Nullable Object[] values = new Object[fields.length];
+    for (int index = 0; index < fields.length; index++) {
+      values[index] = Reflection.getValue(fields[index], record);
+    }
+    return values;
+  }
+
+  private BitSet findChangedFields(@Nullable Object[] arguments, @Nullable Object[] results) {
+    BitSet indexes = new BitSet();
+    for (int index = 0; index < fields.length; index++) {
+      Class<?> type = fields[index].getType();
+      Object argument = arguments[index];
+      indexes.set(
+          index,
+          !isCopy(results[index], argument)
+              && !isCopy(results[index], Reflection.convertValue(type, argument)));
+    }
+    return indexes;
+  }
+
+  /** Returns the indexes of the fields that the constructor does not keep in its own result. */
+  private BitSet findUnstableFields(@Nullable Object[] values) throws ReflectiveOperationException {
+    return findChangedFields(values, getFieldValues(constructRecord(values)));
+  }
+
+  private static boolean isFatal(@Nullable Throwable thrown) {
+    return thrown instanceof Error && !(thrown instanceof AssertionError);
+  }
+
+  private boolean hasAllFields(IntPredicate isStored) {
+    return IntStream.range(0, fields.length).allMatch(isStored);
+  }
+
+  /** Runs the canonical constructor, and undoes its writes to the objects in {@code values}. */
+  private Object constructRecord(@Nullable Object[] values) throws ReflectiveOperationException {
+    IdentityHashMap<Object, MutableSnapshot> snapshots = new IdentityHashMap<>(2);
+    addSnapshots(values, snapshots);
+    try {
+      return canonicalConstructor.newInstance(values);
+    } finally {
+      snapshots.values().forEach(MutableSnapshot::restoreContent);
+    }
+  }
+
+  private static void addSnapshots(
+      @Nullable Object[] values, IdentityHashMap<Object, MutableSnapshot> snapshots) {
+    for (Object value : values) {
+      if (value != null && MutableSnapshot.isSupported(value) && !snapshots.containsKey(value)) {
+        MutableSnapshot snapshot = new MutableSnapshot(value);
+        snapshots.put(value, snapshot);
+        if (snapshot.content instanceof Object[] elements) {
+          addSnapshots(elements, snapshots);
+        }
+      }
+    }
+  }
+
+  /** Compares elements where {@code equals} would compare identities or ignore their order. */
+  private static boolean isCopy(@Nullable Object copy, @Nullable Object original) {
+    if (copy == original || copy == null || original == null) {
+      return copy == original;
+    } else if (copy instanceof Object[] copies && original instanceof Object[] originals) {
+      boolean isCopy = copies.length == originals.length;
+      for (int index = 0; isCopy && index < copies.length; index++) {
+        isCopy = isCopy(copies[index], originals[index]);
+      }
+      return isCopy;
+    }
+    boolean hasSameOrder =
+        copy.getClass() == original.getClass()
+            || (copy instanceof List && original instanceof List);
+    return (hasSameOrder && (copy instanceof Collection || copy instanceof Map))
+        ? isCopy(MutableSnapshot.copyContent(copy), MutableSnapshot.copyContent(original))
+        : Objects.deepEquals(copy, original);
+  }
+
+  private Object restoreRecord(ValueReader reader, @Nullable Object[] values)
+      throws ReflectiveOperationException {
+    if (restoringConstructor != null) {
+      return restoringConstructor.newInstance(Arrays.copyOf(values, values.length + 1));
+    }
+    for (int index = 0; index < fields.length; index++) {
+      values[index] = Reflection.convertValue(fields[index].getType(), values[index]);
+    }
+    return reader.codeResolver.allocateRecord(
+        canonicalConstructor.getDeclaringClass(), fields, values);
+  }
+}

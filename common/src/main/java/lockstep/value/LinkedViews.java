@@ -1,0 +1,256 @@
+package lockstep.value;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import lockstep.protocol.Limits;
+import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a view, such as a {@code subList}, as a reference to its source if the same value or call
+ * holds that source. A change of either then shows in both. Not thread-safe.
+ */
+final class LinkedViews {
+  /** The ordinals are part of the wire and disk formats. */
+  private enum Kind {
+    ARRAY_LIST,
+    SUB_LIST,
+    KEY_SET,
+    ASCENDING_RANGE,
+    DESCENDING_RANGE
+  }
+
+  private record Bound(@Nullable Object key, boolean isInclusive) {}
+
+  private static final Kind[] KINDS = Kind.values();
+
+  private final ValueWriter writer;
+
+  /** The arrays, mutable Java collections and views in the value. */
+  private final Set<Object> mutableObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Those that occur outside an unmodifiable wrapper. */
+  private final Set<Object> modifiableObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The views inside their own source. They are copies, because a value cannot have a cycle. */
+  private final Set<Object> cyclicViews = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** A view of a {@link TreeSet} refers only to the internal map of that set. */
+  private @Nullable IdentityHashMap<Object, Object> treeSetsByMap;
+
+  LinkedViews(ValueWriter writer) {
+    this.writer = writer;
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_CALL_BYTES)) {
+      new Scanner(output).writeElements(writer.listRootValues());
+    } catch (UnencodableValueException | ValueLimitException e) {
+      // The writer reports the failure, with its path, if it applies to the writer's format.
+    }
+  }
+
+  private final class Scanner extends ValueWriter {
+    private final Set<Object> extensions = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Object> ancestors = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    Scanner(ValueOutput output) {
+      super(output, writer.codeResolver);
+    }
+
+    @Override
+    protected void writeComposite(Object value) {
+      Object backing = JavaCollections.findBackingCollection(value, codeResolver);
+      boolean isCollection = ValueKind.of(value.getClass()) == ValueKind.JAVA_COLLECTION;
+      if (!(isCollection ? JavaCollections.hasIdentity(backing) : value instanceof Object[])) {
+        super.writeComposite(value);
+        return;
+      }
+      if (!ancestors.isEmpty() && isViewOfAncestor(backing)) {
+        cyclicViews.add(backing);
+      }
+      mutableObjects.add(backing);
+      if (JavaCollections.hasIdentity(value)) {
+        modifiableObjects.add(backing);
+      }
+      ancestors.add(backing);
+      super.writeComposite(value);
+      ancestors.remove(backing);
+    }
+
+    private boolean isViewOfAncestor(Object view) {
+      Object source = CollectionViews.isView(view) ? CollectionViews.findSource(view) : null;
+      return source != null && (ancestors.contains(source) || isViewOfAncestor(source));
+    }
+
+    @Override
+    protected void writeExtension(Object value) {
+      if (extensions.add(value)) {
+        writeElements(writer.listFieldValues(value));
+      }
+    }
+
+    @Override
+    @Nullable LinkedViews findLinkedViews() {
+      return null;
+    }
+
+    @Override
+    protected void writeCustomComparator(Comparator<?> comparator, Object collection) {}
+  }
+
+  /** Returns whether the value holds {@code collection} outside an unmodifiable wrapper. */
+  boolean isModifiable(Object collection) {
+    return modifiableObjects.contains(collection);
+  }
+
+  /** Returns false, having written nothing, unless the value holds the source of {@code view}. */
+  boolean writeView(Object view) {
+    Object source =
+        mutableObjects.size() > 1 && !cyclicViews.contains(view) ? findLinkedSource(view) : null;
+    if (source == null) {
+      return false;
+    }
+    writer.onMutableValue(view);
+    Object range =
+        view instanceof TreeSet ? requireNonNull(CollectionViews.findSource(view)) : view;
+    Kind kind = getKind(range);
+    writer.output.writeHeader(Tags.JAVA_VIEW, kind.ordinal());
+    writer.writeValue(source);
+    switch (kind) {
+      case ARRAY_LIST, KEY_SET -> {}
+      case SUB_LIST -> {
+        writer.output.writeVarLong((Integer) requireNonNull(readField(view, "offset")));
+        writer.output.writeVarLong(((List<?>) view).size());
+      }
+      case ASCENDING_RANGE, DESCENDING_RANGE -> {
+        writeBound(range, "fromStart", "lo");
+        writeBound(range, "toEnd", "hi");
+      }
+    }
+    return true;
+  }
+
+  /** Returns the source of {@code view} if the value holds it, or holds its source in turn. */
+  private @Nullable Object findLinkedSource(Object view) {
+    Object source = CollectionViews.isView(view) ? CollectionViews.findSource(view) : null;
+    if (source == null) {
+      return null;
+    } else if (view instanceof TreeSet) {
+      return findTreeSet(CollectionViews.findSource(source));
+    }
+    return mutableObjects.contains(source) || findLinkedSource(source) != null ? source : null;
+  }
+
+  private @Nullable Object findTreeSet(@Nullable Object internalMap) {
+    if (treeSetsByMap == null) {
+      treeSetsByMap = new IdentityHashMap<>();
+      for (Object object : mutableObjects) {
+        if (object instanceof TreeSet) {
+          treeSetsByMap.put(CollectionViews.findSource(object), object);
+        }
+      }
+    }
+    return treeSetsByMap.get(internalMap);
+  }
+
+  private static Kind getKind(Object view) {
+    String name = view.getClass().getName();
+    if (name.endsWith("$ArrayList")) {
+      return Kind.ARRAY_LIST;
+    } else if (name.endsWith("SubList")) {
+      return Kind.SUB_LIST;
+    } else if (name.endsWith("KeySet") && !isFlagSet(view, "reversed")) {
+      return Kind.KEY_SET;
+    } else if (name.endsWith("$AscendingSubMap")) {
+      return Kind.ASCENDING_RANGE;
+    } else if (name.endsWith("$DescendingSubMap")) {
+      return Kind.DESCENDING_RANGE;
+    }
+    throw new UnencodableValueException(
+        "cannot encode the view " + name + " together with its collection; copy the view");
+  }
+
+  private static @Nullable Object readField(Object view, String name) {
+    JdkField field = CollectionViews.findField(view.getClass(), name);
+    return field == null ? null : field.getValue(view);
+  }
+
+  private static boolean isFlagSet(Object view, String name) {
+    return readField(view, name) instanceof Boolean flag && flag;
+  }
+
+  private void writeBound(Object range, String unboundedFieldName, String keyFieldName) {
+    if (isFlagSet(range, unboundedFieldName)) {
+      writer.writeValue(null);
+    } else {
+      writer.writeValue(isFlagSet(range, keyFieldName + "Inclusive"));
+      writer.writeValue(readField(range, keyFieldName));
+    }
+  }
+
+  private static @Nullable Bound readBound(ValueReader reader) {
+    Boolean isInclusive = reader.readOptional(Boolean.class);
+    return isInclusive == null ? null : new Bound(reader.readValue(), isInclusive);
+  }
+
+  static Object readView(ValueReader reader) {
+    int ordinal = reader.input.readByte();
+    Object source = reader.readValue(Object.class);
+    try {
+      return switch (KINDS[ordinal]) {
+        case ARRAY_LIST -> Arrays.asList((Object[]) source);
+        case SUB_LIST -> {
+          int offset = reader.input.readVarInt();
+          yield ((List<?>) source).subList(offset, offset + reader.input.readVarInt());
+        }
+        case KEY_SET -> ((Map<?, ?>) source).keySet();
+        case ASCENDING_RANGE -> readRange(reader, source);
+        case DESCENDING_RANGE -> {
+          Object range = readRange(reader, source);
+          yield range instanceof NavigableMap<?, ?> map
+              ? map.descendingMap()
+              : ((NavigableSet<?>) range).descendingSet();
+        }
+      };
+    } catch (RuntimeException e) {
+      throw new MalformedDataException("invalid Java view of kind " + ordinal, e);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Object readRange(ValueReader reader, Object source) {
+    Bound low = readBound(reader);
+    Bound high = readBound(reader);
+    return source instanceof Map
+        ? createSubMap((NavigableMap<Object, ?>) source, low, high)
+        : createSubSet((NavigableSet<Object>) source, low, high);
+  }
+
+  private static Object createSubMap(
+      NavigableMap<Object, ?> map, @Nullable Bound low, @Nullable Bound high) {
+    if (low == null) {
+      return high == null ? map : map.headMap(high.key(), high.isInclusive());
+    }
+    return high == null
+        ? map.tailMap(low.key(), low.isInclusive())
+        : map.subMap(low.key(), low.isInclusive(), high.key(), high.isInclusive());
+  }
+
+  private static Object createSubSet(
+      NavigableSet<Object> set, @Nullable Bound low, @Nullable Bound high) {
+    if (low == null) {
+      return high == null ? set : set.headSet(high.key(), high.isInclusive());
+    }
+    return high == null
+        ? set.tailSet(low.key(), low.isInclusive())
+        : set.subSet(low.key(), low.isInclusive(), high.key(), high.isInclusive());
+  }
+}
