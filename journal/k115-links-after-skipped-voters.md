@@ -11,6 +11,7 @@ dropped as duplicates, and asked for commands that the other had trimmed.
 number of failovers, finds it there and logs `RestartAllLinks` before its first input. That also moves session and value ids to the epoch.
 Deriving the epoch from the shard's own state would fail at a second rollback, which forgets the first restart.
 
-**Test.** `RecoveredTransactionTest.shardThatContinuesFromAnOlderLogRestartsItsLinks` fails without the restart.
+**Test.** `RecoveredTransactionTest.shardThatContinuesFromAnOlderLogRestartsItsLinks` fails without the restart. The rolled-back case of
+`RecoveryGateTest.replacedReplicaIsKeptIfItHasWritesThatForceLost` now tells the log checker that two histories exist, because the new leader appends an entry at once.
 
 **Cost.** Such shards have terms above 2^32. A forwarded transaction in flight gets an unknown outcome. A cluster that 0.2.0 left in this state is repaired by a backup and a restore.

@@ -16,5 +16,5 @@ every transaction with one predicted key would make a `swap!` wait behind a `dos
 
 **Tests.** `OrderedCallTest`; all three tests fail without the fix. A third of the simulator's swaps are now ordered.
 
-**Cost.** One byte per transaction. A client's asynchronous calls on one atom that use another shard run one at a time, at two commits each.
+**Cost.** One byte per transaction. A client's asynchronous calls on one atom that use another shard run one at a time, at two commits each, which [a later fix](k154-ordered-calls-one-at-a-time.md) removed.
 While one waits for a lost shard, that client's later asynchronous calls on the atom wait too, also those of other threads.

@@ -58,6 +58,10 @@ public sealed interface Result {
   @Tag(25)
   record ShardUnreachable(int shard) implements Result {}
 
+  /** A forced recovery has lost the result of a transaction, which may have taken effect. */
+  @Tag(120)
+  record OutcomeLost() implements Result {}
+
   /** The channel is closed. */
   @Tag(4)
   record Closed() implements Result {}

@@ -113,6 +113,10 @@ public sealed interface ServerMessage {
   record ScanReply(int shard, long readId, CommitReceipt receipt, ScanPage page)
       implements ServerMessage {}
 
+  /** Covers the deliveries and watch events that follow, unless an earlier reply did. */
+  @Tag(120)
+  record Committed(int shard, CommitReceipt receipt) implements ServerMessage {}
+
   /** Uses one unit of demand. {@code deliveryNumber} increases per session, from 1. */
   @Tag(9)
   record Delivered(int shard, long sessionId, long deliveryNumber, DeliveredValue delivery)

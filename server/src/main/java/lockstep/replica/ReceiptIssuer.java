@@ -8,6 +8,7 @@ import lockstep.protocol.CommitReceipt;
 import lockstep.raft.EntryId;
 import lockstep.raft.RaftLog;
 import lockstep.shard.ReceiptStatus;
+import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /** Signs and checks the {@link CommitReceipt}s of one term of leadership. */
@@ -15,6 +16,7 @@ final class ReceiptIssuer {
   private final int shard;
   private final RaftLog log;
   private final long term;
+  private final long recoveryId;
 
   /** Random, the same on all servers for the life of the cluster, and never sent to a client. */
   private final long key;
@@ -29,6 +31,7 @@ final class ReceiptIssuer {
     this.shard = shard;
     this.log = log;
     this.term = term;
+    recoveryId = Epochs.getRecoveryId(log.getMembership(log.getLastIndex()).nextReplicaId());
     key = descriptor.founders().stream().mapToLong(ClusterDescriptor.Founder::incarnation).sum();
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -43,14 +46,16 @@ final class ReceiptIssuer {
     CommitReceipt receipt = recentReceipts[slot];
     if (receipt == null || receipt.index() != index) {
       long entryTerm = index > log.getLastIndex() ? term : log.getTerm(index);
-      receipt = new CommitReceipt(entryTerm, index, computeSignature(entryTerm, index));
+      receipt = new CommitReceipt(entryTerm, index, computeSignature(entryTerm, index), recoveryId);
       recentReceipts[slot] = receipt;
     }
     return receipt;
   }
 
   ReceiptStatus checkReceipt(CommitReceipt receipt) {
-    if (receipt.index() <= 0 || log.contains(receipt.index(), receipt.term())) {
+    if (receipt.index() > 0 && receipt.recoveryId() < recoveryId) {
+      return ReceiptStatus.DISCARDED;
+    } else if (receipt.index() <= 0 || log.contains(receipt.index(), receipt.term())) {
       return ReceiptStatus.PRESENT;
     }
     EntryId entry = new EntryId(receipt.term(), receipt.index());

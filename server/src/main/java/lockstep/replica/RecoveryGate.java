@@ -173,8 +173,7 @@ final class RecoveryGate {
     }
     LogPrefix latestLog = summaries.stream().map(ReplicaSummary::log).max(BY_RECENCY).orElseThrow();
     long highestTerm = summaries.stream().mapToLong(ReplicaSummary::term).max().orElseThrow();
-    if (Epochs.getEpoch(highestTerm) > Epochs.getEpoch(raft.getReplicaId())
-        || summaries.stream().anyMatch(summary -> compareRecovery(summary) > 0)) {
+    if (reportsByNode.values().stream().anyMatch(this::isFromLaterRecovery)) {
       // A forced recovery has replaced this replica, and the shard's route will delete it.
       return;
     }
@@ -216,14 +215,16 @@ final class RecoveryGate {
 
   /** Such a group has the same epoch, so its terms cannot be compared with this one's. */
   private boolean isFromSupersededRecovery(ReplicaSummary summary) {
-    return compareRecovery(summary) < 0
+    return compareRecovery(summary.log().membership().nextReplicaId()) < 0
         && Epochs.getEpoch(summary.log().term()) == Epochs.getEpoch(raft.getReplicaId());
   }
 
-  private int compareRecovery(ReplicaSummary summary) {
-    return Long.compare(
-        Epochs.getRecoveryId(summary.log().membership().nextReplicaId()),
-        Epochs.getRecoveryId(raft.getReplicaId()));
+  private boolean isFromLaterRecovery(LogReport report) {
+    return report.summary() != null && compareRecovery(report.minReplicaId()) > 0;
+  }
+
+  private int compareRecovery(long replicaId) {
+    return Long.compare(Epochs.getRecoveryId(replicaId), Epochs.getRecoveryId(raft.getReplicaId()));
   }
 
   /**

@@ -88,7 +88,7 @@ public sealed interface LinkMessage {
    * Asks the receiver to coordinate a transaction. It waits for no commit.
    *
    * @param forwardNumber tells this copy from the request's earlier ones
-   * @param isRetry whether the transaction has been parked or declined
+   * @param isRetry whether the transaction has been parked or declined, or must not be rerouted
    * @param maxGuessCount how many names a run may add beyond the first that it misses
    */
   @Tag(34)

@@ -50,4 +50,26 @@ class RepeatedForceTest {
       }
     }
   }
+
+  @Test
+  void clientOfTheEarlierRecoveryContinuesOnTheLater() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(options -> options.setNodeCount(3).setShardCount(1));
+        SampleClient client = new SampleClient(cluster)) {
+      client.call("create-counters!", 3);
+      cluster.awaitHealthy();
+      cluster.kill(1);
+      cluster.kill(2);
+      RolledBackDiskTest.awaitStatusText(cluster, "no majority");
+      RolledBackDiskTest.forceLeader(cluster);
+      for (int count = 0; count < 10; count++) {
+        client.call("increment-counters!");
+      }
+      cluster.kill(0);
+      cluster.restart(1);
+      RolledBackDiskTest.forceLeader(cluster);
+      client.call("increment-counters!");
+      assertThat(client.call("read-counters", 1)).isEqualTo(List.of(1L));
+    }
+  }
 }

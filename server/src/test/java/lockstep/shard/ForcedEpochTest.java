@@ -15,6 +15,7 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.RequestId;
@@ -157,27 +158,11 @@ class ForcedEpochTest {
       return coordinator;
     }
 
-    boolean hasRequestAtForcedCoordinator(TestClient client) {
-      return transactions.stream()
-          .filter(
-              transaction ->
-                  transaction.client().equals(client)
-                      && client.unanswered.containsKey(transaction.sequence()))
-          .flatMap(transaction -> findForwarding(transaction).stream())
-          .anyMatch(
-              envelope ->
-                  envelope.target() != client.shard && forcedShards.contains(envelope.target()));
-    }
-
     /** Returns the number of transactions that were applied to only some of their keys. */
     int checkTransactions() {
       fixture.advanceTime(Duration.ofSeconds(3));
       for (TestClient client : clients) {
-        // A forced coordinator leaves the outcome of a forwarded request unknown.
-        if (client.findMessages(ServerMessage.SessionExpired.class).isEmpty()
-            || !hasRequestAtForcedCoordinator(client)) {
-          assertThat(client.unanswered).isEmpty();
-        }
+        assertThat(client.unanswered).isEmpty();
       }
       fixture.checkQuiescence();
       Map<ObjectName, List<Integer>> idsByKey = new HashMap<>();
@@ -192,7 +177,10 @@ class ForcedEpochTest {
             transaction.keys().stream()
                 .filter(key -> !idsByKey.get(key).contains(transaction.id()))
                 .toList();
-        boolean isAcknowledged = transaction.client().results.containsKey(transaction.sequence());
+        boolean isAcknowledged =
+            transaction.client().results.containsKey(transaction.sequence())
+                && !(transaction.client().results.get(transaction.sequence())
+                    instanceof Result.OutcomeLost);
         boolean isPartial =
             !missingKeys.isEmpty() && missingKeys.size() < transaction.keys().size();
         partialCount += isPartial ? 1 : 0;

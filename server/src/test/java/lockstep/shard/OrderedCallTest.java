@@ -85,4 +85,15 @@ class OrderedCallTest {
     fixture.advanceTime(Duration.ofSeconds(3));
     assertThat(fixture.readValue(key)).isEqualTo(expected.toString());
   }
+
+  @Test
+  void burstOfCallsThatReadAnotherShardSharesItsCommits() {
+    String expected = "";
+    for (int index = 0; index < 500; index++) {
+      appendInOrder(index + ",", index % 3 != 1);
+      expected += index + ",";
+    }
+    assertThat(fixture.countCommitsUntil(client.unanswered::isEmpty)).isEqualTo(2);
+    assertThat(fixture.readValue(key)).isEqualTo(expected);
+  }
 }

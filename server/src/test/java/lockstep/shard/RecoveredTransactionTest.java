@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.state.BackupDecisions;
@@ -197,5 +198,21 @@ class RecoveredTransactionTest {
 
     large.advanceTime(Duration.ofSeconds(20));
     large.checkQuiescence();
+  }
+
+  @Test
+  void restartOfLinkEndsOnlyTheForwardedRequestOfASession() {
+    holdDecisions();
+    long forwarded = client.append("a", remoteKey);
+    fixture.settle();
+    fixture.takeHeldMessages();
+    fixture.shards.get(1).term = Epochs.raiseLinkEpoch(1, 1);
+    fixture.failOver(1);
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    long next = client.append("b", localKey, remoteKey);
+    fixture.checkQuiescence();
+    assertThat(client.getReturned(next)).isEqualTo("ab");
+    assertThat(client.results.get(forwarded)).isEqualTo(new Result.OutcomeLost());
   }
 }

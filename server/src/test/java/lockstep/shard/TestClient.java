@@ -307,6 +307,10 @@ final class TestClient {
 
   private void handleReply(ServerMessage.Reply reply) {
     assertThat(reply.receipt().index()).isLessThanOrEqualTo(fixture.shards.get(shard).lastIndex);
+    if (reply.result() instanceof Result.OutcomeLost && results.containsKey(reply.sequence())) {
+      // The first reply left before the origin had logged it.
+      return;
+    }
     Result previous = results.put(reply.sequence(), reply.result());
     if (previous != null) {
       Codec<Result> codec = Codec.of(Result.class);

@@ -199,7 +199,9 @@ final class Request extends ClientCommand implements Cancellable {
   /** Passes the shard's answer to the handler or, if that was told "unknown", to the resolution. */
   void complete(Result result) {
     ResultHandler pendingHandler = handler;
-    if (resolution != null) {
+    if (result instanceof Result.OutcomeLost) {
+      failAsUnresolvable("a forced recovery lost the result of the transaction");
+    } else if (resolution != null) {
       boolean isRefused =
           result instanceof Result.ChannelFull || result instanceof Result.ShardUnreachable;
       resolution.complete(isRefused ? new Result.NotApplied() : result);

@@ -142,6 +142,8 @@ final class Router implements ConnectionPool.Listener {
       progressListener.run();
     } else if (message instanceof ServerMessage.AttachRefused refusal) {
       getCheckedShard(refusal.shard()).handleAttachRefusal(source, refusal.reason());
+    } else if (message instanceof ServerMessage.Committed committed) {
+      getCheckedShard(committed.shard()).recordReceipt(committed.receipt());
     } else if (message instanceof ServerMessage.Delivered delivered) {
       getCheckedShard(delivered.shard()).handleSessionMessage(source, message);
     } else if (message instanceof ServerMessage.WatchEvent event) {

@@ -263,4 +263,28 @@ class LostWritesTest {
     assertThat(nodes.awaitResult(client.readCount(0))).isEqualTo(1 + 5 * WRITE_COUNT);
     assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(2 + 5 * WRITE_COUNT);
   }
+
+  @Test
+  void watcherThatSawLostCommitsGetsTheNewOnes() {
+    nodes.writeIncrements(0, 1);
+    List<Long> counts = nodes.connectClient().watchCount(0);
+    nodes.scheduler.runFor(2 * SECOND);
+    List<SimulatedDisk.Image> images =
+        servers.stream().map(server -> server.getDisk().captureImage()).toList();
+    nodes.writeIncrements(0, 10);
+    nodes.scheduler.runFor(SECOND);
+    servers.forEach(server -> server.startOutage(true));
+    for (int index = 0; index < servers.size(); index++) {
+      servers.get(index).getDisk().restoreImage(images.get(index), /* isInPlace= */ true);
+    }
+    nodes.cluster.forgetCommittedLogs();
+    servers.forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(10 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.scheduler.runFor(5 * SECOND);
+
+    nodes.writeIncrements(0, 3);
+    nodes.scheduler.runFor(SECOND);
+    assertThat(counts).contains(11L).endsWith(2L, 3L, 4L);
+  }
 }

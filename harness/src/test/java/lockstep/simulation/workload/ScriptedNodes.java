@@ -6,6 +6,7 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import lockstep.client.core.ClientCore;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
+import lockstep.client.core.WatchHandler;
 import lockstep.node.NodeOptions;
 import lockstep.peer.DataConnections;
 import lockstep.protocol.Call;
@@ -93,6 +95,34 @@ final class ScriptedNodes {
               cluster.getAddresses(),
               new SplittableRandom(clientCount));
       var unused = core.connect(ClientCore.NO_TIMEOUT);
+    }
+
+    /** Returns the list to which a new watch adds each count that it reports as a change. */
+    List<Long> watchCount(int shard) {
+      List<Long> counts = new ArrayList<>();
+      core.watch(
+          getKeyName(shard),
+          ClientCore.NO_TIMEOUT,
+          new WatchHandler() {
+            @Override
+            public void handleStart(long version, byte[] value) {}
+
+            @Override
+            public void handleChange(long version, byte[] oldValue, byte[] newValue) {
+              counts.add(Program.Value.CODEC.decode(newValue).version().number());
+            }
+
+            @Override
+            public void handleAbsent() {
+              throw new AssertionError("the key of shard " + shard + " is absent");
+            }
+
+            @Override
+            public void handleFailure(RequestFailure failure) {
+              throw new AssertionError(failure);
+            }
+          });
+      return counts;
     }
 
     /** Returns the count after the increment. */

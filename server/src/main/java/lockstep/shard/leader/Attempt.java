@@ -71,6 +71,13 @@ final class Attempt extends Ticket {
   int step;
   int discoveryCount;
   int fetchCount;
+
+  /** The attempt of the next ordered call, to advance when this one ends or changes its rank. */
+  @Nullable Attempt waitingSuccessor;
+
+  /** Whether the call has run before its predecessor, only to discover its keys. */
+  boolean hasRunEarly;
+
   boolean isAwaitingBundle;
   boolean isAwaitingTurn;
   boolean hasEnded;

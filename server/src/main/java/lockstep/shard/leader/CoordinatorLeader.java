@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.FailureKind;
@@ -45,8 +45,8 @@ final class CoordinatorLeader {
   /** Takes what another origin would receive as a message. */
   private final Consumer<LinkMessage.Declined> localOrigin;
 
-  /** See {@link OriginLeader#hasPredecessor}. */
-  private final Predicate<RequestId> hasPredecessor;
+  /** See {@link OriginLeader#findPredecessor}. */
+  private final Function<RequestId, @Nullable RunningTransaction> predecessorFinder;
 
   private final Consumer<Attempt> advancer = this::advanceAttempt;
 
@@ -61,7 +61,7 @@ final class CoordinatorLeader {
       Sequencer sequencer,
       CoordinatorSelector selector,
       Consumer<LinkMessage.Declined> localOrigin,
-      Predicate<RequestId> hasPredecessor) {
+      Function<RequestId, @Nullable RunningTransaction> predecessorFinder) {
     this.log = log;
     this.runner = runner;
     this.bundles = bundles;
@@ -69,7 +69,7 @@ final class CoordinatorLeader {
     this.sequencer = sequencer;
     this.selector = selector;
     this.localOrigin = localOrigin;
-    this.hasPredecessor = hasPredecessor;
+    this.predecessorFinder = predecessorFinder;
     state = log.state;
   }
 
@@ -185,8 +185,10 @@ final class CoordinatorLeader {
         || !attempt.isGranted()
         || !scheduler.requestRun(attempt)) {
       return;
-    } else if (attempt.parts.isEmpty() && hasPredecessor.test(attempt.job.request())) {
-      abortAttempt(attempt, null);
+    }
+    RunningTransaction predecessor = predecessorFinder.apply(attempt.job.request());
+    if (predecessor != null) {
+      awaitPredecessor(attempt, sequencer.findAttempt(predecessor.attemptId));
       return;
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
       abortAttempt(attempt, AbortReason.TOO_MANY_BYTES, null, null);
@@ -197,12 +199,7 @@ final class CoordinatorLeader {
     }
     TransactionView view =
         new TransactionView(state, scheduler, attempt.footprint.deliveries(), attempt);
-    Evaluation evaluation = runner.evaluateCall(attempt.job.call(), view);
-    if (log.context.isInputSlow()) {
-      slowCallCounts.merge(attempt.job.call().bundleId(), 1, Integer::sum);
-    } else if (!slowCallCounts.isEmpty()) {
-      slowCallCounts.remove(attempt.job.call().bundleId());
-    }
+    Evaluation evaluation = evaluateCall(attempt, view);
     if (evaluation instanceof Evaluation.Completed completed) {
       executeAttempt(attempt, completed, view);
     } else if (evaluation instanceof Evaluation.Failed failed) {
@@ -213,6 +210,51 @@ final class CoordinatorLeader {
       BundleId id = ((Evaluation.NeedsBundle) evaluation).id();
       awaitBundle(attempt, id, view.findBundleSource(id));
     }
+  }
+
+  /**
+   * Lets {@code attempt} keep its keys until {@code earlier} ends, provided that this is a wait for
+   * a lower rank. Meanwhile it acquires the keys that it would need if it ran now.
+   */
+  private void awaitPredecessor(Attempt attempt, @Nullable Attempt earlier) {
+    if (earlier == null) {
+      abortAttempt(attempt, null);
+    } else if (tryDiscoverNames(attempt)) {
+      attempt.needed = null;
+    } else if (earlier.getRank() > attempt.getRank()
+        || (earlier.getRank() == attempt.getRank() && earlier.getId() > attempt.getId())) {
+      abortAttempt(attempt, null);
+    } else {
+      earlier.waitingSuccessor = attempt;
+      if (attempt.parts.isEmpty()) {
+        // As a barrier it would keep the later calls from discovering their keys.
+        scheduler.enqueueTicket(attempt, attempt.getRank(), /* isBarrier= */ false);
+      }
+    }
+  }
+
+  private boolean tryDiscoverNames(Attempt attempt) {
+    if (!attempt.parts.isEmpty() || attempt.hasRunEarly || isSlow(attempt.job.call().bundleId())) {
+      return false;
+    }
+    attempt.hasRunEarly = true;
+    TransactionView view =
+        new TransactionView(state, scheduler, attempt.footprint.deliveries(), attempt);
+    if (evaluateCall(attempt, view) instanceof Evaluation.NeedsKeys needs) {
+      handleMissedNames(attempt, needs, view);
+      return true;
+    }
+    return false;
+  }
+
+  private Evaluation evaluateCall(Attempt attempt, TransactionView view) {
+    Evaluation evaluation = runner.evaluateCall(attempt.job.call(), view);
+    if (log.context.isInputSlow()) {
+      slowCallCounts.merge(attempt.job.call().bundleId(), 1, Integer::sum);
+    } else if (!slowCallCounts.isEmpty()) {
+      slowCallCounts.remove(attempt.job.call().bundleId());
+    }
+    return evaluation;
   }
 
   /** One slow call can be a pause of the process. */

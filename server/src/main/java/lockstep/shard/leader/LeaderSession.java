@@ -41,6 +41,9 @@ final class LeaderSession {
   /** The number of attaches in this term. */
   int attachCount;
 
+  /** The index of the last receipt that was sent since the last attach. */
+  long receiptIndex;
+
   /** Whether messages from {@link #client} are handled, and outputs are sent to it. */
   boolean isAttached;
 

@@ -6,12 +6,12 @@ import java.util.function.Consumer;
 import lockstep.protocol.ObjectName;
 
 /**
- * Links the running ordered calls of each session on each key. A call runs only once it has no
+ * Links the running ordered calls of each session on each key. A call commits only once it has no
  * predecessor. Until then it waits in the queue of its key, or is suspended outside all queues.
  */
 final class OrderedCalls {
   /** How many suspended calls return to their key's queue together, to share one turn there. */
-  private static final int RESUMED_BATCH_SIZE = 64;
+  private static final int RESUMED_BATCH_SIZE = 256;
 
   private record SessionKey(long sessionId, ObjectName name) {}
 
@@ -22,6 +22,10 @@ final class OrderedCalls {
   OrderedCalls(LeaderLog log, Consumer<RunningTransaction> dispatcher) {
     this.log = log;
     this.dispatcher = dispatcher;
+  }
+
+  boolean isEmpty() {
+    return lastCalls.isEmpty();
   }
 
   boolean hasRunningCall(long sessionId, ObjectName name) {
@@ -51,15 +55,13 @@ final class OrderedCalls {
     }
     successor.predecessor = predecessor;
     if (predecessor == null && successor.isSuspended) {
-      // After a call that used further keys, the next ones probably do too.
-      int count = call.footprint.countNames() > 1 ? 1 : RESUMED_BATCH_SIZE;
-      log.scheduleTask(() -> resumeCalls(successor, count));
+      log.scheduleTask(() -> resumeCalls(successor));
     }
   }
 
-  private void resumeCalls(RunningTransaction first, int maxCount) {
+  private void resumeCalls(RunningTransaction first) {
     RunningTransaction call = first;
-    for (int count = 0; count < maxCount && call != null && call.isSuspended; count++) {
+    for (int count = 0; count < RESUMED_BATCH_SIZE && call != null && call.isSuspended; count++) {
       call.isSuspended = false;
       dispatcher.accept(call);
       call = call.successor;

@@ -129,10 +129,11 @@ final class OriginLeader {
     return transaction;
   }
 
-  /** Returns whether {@code request}, of this shard, must not run before an earlier call ends. */
-  boolean hasPredecessor(RequestId request) {
-    RunningTransaction transaction = findTransaction(request);
-    return transaction != null && transaction.predecessor != null;
+  /** Returns the ordered call that must end before {@code request} takes effect, if any. */
+  @Nullable RunningTransaction findPredecessor(RequestId request) {
+    RunningTransaction transaction =
+        request.origin() != state.shard || orderedCalls.isEmpty() ? null : findTransaction(request);
+    return transaction == null ? null : transaction.predecessor;
   }
 
   private void resumeCall(RunningTransaction transaction) {
@@ -165,7 +166,8 @@ final class OriginLeader {
             ? transaction.footprint
             : runner.addPredictions(call, transaction.footprint);
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(state.shardCount);
-    if (transaction.predecessor != null && footprint.countNames() > 1) {
+    if (transaction.predecessor != null
+        && transaction.predecessor.coordinator == RunningTransaction.NO_COORDINATOR) {
       transaction.isSuspended = true;
       return;
     } else if (selector.isAwaitingTable() && parts.size() > 1) {
@@ -197,7 +199,7 @@ final class OriginLeader {
             call,
             footprint,
             transaction.canOverflow,
-            transaction.isRetry,
+            transaction.isRetry || transaction.operation.isOrdered(),
             transaction.failsFast,
             transaction.maxGuessCount);
     if (transaction.coordinator == state.shard) {

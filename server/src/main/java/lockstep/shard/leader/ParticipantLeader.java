@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
 import lockstep.shard.link.Footprint;
@@ -306,11 +307,11 @@ final class ParticipantLeader {
             ? copyAttempts(source)
             : Stream.ofNullable(attempts.findEntry(source, command.attemptId())).toList();
     for (RemoteAttempt attempt : affected) {
-      RequestId request = attempt.proposal.request();
-      LeaderSession session = request == null ? null : gateway.findSession(request.sessionId());
-      if (session != null && attempt.isHolding()) {
-        // The result is lost, and only the end of its session makes an outcome unknown.
-        gateway.closeSession(session);
+      Claim claim = state.claims.findClaim(source, attempt.getId());
+      RequestId request = claim == null ? null : claim.findRequest(state.shard);
+      if (request != null) {
+        log.appendCommand(
+            new Command.Reject(request.sessionId(), request.sequence(), new Result.OutcomeLost()));
       }
     }
     log.appendCommand(new Command.Receive(source, command));

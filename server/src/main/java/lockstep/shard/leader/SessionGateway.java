@@ -164,6 +164,7 @@ final class SessionGateway {
     session.attachId = attach.attachId();
     session.isAttached = true;
     session.attachCount++;
+    session.receiptIndex = 0;
     session.firstUnsentNumber = Long.MAX_VALUE;
     session.lastReplayedNumber = log.state.channels.getLastDeliveryNumber(session.getId());
     clearSilence(session);
@@ -292,9 +293,22 @@ final class SessionGateway {
   }
 
   void sendMessage(LeaderSession session, ServerMessage message) {
-    if (session.isAttached) {
-      log.context.sendToClient(requireNonNull(session.client), message);
+    if (!session.isAttached) {
+      return;
     }
+    ClientEndpoint client = requireNonNull(session.client);
+    if (message instanceof ServerMessage.Reply reply) {
+      session.receiptIndex = reply.receipt().index();
+    } else if ((message instanceof ServerMessage.Delivered
+            || message instanceof ServerMessage.WatchEvent)
+        && session.receiptIndex != log.getStateIndex()) {
+      session.receiptIndex = log.getStateIndex();
+      log.context.sendToClient(
+          client,
+          new ServerMessage.Committed(
+              log.state.shard, log.context.createReceipt(session.receiptIndex)));
+    }
+    log.context.sendToClient(client, message);
   }
 
   /** Resets the logged silence of {@code session}, whose client has been heard. */

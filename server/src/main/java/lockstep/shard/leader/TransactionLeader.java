@@ -9,6 +9,7 @@ import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of a leader that handle transactions, and routes link messages to them. */
 final class TransactionLeader {
@@ -56,7 +57,7 @@ final class TransactionLeader {
             sequencer,
             selector,
             this::handleLocalDecline,
-            this::hasPredecessor);
+            this::findPredecessor);
     origin = new OriginLeader(log, gateway, bundles, runner, selector, coordinator, probeResponder);
     participant =
         new ParticipantLeader(
@@ -149,8 +150,8 @@ final class TransactionLeader {
     origin.handleDeclined(log.state.shard, declined);
   }
 
-  private boolean hasPredecessor(RequestId request) {
-    return origin.hasPredecessor(request);
+  private @Nullable RunningTransaction findPredecessor(RequestId request) {
+    return origin.findPredecessor(request);
   }
 
   private void sendProbeReply(int shard, LinkMessage.ProbeReply reply) {

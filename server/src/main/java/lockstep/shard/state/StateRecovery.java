@@ -27,15 +27,15 @@ public final class StateRecovery {
   /** Continues {@code state}, which may lack committed entries, in the unused {@code epoch}. */
   public static void startEpoch(ShardState state, int epoch) {
     closeSessions(state);
-    state.watches.advanceVersions(Epochs.getBase(epoch));
     restartLinks(state, epoch);
   }
 
-  /** Moves the links of {@code state}, and the ids that other shards can hold, to {@code epoch}. */
+  /** Moves the links of {@code state}, and the ids that others can hold, to {@code epoch}. */
   static void restartLinks(ShardState state, int epoch) {
     long base = Epochs.getBase(epoch);
     state.sessions.advanceIds(base);
     state.channels.advanceIds(base);
+    state.watches.advanceVersions(base);
     state.links.setOwnEpoch(epoch);
     for (int shard = 0; shard < state.shardCount; shard++) {
       if (shard != state.shard) {
