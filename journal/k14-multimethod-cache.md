@@ -6,7 +6,7 @@
 
 **Cause.** `MultiFn` caches every dispatch value, and a loaded bundle outlives its calls.
 
-**Fix.** In the sandbox, a cache holds at most 256 small dispatch values. This covers `print-method` too.
+**Fix.** In the sandbox, a cache holds at most 1,024 small dispatch values. This covers `print-method` too.
 
 **Test.** `ResourceExhaustionTest.multimethodDoesNotRetainItsDispatchValues`, which failed without the fix.
 

@@ -62,6 +62,7 @@ final class LinkedCode implements CodeResolver {
   private final Map<String, byte[]> encodedLayouts = new HashMap<>();
   private final Map<String, RecordLayout> recordLayouts = new ConcurrentHashMap<>();
   private volatile byte @Nullable [] embeddedBundle;
+  private volatile @Nullable ReachableVars reachableVars;
 
   LinkedCode(
       byte @Nullable [] encodedBundle,
@@ -181,8 +182,23 @@ final class LinkedCode implements CodeResolver {
   }
 
   boolean hasRecordClasses() {
-    return classes.values().stream()
-        .anyMatch(type -> IRecord.class.isAssignableFrom(type) || type.isRecord() || type.isEnum());
+    return classes.values().stream().anyMatch(LinkedCode::isRecordClass);
+  }
+
+  static boolean isRecordClass(Class<?> type) {
+    return IRecord.class.isAssignableFrom(type) || type.isRecord() || type.isEnum();
+  }
+
+  ReachableVars getReachableVars() {
+    ReachableVars found = reachableVars;
+    if (found == null) {
+      found =
+          new ReachableVars(
+              this,
+              encodedBundle == null ? List.of() : Bundle.CODEC.decode(encodedBundle).classes());
+      reachableVars = found;
+    }
+    return found;
   }
 
   Var resolveVar(Keyword name) {

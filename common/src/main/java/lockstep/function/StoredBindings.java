@@ -5,6 +5,7 @@ import clojure.lang.IMapEntry;
 import clojure.lang.ISeq;
 import clojure.lang.RT;
 import clojure.lang.Var;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The dynamic bindings that a stored function of one bundle keeps from when it was stored. */
@@ -15,8 +16,25 @@ public final class StoredBindings {
     this.code = code;
   }
 
+  /** Returns this thread's bindings that {@code function} can read, or null if there is none. */
+  public @Nullable Associative captureBindings(Object function) {
+    Associative bindings = captureBindings();
+    Set<Var> readableVars = null;
+    for (ISeq rest = RT.keys(bindings); rest != null; rest = rest.next()) {
+      if (code.hasDefinition(rest.first())) {
+        if (readableVars == null) {
+          readableVars = code.getReachableVars().findDynamicVars(function);
+        }
+        if (!readableVars.contains(rest.first())) {
+          bindings = (Associative) RT.dissoc(bindings, rest.first());
+        }
+      }
+    }
+    return bindings;
+  }
+
   /** Returns this thread's bindings that the bundle's code can read, or null if there is none. */
-  public @Nullable Associative captureBindings() {
+  private @Nullable Associative captureBindings() {
     Associative bindings = null;
     for (ISeq rest = RT.seq(Var.getThreadBindings()); rest != null; rest = rest.next()) {
       IMapEntry binding = (IMapEntry) rest.first();

@@ -44,3 +44,12 @@
     (is (true? (ls/dosync (try (swap! stock - 5)
                                (catch clojure.lang.ExceptionInfo e
                                  (= (->Shortage -4) (:cause (ex-data e))))))))))
+
+(def ^:dynamic *request* nil)
+
+(deftest validator-stores-only-the-bindings-that-it-can-read
+  (doseq [validator [vector? within-capacity? (fn [loads] (some #(within-capacity? [%]) loads))]]
+    (let [target (create-atom [0])]
+      (ls/dosync (binding [*request* (atom :unencodable) *capacity* 10]
+                   (set-validator! target validator)))
+      (is (= (= vector? validator) (boolean ((get-validator target) [500])))))))

@@ -83,8 +83,7 @@ class PlantedBugsTest {
                   threadCount,
                   List.of("--first-seed=" + failure.group(1), "--seeds=1")))
           .as("the same seed without the bug")
-          .isNotEmpty()
-          .doesNotContain(" failed: ");
+          .endsWith("exit code 0");
     }
     return output;
   }
@@ -121,7 +120,6 @@ class PlantedBugsTest {
     Process simulator =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);
-    simulator.waitFor();
-    return output;
+    return output + "exit code " + simulator.waitFor();
   }
 }

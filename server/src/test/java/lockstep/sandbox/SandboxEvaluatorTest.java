@@ -168,6 +168,20 @@ class SandboxEvaluatorTest {
   }
 
   @Test
+  void multimethodCachesACharacterAfterManyOtherValues() {
+    Object function =
+        compile(
+            """
+        (defmulti count-token identity)
+        (doseq [token "0123456789abcdef"] (defmethod count-token token [_] 0))
+        (defmethod count-token :default [_] 1)
+        #(transduce (map count-token) + (concat (range 1000) (repeat 200000 (char 120))))
+        """);
+    SandboxFixture limited = new SandboxFixture(new SandboxLimits(20_000_000, 60_000, 1L << 32, 4));
+    assertThat(getResult(limited.run(function))).isEqualTo(201_000L);
+  }
+
+  @Test
   void callsShareOnlyTheHeapThatTheStateLeaves() {
     Object allocateForever = compile("(fn [] (loop [] (count (str (rand))) (recur)))");
     MemoryBudget memory = new MemoryBudget(1L << 30, 0);

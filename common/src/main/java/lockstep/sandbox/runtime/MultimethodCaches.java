@@ -2,14 +2,16 @@ package lockstep.sandbox.runtime;
 
 import clojure.lang.IPersistentMap;
 import clojure.lang.Keyword;
+import clojure.lang.PersistentHashMap;
 import clojure.lang.PersistentVector;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the cache of each multimethod, which outlives the calls and counts against no pool. */
 public final class MultimethodCaches {
-  private static final int MAX_ENTRY_COUNT = 256;
+  private static final int MAX_ENTRY_COUNT = 1024;
   private static final int MAX_ELEMENT_COUNT = 4;
   private static final int MAX_TEXT_LENGTH = 128;
 
@@ -22,7 +24,11 @@ public final class MultimethodCaches {
         (dispatchValue instanceof PersistentVector vector && vector.meta() == null)
             ? vector.count() <= MAX_ELEMENT_COUNT && hasOnlySmallScalars(vector.toArray())
             : hasOnlySmallScalars(dispatchValue);
-    return isSmall && cache.count() < MAX_ENTRY_COUNT ? cache.assoc(dispatchValue, method) : cache;
+    if (!isSmall) {
+      return cache;
+    }
+    return (cache.count() < MAX_ENTRY_COUNT ? cache : PersistentHashMap.EMPTY)
+        .assoc(dispatchValue, method);
   }
 
   private static boolean hasOnlySmallScalars(@Nullable Object... values) {
@@ -34,6 +40,11 @@ public final class MultimethodCaches {
                   || value instanceof Class<?>
                   || value instanceof Enum<?>
                   || value instanceof Boolean
+                  || value instanceof Character
+                  || value instanceof Double
+                  || value instanceof UUID
+                  || value instanceof Byte
+                  || value instanceof Short
                   || value instanceof Long
                   || value instanceof Integer;
       if (!isSmall) {

@@ -283,6 +283,12 @@ public final class IsolatedEvaluator implements Evaluator {
       if (id.equals(call.bundleId())) {
         return ownBundle;
       }
+      // A run keeps the bundles that it has used, also if the cache has evicted them since.
+      for (int index = 0; validatorEntries != null && index < validatorEntries.size(); index++) {
+        if (validatorEntries.get(index).id.equals(id)) {
+          return requireNonNull(validatorEntries.get(index).bundle);
+        }
+      }
       BundleCache.Entry entry = cache.get(id);
       if (entry == null) {
         throw new BundleNotLoadedException(id);

@@ -129,7 +129,7 @@ final class ObjectState {
   void setValidator(@Nullable Object newValidator) {
     validator = newValidator;
     validatorBindings =
-        newValidator == null ? null : runtime.getStoredBindings(null).captureBindings();
+        newValidator == null ? null : runtime.getStoredBindings(null).captureBindings(newValidator);
     encodedValidator = null;
     isChanged = true;
   }
