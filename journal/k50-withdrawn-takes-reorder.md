@@ -16,6 +16,10 @@ A take that cannot wait or return a value remains: a cancelled future, whose cal
 silent for 2 s. If its value was overtaken, it can be neither consumed nor put back in order, so the take counts as a taker that failed. A poll waits for the
 withdrawals of its own client, so that it is not the one that overtakes.
 
+The first version let any waiting take inherit such a value. A recorded history with a stall of 6 s showed the flaw: a take that started after a later value had been delivered elsewhere got the
+earlier one as a first delivery. Now only a take that is known to precede the match inherits, and new takes wait for an abandoned one. Seed 806 of the simulator found that a take which was
+abandoned behind an undo kept its value.
+
 Two tests of `lockstep.async.order-test` failed without the fix. `TakersTest` and `ChannelTest.undoesOnlyTheLastDeliveries` cover each case
 deterministically, and the simulator withdraws takes in every mode.
 

@@ -24,18 +24,12 @@ final class Poll extends ClientCommand implements Cancellable {
   @Override
   void start(Router router) {
     ClientSession session = router.getShard(channel).getSession();
-    session.putBarriers.startInOrder(this, channel, () -> awaitWithdrawals(session));
-  }
-
-  /** The poll would overtake a value that is under way to a withdrawn take. */
-  private void awaitWithdrawals(ClientSession session) {
-    WithdrawnTakes withdrawnTakes = session.takers.findWithdrawnTakes(channel);
-    if (withdrawnTakes == null) {
-      submit(session);
-    } else {
-      withdrawnTakes.deferAction(
-          createResumption(session, commands.scheduler, () -> submit(session)));
-    }
+    session.putBarriers.startInOrder(
+        this,
+        channel,
+        () ->
+            session.takers.followWithdrawals(
+                this, channel, WithdrawnTakes::delaysPolls, () -> submit(session)));
   }
 
   @Override

@@ -127,10 +127,19 @@ final class Request extends ClientCommand implements Cancellable {
     if (operation.isPut()) {
       target.pendingPuts.addPut(this);
     }
-    target.submit(this);
     if (operation instanceof Operation.Offer
         || (operation instanceof Operation.Reserve && !canPark)) {
-      target.putBarriers.refuseIfFull(this, getChannel());
+      // The offer must see the takes that precede it.
+      target.takers.followWithdrawals(
+          this,
+          getChannel(),
+          WithdrawnTakes::delaysTakes,
+          () -> {
+            target.submit(this);
+            target.putBarriers.refuseIfFull(this, getChannel());
+          });
+    } else {
+      target.submit(this);
     }
   }
 

@@ -38,7 +38,12 @@ final class Take extends ClientCommand implements Withdrawable {
   @Override
   void start(Router router) {
     ClientSession session = router.getShard(channel).getSession();
-    session.putBarriers.startInOrder(this, channel, () -> joinTakers(session));
+    session.putBarriers.startInOrder(
+        this,
+        channel,
+        () ->
+            session.takers.followWithdrawals(
+                this, channel, WithdrawnTakes::delaysTakes, () -> joinTakers(session)));
   }
 
   private void joinTakers(ClientSession session) {
@@ -71,7 +76,8 @@ final class Take extends ClientCommand implements Withdrawable {
           } else if (isPending() && withdrawalMode == null) {
             withdrawalMode = mode;
             takers.withdraw(this);
-          } else if (mode == Mode.ABANDON) {
+          }
+          if (mode == Mode.ABANDON) {
             abandonResult();
           }
         });

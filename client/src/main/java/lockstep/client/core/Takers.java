@@ -1,11 +1,13 @@
 package lockstep.client.core;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -41,6 +43,7 @@ final class Takers {
   private final ArrayDeque<Taker> changedTakers = new ArrayDeque<>();
 
   final UnseenValues unseenValues;
+  private final List<Runnable> dueActions = new ArrayList<>(0);
   private final Runnable sendDemandTask = this::sendDemand;
   private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
   private long lastDeliveryNumber;
@@ -74,17 +77,29 @@ final class Takers {
   }
 
   void withdraw(Take take) {
+    // No other take may reuse this unit of demand, whose value can be under way.
+    sendDemand();
     Taker taker = takers.get(take.channel);
     if (taker != null && taker.takes.remove(take)) {
       taker.withdrawnTakes.addTake(take);
       markChanged(taker);
       unseenValues.startTimeout(take);
+      sendDemand();
     }
   }
 
-  @Nullable WithdrawnTakes findWithdrawnTakes(ObjectName channel) {
+  /** Runs {@code start} now or, if {@code mustWait} holds, after the channel's withdrawals. */
+  void followWithdrawals(
+      ClientCommand command,
+      ObjectName channel,
+      Predicate<WithdrawnTakes> mustWait,
+      Runnable start) {
     Taker taker = takers.get(channel);
-    return taker == null || taker.withdrawnTakes.isEmpty() ? null : taker.withdrawnTakes;
+    if (taker == null || !mustWait.test(taker.withdrawnTakes)) {
+      start.run();
+    } else {
+      taker.withdrawnTakes.deferAction(command.createResumption(session, scheduler, start));
+    }
   }
 
   private void renewDemand(ObjectName channel) {
@@ -132,6 +147,12 @@ final class Takers {
       taker.adjustDemand();
     }
     isSendingDemand = false;
+    // Each of these must be able to send the demand that precedes it.
+    if (!dueActions.isEmpty()) {
+      List<Runnable> actions = List.copyOf(dueActions);
+      dueActions.clear();
+      actions.forEach(Runnable::run);
+    }
   }
 
   void handleDelivered(ServerMessage.Delivered message) {
@@ -152,7 +173,7 @@ final class Takers {
         taker.startGivingBack();
         giveBack(delivery, /* isFailure= */ false);
         return;
-      } else if (taker.withdrawnTakes.tryMatch(delivery, deliveryEpoch, !taker.takes.isEmpty())) {
+      } else if (taker.withdrawnTakes.tryMatch(delivery, deliveryEpoch, taker.takes.peek())) {
         markChanged(taker);
         return;
       }
@@ -296,7 +317,8 @@ final class Takers {
     }
 
     void adjustDemand() {
-      withdrawnTakes.resolveTakes(demand + withdrawnCount - takes.size(), unseenValues);
+      int activeDemand = Math.min(takes.size(), Math.max(demand, 0));
+      withdrawnTakes.resolveTakes(demand + withdrawnCount - activeDemand, unseenValues, dueActions);
       if (isCancelling) {
         return;
       }
@@ -315,7 +337,9 @@ final class Takers {
         if (demand == 0) {
           awaitBudget();
         }
-      } else if (takes.isEmpty() && withdrawnCount == 0) {
+      } else if (takes.isEmpty()
+          && withdrawnCount == 0
+          && !withdrawnTakes.tryAwaitUndo(() -> markChanged(this))) {
         takers.remove(channel, this);
       }
     }
@@ -381,6 +405,7 @@ final class Takers {
           new ResultHandler() {
             @Override
             public void handleResult(Result result) {
+              withdrawnTakes.confirmSequence(earliestSequence);
               isPromise = result instanceof Result.ChannelOpened;
               if (result instanceof Result.Failed failed && !isCancelling) {
                 endRequestedTakes(earliestSequence, handler -> Take.reportFailed(handler, failed));

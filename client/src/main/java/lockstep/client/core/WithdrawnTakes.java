@@ -14,6 +14,10 @@ final class WithdrawnTakes {
 
   private final ArrayDeque<DeferredAction> deferredActions = new ArrayDeque<>(0);
   private long addedCount;
+
+  /** The values that are still to arrive were matched after this request was sent. */
+  private long confirmedSequence;
+
   private @Nullable Take lastUndoingTake;
 
   /** Those that have no value, oldest first. */
@@ -34,8 +38,19 @@ final class WithdrawnTakes {
     deferredActions.add(new DeferredAction(addedCount, action));
   }
 
-  boolean isEmpty() {
-    return takes.isEmpty() && matches.isEmpty();
+  void confirmSequence(long sequence) {
+    confirmedSequence = sequence;
+  }
+
+  /** Returns whether a new take could overtake a value that its own take can no longer accept. */
+  boolean delaysTakes() {
+    return !deferredActions.isEmpty()
+        || (!takes.isEmpty() && !takes.stream().allMatch(Take::isPending));
+  }
+
+  /** A poll has no demand through which it could get an earlier value. */
+  boolean delaysPolls() {
+    return !takes.isEmpty() || !matches.isEmpty() || !deferredActions.isEmpty();
   }
 
   /**
@@ -47,13 +62,17 @@ final class WithdrawnTakes {
   }
 
   /** Returns false if {@code delivery} is for an active take, or for none. */
-  boolean tryMatch(DeliveredValue delivery, TakerEpoch epoch, boolean hasActiveTake) {
+  boolean tryMatch(DeliveredValue delivery, TakerEpoch epoch, @Nullable Take activeTake) {
     Take take = takes.peek();
     if (take == null || delivery.id().isPromised()) {
       return false;
     }
     boolean acceptsValue = take.isPending() && take.withdrawalMode == Withdrawable.Mode.ACCEPT;
-    if (hasActiveTake && !acceptsValue && !(take.isPending() && missedCount > 0)) {
+    // A take that started after the match could have seen a later value delivered elsewhere.
+    boolean canPassOn =
+        activeTake != null
+            && activeTake.firstSequence <= Math.max(confirmedSequence, take.firstSequence);
+    if (canPassOn && !acceptsValue && !(take.isPending() && missedCount > 0)) {
       return false;
     }
     takes.remove();
@@ -69,16 +88,26 @@ final class WithdrawnTakes {
 
   /** Completes {@code take} after the withdrawn takes that may still get earlier values. */
   void deliverInOrder(Take take, DeliveredValue delivery, TakerEpoch epoch) {
-    if (lastUndoingTake == null || !lastUndoingTake.isPending()) {
-      lastUndoingTake = null;
+    if (lastUndoingTake == null || !tryAwaitUndo(() -> take.deliverValue(delivery, epoch))) {
       take.deliverValue(delivery, epoch);
-    } else {
-      lastUndoingTake.runAfterCompletion(() -> take.deliverValue(delivery, epoch));
     }
   }
 
+  /**
+   * Returns false if no take waits for the result of an undo, and otherwise runs {@code action}
+   * after it.
+   */
+  boolean tryAwaitUndo(Runnable action) {
+    if (lastUndoingTake == null || !lastUndoingTake.isPending()) {
+      lastUndoingTake = null;
+      return false;
+    }
+    lastUndoingTake.runAfterCompletion(action);
+    return true;
+  }
+
   /** Ends the oldest takes until {@code maxCount} remain, and tries to undo the matches. */
-  void resolveTakes(int maxCount, UnseenValues unseenValues) {
+  void resolveTakes(int maxCount, UnseenValues unseenValues, List<Runnable> dueActions) {
     while (takes.size() > Math.max(maxCount, 0)) {
       takes.remove().complete(TakeHandler::handleEmpty);
     }
@@ -90,7 +119,7 @@ final class WithdrawnTakes {
     }
     while (!deferredActions.isEmpty()
         && deferredActions.element().addedCount <= addedCount - takes.size()) {
-      deferredActions.remove().action.run();
+      dueActions.add(deferredActions.remove().action);
     }
   }
 
@@ -100,5 +129,6 @@ final class WithdrawnTakes {
     matches.clear();
     takes.forEach(take -> take.complete(TakeHandler::handleEmpty));
     takes.clear();
+    confirmedSequence = 0;
   }
 }

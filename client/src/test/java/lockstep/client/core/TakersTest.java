@@ -19,6 +19,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TakersTest {
@@ -435,5 +436,42 @@ class TakersTest {
     leader.drain();
     leader.send(new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL, 2));
     assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ACCEPT_IF_OVERTAKEN", "ABANDON"})
+  void laterTakeDoesNotInheritAValueThatMayHaveBeenOvertaken(Withdrawable.Mode mode) {
+    startWithdrawal(mode);
+    RecordingHandler laterHandler = new RecordingHandler();
+    client.take(CHANNEL, laterHandler);
+    leader.drain();
+    leader.send(createDelivered(1));
+    assertThat(laterHandler.events).isEmpty();
+    assertThat(leader.drainOperations()).startsWith(createUndo(1));
+  }
+
+  @Test
+  void offerSeesATakeThatFollowsAnAbandonedOne() {
+    startWithdrawal(Withdrawable.Mode.ABANDON);
+    client.take(CHANNEL, handler);
+    client.submit(new Operation.Offer(CHANNEL, new byte[0]), null, NO_TIMEOUT, handler);
+    cluster.advanceMillis(0);
+    leader.reply(2, new Result.DemandReduced(1));
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Offer.class);
+  }
+
+  @Test
+  void takeThatIsAbandonedBehindAnUndoGivesItsValueBack() {
+    startWithdrawal(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
+    leader.send(createDelivered(1));
+    Withdrawable later = client.take(CHANNEL, handler);
+    leader.drain();
+    leader.send(createDelivered(2));
+    later.withdraw(Withdrawable.Mode.ABANDON);
+    leader.drain();
+    leader.reply(3, new Result.WouldBlock());
+    assertThat(handler.events).containsExactly("empty", "value 1");
+    assertThat(leader.drainOperations()).containsExactly(createUndo(2));
   }
 }
