@@ -283,4 +283,25 @@ class ChannelTransactionTest {
     assertThat(((Result.Statistics) worker.results.get(statistics)).statistics().heldCount())
         .isZero();
   }
+
+  @Test
+  void closedChannelWithParkedPutDoesNotEndTheWaitForAnotherChannel() {
+    ObjectName closed = fixture.createName("closed", 1);
+    producer.call(
+        new Operation.CreateChannel(closed, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    List.of(channel, closed, closed).forEach(name -> producer.put(name, "plain"));
+    otherWorker.call(new Operation.CloseChannel(closed));
+    long sequence =
+        producer.transact(
+            List.of(),
+            List.of(),
+            List.of(closed, channel),
+            run -> {
+              assertThat(fixture.evaluator.runCount).isLessThan(10);
+              return run.put(closed, "a") + " " + run.put(channel, "b");
+            });
+    fixture.advanceTime(Duration.ofSeconds(5));
+    worker.demand(channel, 2);
+    assertThat(producer.getReturned(sequence)).isEqualTo("false true");
+  }
 }

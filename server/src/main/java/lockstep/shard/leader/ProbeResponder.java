@@ -76,7 +76,9 @@ final class ProbeResponder {
       channel =
           probe.footprint().putChannels().stream()
               .map(log.state.channels::findChannel)
-              .filter(other -> other != null && other.getParkedWriteCount() > 0)
+              .filter(
+                  other ->
+                      other != null && other.getParkedWriteCount() > 0 && countRoom(other) <= 0)
               .findFirst()
               .orElse(channel);
       canOverflow = channel != null && channel.isUnbuffered() && channel.isVacant();
