@@ -55,6 +55,7 @@ final class WalCompactor {
     long pinnedPosition = Long.MAX_VALUE;
     long followerPosition = Long.MAX_VALUE;
     long stateBytes = 0;
+    long copiedBytes = 0;
     int activeCount = 0;
     int checkpointCount = 0;
     ShardHost oldest = null;
@@ -64,6 +65,7 @@ final class WalCompactor {
       pinnedPosition = Math.min(pinnedPosition, usage.pinnedPosition());
       followerPosition = Math.min(followerPosition, usage.followerPosition());
       stateBytes += usage.stateBytes();
+      copiedBytes += usage.copiedBytes();
       activeCount += usage.logBytes() > 0 ? 1 : 0;
       if (usage.isCheckpointing()) {
         checkpointCount++;
@@ -99,7 +101,7 @@ final class WalCompactor {
     if (busiest != null) {
       startCheckpoint(busiest);
     }
-    if (oldest != null && isDue(oldest.getUsage(), budgetBytes, activeCount)) {
+    if (oldest != null && isDue(oldest.getUsage(), budgetBytes, copiedBytes, activeCount)) {
       lastCheckpointPosition = wal.getEndPosition();
       startCheckpoint(oldest);
     }
@@ -130,9 +132,10 @@ final class WalCompactor {
     return false;
   }
 
-  private boolean isDue(ShardUsage usage, long budgetBytes, int activeCount) {
+  private boolean isDue(ShardUsage usage, long budgetBytes, long copiedBytes, int activeCount) {
     long endPosition = wal.getEndPosition();
-    long pinnedBytes = endPosition - usage.pinnedPosition();
+    // Without the subtraction, large copies would make each other due on an idle node.
+    long pinnedBytes = endPosition - usage.pinnedPosition() - copiedBytes;
     boolean isTurn =
         usage.logBytes() == 0
             || endPosition - lastCheckpointPosition > budgetBytes / Math.max(1, activeCount);

@@ -157,6 +157,18 @@ public final class RaftLog {
     return result;
   }
 
+  /**
+   * Moves the entries from {@code firstIndex} on to their copies at {@code copyPositions}. An entry
+   * that was replaced after the copy has a higher position, and keeps it.
+   */
+  public void advancePositions(long firstIndex, long[] copyPositions) {
+    long endIndex = Math.min(firstIndex + copyPositions.length, getLastIndex() + 1);
+    for (long index = Math.max(firstIndex, baseIndex + 1); index < endIndex; index++) {
+      long position = Math.max(getPosition(index), copyPositions[(int) (index - firstIndex)]);
+      positions.set((int) (index - baseIndex - 1), position);
+    }
+  }
+
   public void append(LogEntry entry, long position) {
     positions.add(position);
     cache.add(entry);

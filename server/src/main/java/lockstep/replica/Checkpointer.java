@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces a replica's published snapshot, by writing or by fetching one; never both at once. */
 final class Checkpointer {
-  private record Capture(LogPrefix prefix, StateMachine.Snapshot snapshot) {}
+  private record Capture(LogPrefix prefix, StateMachine.Snapshot snapshot, long startNanos) {}
 
   private final int shard;
   private final RaftReplica raft;
@@ -52,8 +52,22 @@ final class Checkpointer {
 
   /** Captures {@code machine}. A leader's state is speculative, so writing waits for the commit. */
   void startWriting(StateMachine machine, long appliedIndex) {
-    capture = new Capture(raft.getLog().getPrefix(appliedIndex), machine.captureSnapshot());
+    capture = new Capture(raft.getLog().getPrefix(appliedIndex), machine.captureSnapshot(), context.nanoTime());
     writeIfCommitted();
+  }
+
+  /**
+   * Drops a capture that awaits its commit without a live leader, or for longer than any election
+   * timeout. Returns whether it did.
+   */
+  boolean dropStalledCapture() {
+    long timeoutNanos = context.getServices().timeouts().getBlockedElectionNanos();
+    if (capture == null
+        || (raft.hasLiveLeader() && context.nanoTime() - capture.startNanos() <= timeoutNanos)) {
+      return false;
+    }
+    capture = null;
+    return true;
   }
 
   void startFetching(int sourceNodeId) {

@@ -54,6 +54,7 @@ final class Replica {
   private final RemovalCheck removalCheck;
   private final LostCommitGuard lostCommitGuard;
   private final CommitRecorder commitRecorder;
+  private final TailCopier tailCopier;
 
   private @Nullable Leadership leadership;
   private @Nullable GroupMaintenance maintenance;
@@ -65,6 +66,7 @@ final class Replica {
 
   private boolean isStopped;
   private boolean isApplyScheduled;
+  private boolean isCheckpointAwaitingLoad;
   private int ticksSinceApply;
 
   /** The size of the entries after the applied index; an estimate after a reload. */
@@ -87,7 +89,8 @@ final class Replica {
     removalCheck = new RemovalCheck(shard, raft, context);
     lostCommitGuard = new LostCommitGuard(shard, raft, context);
     commitRecorder = new CommitRecorder(host, raft, context);
-    state = new ReplicaState(shard, log, context, this::applyCommittedEntries);
+    tailCopier = new TailCopier(host, raft, context);
+    state = new ReplicaState(shard, log, context, this::handleLoaded);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
     transferPlanner = new TransferPlanner(host, log, checkpointer::getSnapshotIndex, context);
     state.reload(snapshotIndex);
@@ -196,6 +199,10 @@ final class Replica {
     return log.getCacheBytes();
   }
 
+  long getCopiedBytes() {
+    return tailCopier.getCopiedBytes(checkpointer.getSnapshotIndex());
+  }
+
   boolean isReadyToLead() {
     return !isStopped
         && !isDiverged
@@ -252,6 +259,10 @@ final class Replica {
   }
 
   void handleSynced(long syncedPosition) {
+    if (tailCopier.tryFinishCopy(syncedPosition) && !state.isLoaded()) {
+      // The running load may read positions that are no longer pinned.
+      state.reload(checkpointer.getSnapshotIndex());
+    }
     raft.handleSynced(syncedPosition);
     advance();
   }
@@ -277,6 +288,12 @@ final class Replica {
 
   void handleTick() {
     checkpointer.handleTick();
+    if (checkpointer.dropStalledCapture()) {
+      LOGGER.info("shard {}: reloading to checkpoint at index {}", shard, raft.getCommitIndex());
+      stepDown();
+      isCheckpointAwaitingLoad = true;
+      state.reload(checkpointer.getSnapshotIndex());
+    }
     gate.handleTick();
     lostCommitGuard.handleTick();
     commitRecorder.handleTick();
@@ -295,12 +312,17 @@ final class Replica {
     trimLog();
   }
 
-  /** Starts a snapshot. Returns false if the published one is already current. */
+  /** Starts a snapshot. If the published one is already current, copies the entries after it and returns false. */
   boolean startCheckpoint() {
     closeEntry();
     StateMachine machine = state.acquireMachine();
-    boolean isNeeded = machine != null && state.getAppliedIndex() > checkpointer.getSnapshotIndex();
-    if (machine != null && isNeeded && !checkpointer.isBusy()) {
+    if (machine == null) {
+      return false;
+    }
+    boolean isNeeded = state.getAppliedIndex() > checkpointer.getSnapshotIndex();
+    if (!isNeeded) {
+      tailCopier.startCopy(checkpointer.getSnapshotIndex());
+    } else if (!checkpointer.isBusy()) {
       checkpointer.startWriting(machine, state.getAppliedIndex());
     }
     return isNeeded;
@@ -445,6 +467,16 @@ final class Replica {
   private void closeEntry() {
     if (leadership != null) {
       leadership.closeEntry();
+    }
+  }
+
+  private void handleLoaded() {
+    applyCommittedEntries();
+    if (isCheckpointAwaitingLoad) {
+      // An election would apply the uncommitted entries again.
+      isCheckpointAwaitingLoad = false;
+      state.applyThrough(raft.getCommitIndex(), Long.MAX_VALUE);
+      host.startCheckpoint();
     }
   }
 

@@ -205,8 +205,11 @@ final class ReplicaState {
   }
 
   static LogEntry decodeEntry(byte[] bytes, long position) throws IOException {
-    if (WalRecord.CODEC.decode(bytes) instanceof WalRecord.Entry record) {
-      return record.entry();
+    WalRecord record = WalRecord.CODEC.decode(bytes);
+    if (record instanceof WalRecord.Entry original) {
+      return original.entry();
+    } else if (record instanceof WalRecord.EntryCopy copy) {
+      return copy.entry();
     }
     throw new DamagedStorageException("the record at position " + position + " is not an entry");
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param heapBytes estimated memory of its state and its cached entries
  * @param replayExcessBytes further memory that loading the state again would need for a while
  * @param logBytes size of its entries since its last snapshot
+ * @param copiedBytes size of the entries that each of its checkpoints appends again
  * @param load null unless the node leads the shard and has measured its load
  * @param isSettled whether it has no replica, or one that serves as a voter
  */
@@ -23,6 +24,7 @@ public record ShardUsage(
     long heapBytes,
     long replayExcessBytes,
     long logBytes,
+    long copiedBytes,
     @Nullable ShardLoad load,
     boolean isCheckpointing,
     boolean isSettled) {}

@@ -13,7 +13,7 @@ final class UsageTracker {
   private final StateSizeEstimate size = new StateSizeEstimate();
   private long pinnedPosition;
   private long logBytes;
-  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, 0, null, false, false);
+  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, 0, 0, null, false, false);
 
   ShardUsage getUsage() {
     return usage;
@@ -49,6 +49,7 @@ final class UsageTracker {
             size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
             size.getReplayExcessBytes(),
             logBytes,
+            replica == null ? 0 : replica.getCopiedBytes(),
             maintenance == null ? null : maintenance.getLoad(),
             identityPosition >= syncedPosition
                 || (replica != null && replica.getCheckpointer().isBusy()),

@@ -43,4 +43,12 @@ public sealed interface WalRecord {
    */
   @Tag(150)
   record Commit(int shard, EntryId entry) implements WalRecord {}
+
+  /**
+   * One of a sequence that repeats all entries after the snapshot. The sequence replaces the log at
+   * the record with {@code isLast}, so one that a crash interrupts has no effect.
+   */
+  @Tag(151)
+  record EntryCopy(int shard, long index, boolean isFirst, boolean isLast, LogEntry entry)
+      implements WalRecord {}
 }

@@ -89,9 +89,14 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
     private EntryId recordedCommit = NO_ENTRY;
     private @Nullable RaftLog log;
 
+    /** The entries of a sequence of copies whose last record has not been visited. */
+    private @Nullable RaftLog copiedLog;
+
     void apply(WalRecord record, long position) {
       if (record instanceof WalRecord.Entry entry) {
         appendEntry(entry, position);
+      } else if (record instanceof WalRecord.EntryCopy copy) {
+        appendCopy(copy, position);
       } else if (record instanceof WalRecord.Reset reset) {
         log = new RaftLog(reset.prefix());
       } else if (record instanceof WalRecord.Commit commit) {
@@ -113,7 +118,7 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
           || entry.index() <= log.getBaseIndex()
           || entry.index() > log.getLastIndex() + 1) {
         // The earlier entries were in deleted segments; the snapshot must supply this base.
-        log = new RaftLog(new LogPrefix(entry.index() - 1, 0, UNKNOWN_MEMBERSHIP));
+        log = createLogFrom(entry.index());
       } else if (entry.index() <= log.getLastIndex()) {
         log.truncate(entry.index());
       }
@@ -123,6 +128,21 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
           || log.getCacheBytes() > EVICTION_THRESHOLD_BYTES) {
         log.evict(commitIndex);
       }
+    }
+
+    private void appendCopy(WalRecord.EntryCopy copy, long position) {
+      if (copiedLog == null || copy.isFirst() || copy.index() != copiedLog.getLastIndex() + 1) {
+        copiedLog = createLogFrom(copy.index());
+      }
+      copiedLog.append(copy.entry(), position);
+      if (copy.isLast()) {
+        log = copiedLog;
+        copiedLog = null;
+      }
+    }
+
+    private static RaftLog createLogFrom(long firstIndex) {
+      return new RaftLog(new LogPrefix(firstIndex - 1, 0, UNKNOWN_MEMBERSHIP));
     }
 
     EntryId findLastCommit() {
