@@ -52,7 +52,9 @@ final class Checkpointer {
 
   /** Captures {@code machine}. A leader's state is speculative, so writing waits for the commit. */
   void startWriting(StateMachine machine, long appliedIndex) {
-    capture = new Capture(raft.getLog().getPrefix(appliedIndex), machine.captureSnapshot(), context.nanoTime());
+    capture =
+        new Capture(
+            raft.getLog().getPrefix(appliedIndex), machine.captureSnapshot(), context.nanoTime());
     writeIfCommitted();
   }
 

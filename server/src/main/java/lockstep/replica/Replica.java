@@ -312,7 +312,10 @@ final class Replica {
     trimLog();
   }
 
-  /** Starts a snapshot. If the published one is already current, copies the entries after it and returns false. */
+  /**
+   * Starts a snapshot. If the published one is already current, copies the entries after it and
+   * returns false.
+   */
   boolean startCheckpoint() {
     closeEntry();
     StateMachine machine = state.acquireMachine();

@@ -27,7 +27,9 @@ final class TailCopier {
     this.context = context;
   }
 
-  /** Returns the size of the last copy, or 0 if it preceded the snapshot at {@code snapshotIndex}. */
+  /**
+   * Returns the size of the last copy, or 0 if it preceded the snapshot at {@code snapshotIndex}.
+   */
   long getCopiedBytes(long snapshotIndex) {
     return firstIndex > snapshotIndex ? copiedBytes : 0;
   }
@@ -53,7 +55,9 @@ final class TailCopier {
     }
   }
 
-  /** Moves the log to the copies if all are below {@code syncedPosition}; returns whether it did. */
+  /**
+   * Moves the log to the copies if all are below {@code syncedPosition}; returns whether it did.
+   */
   boolean tryFinishCopy(long syncedPosition) {
     if (pendingPositions.length == 0
         || pendingPositions[pendingPositions.length - 1] >= syncedPosition) {

@@ -18,13 +18,22 @@ class WalReplayTest {
 
   @Test
   void incompleteCopyHasNoEffect() throws IOException {
-    assertThat(replayPositions(createEntry(1), createEntry(2), createEntry(3), createCopy(1), createCopy(2), createEntry(4)))
+    assertThat(
+            replayPositions(
+                createEntry(1),
+                createEntry(2),
+                createEntry(3),
+                createCopy(1),
+                createCopy(2),
+                createEntry(4)))
         .containsExactly(0, 1, 2, 5);
   }
 
   @Test
   void completeCopyReplacesPartlyDeletedEntriesAndAnIncompleteCopy() throws IOException {
-    assertThat(replayPositions(createEntry(3), createCopy(1), createCopy(1), createCopy(2), createCopy(3)))
+    assertThat(
+            replayPositions(
+                createEntry(3), createCopy(1), createCopy(1), createCopy(2), createCopy(3)))
         .containsExactly(2, 3, 4);
   }
 

@@ -19,6 +19,7 @@ import lockstep.shard.transaction.AttemptIds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions that are in flight at a backup or at a forced recovery. */
 class RecoveredTransactionTest {
@@ -181,6 +182,34 @@ class RecoveredTransactionTest {
       assertThat(fixture.readValue(localKey)).isEqualTo("ab");
     }
     fixture.checkQuiescence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "choosing a diverged history after `force` leaves a cross-shard transaction half applied",
+      withExceptions = AssertionError.class)
+  void choosingADivergedHistoryKeepsItsTransactionAtomic() {
+    TestShard shard = fixture.shards.get(0);
+    StateMachine olderState = shard.copyCommittedState();
+    holdDecisions();
+    client.append("a", localKey, remoteKey);
+    fixture.settle();
+    StateMachine divergedState = shard.copyCommittedState();
+
+    shard.replaceState(olderState);
+    shard.term = Epochs.raiseLinkEpoch(1, 1);
+    fixture.failOver(0);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    shard.forceState(divergedState, 2);
+    fixture.failOver(0);
+    fixture.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(List.of(fixture.readValue(localKey), fixture.readValue(remoteKey)))
+        .containsExactly("a", "a");
   }
 
   @Test

@@ -85,6 +85,7 @@ class WalTruncationTest {
   }
 
   private boolean hasReplica(SimulatedServer server, int shard) {
-    return nodes.getStatus(server).replicas().stream().anyMatch(replica -> replica.shard() == shard);
+    return nodes.getStatus(server).replicas().stream()
+        .anyMatch(replica -> replica.shard() == shard);
   }
 }
