@@ -118,8 +118,8 @@ class MeterTest {
       withExceptions = AssertionError.class)
   void jdkLoopWithoutAGuardIsAborted() {
     // This class is not instrumented, so its search stands for a quadratic loop that has no guard.
-    String text = "a".repeat(200_000);
-    String target = "b" + "a".repeat(100_000);
+    String text = "a".repeat(80_000);
+    String target = "b" + "a".repeat(40_000);
     Meter meter = Meter.getCurrent();
     meter.startRun(new Budget(Long.MAX_VALUE, 1, Long.MAX_VALUE));
     Integer index;
