@@ -76,6 +76,11 @@ final class WatchNotifier implements WatchHandler {
         newSubscription.cancel();
       }
     }
+    awaitStart();
+  }
+
+  /** Waits for the outcome of {@link #start}, which any thread may have called. */
+  void awaitStart() {
     started.await();
   }
 

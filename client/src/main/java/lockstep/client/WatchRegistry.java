@@ -23,26 +23,43 @@ final class WatchRegistry {
 
   /** Adds or replaces a watch. It gets every commit that starts after this returns. */
   void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
-    WatchNotifier existing = findWatch(target, key);
-    if (existing != null) {
-      existing.awaitEarlierEvents();
-      if (existing.replaceCallback(callback)) {
+    while (true) {
+      WatchNotifier existing = findWatch(target, key);
+      if (existing == null
+          ? tryStartWatch(target, key, callback)
+          : tryReplaceCallback(existing, callback)) {
         return;
       }
     }
+  }
+
+  /** Returns false if {@code existing} has ended. */
+  private boolean tryReplaceCallback(WatchNotifier existing, IFn callback) {
+    existing.awaitStart();
+    existing.awaitEarlierEvents();
+    if (existing.replaceCallback(callback)) {
+      return true;
+    }
+    unregisterWatch(existing);
+    return false;
+  }
+
+  /** Returns false if another thread has added a watch with {@code key} first. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean tryStartWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
     ClientRuntime.throwIfRefused(
         runtime.getCore().getBudget().watches.findRefusal(), () -> "adding a watch to " + target);
     WatchNotifier watch = new WatchNotifier(runtime, target, key, callback, this::unregisterWatch);
-    watchesByHandle.compute(
-        target,
-        (name, watches) -> {
-          IPersistentMap current = watches == null ? PersistentHashMap.EMPTY : watches;
-          if (current.valAt(key) instanceof WatchNotifier concurrentlyAdded) {
-            concurrentlyAdded.stop();
-          }
-          return current.assoc(key, watch);
-        });
+    IPersistentMap watches =
+        watchesByHandle.merge(
+            target,
+            PersistentHashMap.EMPTY.assoc(key, watch),
+            (current, unused) -> current.containsKey(key) ? current : current.assoc(key, watch));
+    if (watches.valAt(key) != watch) {
+      return false;
+    }
     watch.start();
+    return true;
   }
 
   /** Ends a watch. It still gets the commits that precede this call, unless it removes itself. */

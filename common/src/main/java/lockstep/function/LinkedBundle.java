@@ -9,7 +9,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import lockstep.value.HandleResolver;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
-import lockstep.value.ValueLimitException;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -146,9 +145,14 @@ public final class LinkedBundle {
                   valueCodec.convertValue(exception, source.valueCodec, code.genericLayouts));
       copy.setStackTrace(exception.getStackTrace());
       return copy;
-    } catch (UnencodableValueException | ValueLimitException e) {
+    } catch (Exception e) {
       if (hasClass) {
-        throw e;
+        throw new UnencodableValueException(
+            "cannot copy the "
+                + exception.getClass().getName()
+                + " of a validator: "
+                + e.getMessage(),
+            e);
       }
       return exception;
     }

@@ -130,7 +130,7 @@
        (.close client)
        (is (= (repeat 4 :lockstep/unavailable) (map #(:type (ex-data (await-value (second %)))) threads)))
        (is (= (repeat 4 :lockstep/unavailable) (map take-value go-blocks)))
-       (wait-until #(<= 3 (count (filter (partial re-find #"client (is|was) closed") @messages))))
+       (wait-until #(= 3 (count (filter (partial re-find #"client (is|was) closed") @messages))))
        (is (empty? @callback-results))
        (is (true? (a/offer! target :still-open)))
        (is (= :lockstep/unavailable

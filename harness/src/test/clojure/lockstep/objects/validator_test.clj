@@ -53,3 +53,15 @@
       (ls/dosync (binding [*request* (atom :unencodable) *capacity* 10]
                    (set-validator! target validator)))
       (is (= (= vector? validator) (boolean ((get-validator target) [500])))))))
+
+(deftest lazy-exception-data-sees-the-bindings-of-the-caller
+  (let [loads (create-atom [5 50])
+        refuse-loads #(throw (ex-info "too heavy" {:loads (for [load % :when (> load *capacity*)] load)}))]
+    (is (= {:loads [50]}
+           (binding [*capacity* 10] (ex-data (fixture/catch-exception (swap! loads refuse-loads))))))))
+
+(deftest exception-of-a-validator-is-caught-although-its-lazy-data-throws
+  (let [stock (create-atom 1 :validator #(or (pos? %) (throw (ex-info "empty" {:shares (map / [%])}))))]
+    (is (= (->Shortage 0)
+           (ls/dosync (try (swap! stock dec)
+                           (catch clojure.lang.ExceptionInfo _ (->Shortage 0))))))))

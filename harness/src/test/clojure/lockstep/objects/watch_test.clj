@@ -39,3 +39,13 @@
   (let [target (with-open [closed-client (fixture/connect)]
                  (ls/atom closed-client (generate-name) 0))]
     (is (thrown? RuntimeException (add-watch target :key vector)))))
+
+(deftest each-concurrent-add-watch-returns-after-the-watch-has-started
+  (dotimes [_ 200]
+    (let [target (create-atom 0)
+          events (atom [])
+          record-event (fn [_ _ _ value] (swap! events conj value))]
+      (run! deref (mapv (fn [_] (future (add-watch target :key record-event) (swap! target inc)))
+                        (range 4)))
+      (fixture/wait-until #(some #{4} @events))
+      (is (= [1 2 3 4] @events)))))

@@ -154,6 +154,18 @@ class SandboxEvaluatorTest {
         new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
     assertThat(getResult(evaluateWithValidator(small, update, validator))).isEqualTo(2L);
 
+    SandboxFixture busy =
+        new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(128L << 20, 0));
+    BundleId earlierId = busy.loadBundle(encodeSwap(compile("#(+ % 1)"))).bundleId();
+    BundleId largeId =
+        busy.loadBundle(
+                encodeSwap(
+                    compile(
+                        "(def routes (zipmap (range 200000) (map vector (range)))) #(routes %)")))
+            .bundleId();
+    BundleId laterId = busy.loadBundle(encodeSwap(compile("#(+ % 2)"))).bundleId();
+    assertThat(List.of(earlierId, largeId, laterId)).allMatch(busy.evaluator::isBundleLoaded);
+
     SandboxFixture single = new SandboxFixture(new SandboxLimits(100_000_000, 60_000, 1 << 28, 1));
     assertThat(getFailure(evaluateWithValidator(single, update, validator)).message())
         .contains("loaded together");

@@ -332,6 +332,26 @@ class WatchTest {
   }
 
   @Test
+  void eventsOfDeletedObjectsDoNotEvictThoseOfALiveWatch() {
+    TestClient other = fixture.connect(0);
+    for (int index = 0; index < 330; index++) {
+      ObjectName name = fixture.createName("reply-" + index + "-", 0);
+      writer.transact(List.of(name), run -> run.write(name, "0"));
+      other.call(new Operation.Watch(name));
+      writer.transact(List.of(name), run -> run.write(name, "x".repeat(100_000)));
+      writer.release(1, writer.transact(List.of(name), run -> run.delete(name)));
+    }
+    startWatch();
+    watcher.connection.losesOutput = true;
+    String[] values = writeLargeValues(300);
+
+    fixture.checkReplicas();
+    fixture.failOver(0);
+    watcher.reconnect();
+    assertThat(getEvents().equals(List.of(values))).as("all events, in order").isTrue();
+  }
+
+  @Test
   void confirmationFreesEvictedEvents() {
     startWatch();
     writeLargeValues(400);

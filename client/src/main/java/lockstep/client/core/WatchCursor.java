@@ -60,6 +60,9 @@ final class WatchCursor extends ClientCommand implements Cancellable {
    * was written, so an equal value is not reported.
    */
   void resume(long newVersion, byte[] newValue) {
+    if (!hasStarted()) {
+      version = 0;
+    }
     if (Arrays.equals(value, newValue)) {
       version = Math.max(version, newVersion);
     } else {
@@ -67,10 +70,15 @@ final class WatchCursor extends ClientCommand implements Cancellable {
     }
   }
 
+  /** Makes this watch, which has not started, start with the event of {@code startVersion}. */
+  void deferStart(long startVersion) {
+    version = startVersion;
+  }
+
   /** Starts the watch at {@code newVersion}, or reports the change to it. */
   void advance(long newVersion, byte[] newValue) {
     byte[] oldValue = value;
-    if (oldValue != null && newVersion <= version) {
+    if (newVersion < version || (oldValue != null && newVersion == version)) {
       return;
     }
     version = newVersion;

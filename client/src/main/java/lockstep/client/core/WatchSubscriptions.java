@@ -326,6 +326,9 @@ final class WatchSubscriptions {
         confirmedWatches.add(watch);
         if (value != null && version > watching.version()) {
           watch.resume(version, value);
+        } else if (!watch.hasStarted() && version < watching.version() && !isBehind()) {
+          // The result has overtaken events, and a deletion among them would end the subscription.
+          watch.deferStart(watching.version());
         } else {
           watch.resume(watching.version(), watching.value());
         }

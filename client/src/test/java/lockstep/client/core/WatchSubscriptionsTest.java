@@ -77,6 +77,21 @@ class WatchSubscriptionsTest {
   }
 
   @Test
+  void watchOfARecreatedObjectStartsAfterTheEarlierDeletionHasArrived() {
+    startWatch();
+    RecordingHandler secondHandler = new RecordingHandler();
+    client.watch(NAME, NO_TIMEOUT, secondHandler);
+    leader.drain();
+    leader.reply(2, createWatching(3));
+    assertThat(secondHandler.events).isEmpty();
+    leader.send(new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 2, null));
+    leader.drain();
+    leader.reply(3, createWatching(5));
+    leader.send(createEvent(6));
+    assertThat(secondHandler.events).containsExactly("start 5", "5 to 6");
+  }
+
+  @Test
   void sharesOneSubscriptionUntilTheLastWatchIsCancelled() {
     Cancellable first = startWatch();
     RecordingHandler secondHandler = new RecordingHandler();

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import lockstep.function.LinkedBundle;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
@@ -48,6 +49,12 @@ final class BundleCache {
   /** The entries that one run pins may take this many times the size of the pool. */
   private static final int MAX_PINNED_FACTOR = 2;
 
+  /** An entry is small up to this fraction of the pool. */
+  private static final int SMALL_ENTRY_DIVISOR = 32;
+
+  /** Within this fraction of the pool, small entries and large ones do not evict each other. */
+  private static final int SMALL_SHARE_DIVISOR = 4;
+
   private final int maxEntryCount;
   private final Runnable onRemoval;
   private final Map<BundleId, Entry> entries = new ConcurrentHashMap<>();
@@ -89,9 +96,22 @@ final class BundleCache {
     if (previous != null) {
       remove(previous);
     }
+    long limitBytes = account.getPool().getLimitBytes();
+    Predicate<Entry> isSmall = other -> other.heapBytes <= limitBytes / SMALL_ENTRY_DIVISOR;
+    boolean keepsSmallEntries =
+        entries.size() < maxEntryCount
+            && evictionQueue.stream().filter(isSmall).mapToLong(other -> other.heapBytes).sum()
+                < limitBytes / SMALL_SHARE_DIVISOR;
+    boolean evictsNothing = keepsSmallEntries && isSmall.test(entry);
     List<Entry> pinnedEntries =
-        evictionQueue.stream().filter(other -> entry.id.equals(other.awaitedId)).toList();
-    evictionQueue.removeAll(pinnedEntries);
+        evictionQueue.stream()
+            .filter(
+                other ->
+                    evictsNothing
+                        || entry.id.equals(other.awaitedId)
+                        || (keepsSmallEntries && isSmall.test(other)))
+            .toList();
+    evictionQueue.removeAll(Set.copyOf(pinnedEntries));
     int chancesLeft = evictionQueue.size();
     while (!evictionQueue.isEmpty()
         && (entries.size() >= maxEntryCount
@@ -104,7 +124,9 @@ final class BundleCache {
         remove(oldest);
       }
     }
-    pinnedEntries.forEach(pinned -> pinned.awaitedId = null);
+    pinnedEntries.stream()
+        .filter(pinned -> entry.id.equals(pinned.awaitedId))
+        .forEach(pinned -> pinned.awaitedId = null);
     evictionQueue.addAll(pinnedEntries);
     entries.put(entry.id, entry);
     evictionQueue.add(entry);

@@ -41,20 +41,21 @@ public final class TransactionRunner {
     STORE.setCurrentTransaction(transaction);
     MemoizationScope memoizationScope = MemoizationScope.getCurrent();
     memoizationScope.open();
+    boolean hasBindings = false;
     try {
       DecodedCall decoded = decodeCall(call, runtime);
-      if (decoded.bindings() == null) {
-        return transaction.run(decoded);
+      if (decoded.bindings() != null) {
+        Var.pushThreadBindings(decoded.bindings());
+        hasBindings = true;
       }
-      Var.pushThreadBindings(decoded.bindings());
-      try {
-        return transaction.run(decoded);
-      } finally {
-        Var.popThreadBindings();
-      }
+      return transaction.run(decoded);
     } catch (Throwable thrown) {
+      // The lazy data of the exception sees the bindings too.
       return describeOutcome(thrown, transaction, runtime);
     } finally {
+      if (hasBindings) {
+        Var.popThreadBindings();
+      }
       memoizationScope.close();
       STORE.setCurrentTransaction(null);
     }
