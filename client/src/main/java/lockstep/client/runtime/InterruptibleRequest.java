@@ -40,6 +40,11 @@ final class InterruptibleRequest implements ResultHandler {
   }
 
   @Override
+  public boolean areKeysPredicted() {
+    return handler.areKeysPredicted();
+  }
+
+  @Override
   public void handleResult(Result result) {
     CompletableFuture<Result> target = markFinished();
     if (target == null) {
