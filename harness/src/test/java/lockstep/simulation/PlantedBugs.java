@@ -203,7 +203,7 @@ final class PlantedBugs {
         new PlantedBug(
             "shard 0 coordinates the transactions of all busy keys",
             "shard.leader.CoordinatorSelector",
-            "return match.affinity().coordinator();",
+            "return match.coordinator();",
             "return 0;",
             true),
         new PlantedBug(

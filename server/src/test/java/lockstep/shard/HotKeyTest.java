@@ -79,11 +79,14 @@ class HotKeyTest {
   }
 
   @Test
-  void keyFollowsHeavierKeyWithWhichItIsUsed() {
+  void keyFollowsHeavierKeyOnlyToAShardOfItsTransaction() {
     heatKeys(20, hot);
     heatKeys(5, partner, hot);
     heatKeys(5, partner, hot);
-    assertThat(findForwardTargets(() -> client.append("a", cold, partner))).containsExactly(3);
+    ObjectName neighbor = fixture.createName("neighbor", 3);
+    assertThat(findForwardTargets(() -> client.append("", cold, partner, neighbor)))
+        .containsExactly(3);
+    assertThat(findForwardTargets(() -> client.append("a", cold, partner))).containsExactly(2);
     assertThat(findForwardTargets(() -> clients.get(2).append("b", partner))).isEmpty();
 
     fixture.shards.get(3).isDown = true;

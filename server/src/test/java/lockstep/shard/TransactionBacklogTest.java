@@ -11,6 +11,7 @@ import lockstep.protocol.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many waiting transactions do not delay the work that is independent of them. */
 class TransactionBacklogTest {
@@ -98,5 +99,19 @@ class TransactionBacklogTest {
       owner.demand(channel, 1);
     }
     assertThat(client.getReturned(last)).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "an overloaded coordinator gets more messages per transaction the longer its backlog waits",
+      withExceptions = AssertionError.class)
+  void waitingTransactionsCostTheirCoordinatorNoFurtherMessages() {
+    fixture.holdMessages(envelope -> envelope.target() == 0);
+    for (int count = 0; count < 100; count++) {
+      client.append("a", localKey, remoteKey);
+    }
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(fixture.takeHeldMessages().size()).isLessThan(3 * 100);
   }
 }

@@ -334,7 +334,7 @@ final class CoordinatorLeader {
     runner.recordDiscovery(attempt.job.call(), addition);
     Int2ObjectMap<Footprint> additionsByShard = addition.splitByShard(state.shardCount);
     BusyKeyTable.Match match = selector.findMatch(attempt.footprint.merge(addition));
-    if (!attempt.job.isRetry() && match != null && match.affinity().coordinator() != state.shard) {
+    if (!attempt.job.isRetry() && match != null && match.coordinator() != state.shard) {
       abortAttempt(attempt, AbortReason.REROUTED, null, null);
     } else if (!areAvailable(additionsByShard)) {
       abortAttempt(attempt, null);

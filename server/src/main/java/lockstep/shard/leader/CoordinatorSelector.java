@@ -50,7 +50,9 @@ final class CoordinatorSelector {
 
   /** A transaction on one key stays with that key, which keeps a session's writes in order. */
   BusyKeyTable.@Nullable Match findMatch(Footprint footprint) {
-    return footprint.countNames() > 1 ? table.findMatch(footprint.keys(), isReachable) : null;
+    return footprint.countNames() > 1
+        ? table.findMatch(footprint.keys(), state.shardCount, isReachable)
+        : null;
   }
 
   /**
@@ -58,7 +60,7 @@ final class CoordinatorSelector {
    */
   int selectCoordinator(Footprint footprint, BusyKeyTable.@Nullable Match match) {
     if (match != null) {
-      return match.affinity().coordinator();
+      return match.coordinator();
     }
     // The shard of a channel is a hot spot already.
     List<ObjectName> names =
@@ -85,7 +87,7 @@ final class CoordinatorSelector {
 
   /** Counts an attempt that this shard coordinates, whose keys have {@code match}. */
   void countCoordination(BusyKeyTable.@Nullable Match match) {
-    if (match != null && match.affinity().coordinator() == state.shard) {
+    if (match != null && match.coordinator() == state.shard) {
       loads.countCoordination();
     }
   }

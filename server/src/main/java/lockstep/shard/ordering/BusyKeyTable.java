@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The busy keys of the cluster, as their shards have announced them to this leader. */
 public final class BusyKeyTable {
-  /** The strongest affinity among some keys, and whether more than one of them is busy. */
-  public record Match(Affinity affinity, boolean hasSeveralKeys) {}
+  /**
+   * The strongest affinity among some keys, and whether more than one of them is busy.
+   *
+   * @param coordinator that of the affinity if it owns one of the keys, or else the busiest key's
+   */
+  public record Match(int coordinator, Affinity affinity, boolean hasSeveralKeys) {}
 
   private static final long LIFETIME_NANOS = 3 * KeyLoadTracker.REFRESH_INTERVAL_NANOS;
 
@@ -36,7 +40,9 @@ public final class BusyKeyTable {
   }
 
   /** Returns the match among those {@code keys} whose coordinator {@code isReachable}, or null. */
-  public @Nullable Match findMatch(List<ObjectName> keys, IntPredicate isReachable) {
+  public @Nullable Match findMatch(
+      List<ObjectName> keys, int shardCount, IntPredicate isReachable) {
+    Announcement busiest = null;
     Affinity strongest = null;
     int busyCount = 0;
     for (int index = 0; index < keys.size() && !announcements.isEmpty(); index++) {
@@ -44,9 +50,21 @@ public final class BusyKeyTable {
       if (announcement != null && isReachable.test(announcement.affinity().coordinator())) {
         strongest = announcement.affinity().selectStronger(strongest);
         busyCount++;
+        if (busiest == null || announcement.attemptCount() > busiest.attemptCount()) {
+          busiest = announcement;
+        }
       }
     }
-    return strongest == null ? null : new Match(strongest, busyCount > 1);
+    if (strongest == null || busiest == null) {
+      return null;
+    }
+    int coordinator = busiest.name().getShard(shardCount);
+    for (int index = 0; index < keys.size(); index++) {
+      if (keys.get(index).getShard(shardCount) == strongest.coordinator()) {
+        coordinator = strongest.coordinator();
+      }
+    }
+    return new Match(coordinator, strongest, busyCount > 1);
   }
 
   public List<BusyKey> copyKeys() {
