@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
@@ -19,10 +20,13 @@ import lockstep.shard.StateMachineFactory;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.Disk;
 import lockstep.storage.InactiveStorage;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a discarded incarnation of the data directory holds of one shard. Its methods block. */
 public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix base, RaftLog log) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuarantinedReplica.class);
+
   /** Returns the replicas of {@code storage} whose log, as far as it is intact, fits a snapshot. */
   public static List<QuarantinedReplica> readAll(
       InactiveStorage storage, ClusterDescriptor descriptor) throws IOException {
@@ -51,8 +55,7 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
           replicas.add(new QuarantinedReplica(storage, shard, base, log));
         }
       } catch (DamagedStorageException damage) {
-        LoggerFactory.getLogger(QuarantinedReplica.class)
-            .warn("shard {}: a quarantined copy is unusable: {}", shard, damage.getMessage());
+        LOGGER.warn("shard {}: a quarantined copy is unusable: {}", shard, damage.getMessage());
       }
     }
     return replicas;
@@ -61,15 +64,21 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
   /** Returns, by shard, the last entry that a quarantine on {@code disk} records as committed. */
   public static Map<Integer, EntryId> readLastCommits(Disk disk) throws IOException {
     Map<Integer, EntryId> commits = new TreeMap<>();
+    BiConsumer<Integer, EntryId> addCommit =
+        (shard, commit) -> commits.merge(shard, commit, BinaryOperator.maxBy(EntryId::compareTo));
     for (InactiveStorage storage : InactiveStorage.openQuarantines(disk)) {
       try (storage) {
         WalReplay replay = new WalReplay();
         storage.replayIntactRecords(replay);
-        replay
-            .findLastCommits()
-            .forEach(
-                (shard, commit) ->
-                    commits.merge(shard, commit, BinaryOperator.maxBy(EntryId::compareTo)));
+        replay.findLastCommits().forEach(addCommit);
+        for (int shard : storage.getSnapshots().listShards()) {
+          try (InputStream input = storage.getSnapshots().open(shard)) {
+            addCommit.accept(shard, SnapshotFormat.readHeader(input).prefix().getLastEntryId());
+          } catch (DamagedStorageException damage) {
+            LOGGER.warn(
+                "shard {}: a quarantined snapshot is unreadable: {}", shard, damage.getMessage());
+          }
+        }
       }
     }
     return Map.copyOf(commits);

@@ -130,6 +130,37 @@ class LostWritesTest {
     assertThat(disk.listFileNames()).anyMatch(name -> name.startsWith("quarantine-wal-"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "segment"})
+  void shardStopsIfOnlyAQuarantinedSnapshotHasItsWrites(String walFileKind) {
+    rollBackWrites(COMPACTING_WRITE_COUNT);
+    restartWithoutWalFiles(walFileKind);
+
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+    assertThat(servers.get(0).getDisk().listFileNames())
+        .anyMatch(name -> name.startsWith("quarantine-snapshot-"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a shard serves an earlier state if one disk is rolled back and another has the writes only after damage in its WAL",
+      withExceptions = AssertionError.class)
+  void shardStopsIfOnlyADamagedWalHasItsWrites() {
+    rollBackWrites(1);
+    restartWithoutWalFiles("manifest");
+
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+  }
+
+  private void restartWithoutWalFiles(String walFileKind) {
+    SimulatedServer server = servers.get(0);
+    server.recordDamage();
+    String prefix = "wal-%016x-%s".formatted(server.getIncarnation(), walFileKind);
+    assertThat(server.getDisk().deleteFiles(prefix)).isTrue();
+    servers.forEach(SimulatedServer::endOutage);
+  }
+
   @Test
   @ExpectedToFail(
       value =
