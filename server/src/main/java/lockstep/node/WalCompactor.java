@@ -31,7 +31,9 @@ final class WalCompactor {
   private final long minWalBytes;
   private final long segmentBytes;
 
-  /** A shard that has shrunk by more is checkpointed, so that a restart fits in the heap. */
+  /**
+   * Shards that have together shrunk by more are checkpointed, so that a restart fits in the heap.
+   */
   private final long maxReplayExcessBytes;
 
   private long lastCheckpointPosition;
@@ -60,6 +62,9 @@ final class WalCompactor {
     int checkpointCount = 0;
     ShardHost oldest = null;
     ShardHost busiest = null;
+    ShardHost mostShrunk = null;
+    long largestExcessBytes = 0;
+    long replayExcessBytes = 0;
     for (ShardHost host : loops.getHosts()) {
       ShardUsage usage = host.getUsage();
       pinnedPosition = Math.min(pinnedPosition, usage.pinnedPosition());
@@ -67,11 +72,17 @@ final class WalCompactor {
       stateBytes += usage.stateBytes();
       copiedBytes += usage.copiedBytes();
       activeCount += usage.logBytes() > 0 ? 1 : 0;
+      if (!usage.isCheckpointing() && usage.isSettled()) {
+        replayExcessBytes += usage.replayExcessBytes();
+        if (usage.replayExcessBytes() > largestExcessBytes) {
+          largestExcessBytes = usage.replayExcessBytes();
+          mostShrunk = host;
+        }
+      }
       if (usage.isCheckpointing()) {
         checkpointCount++;
       } else if (usage.logBytes()
-              > Math.max(minWalBytes / BUSY_SHARD_DIVISOR, 4 * usage.stateBytes())
-          || usage.replayExcessBytes() > maxReplayExcessBytes) {
+          > Math.max(minWalBytes / BUSY_SHARD_DIVISOR, 4 * usage.stateBytes())) {
         busiest = host;
       } else if (oldest == null || usage.pinnedPosition() < oldest.getUsage().pinnedPosition()) {
         oldest = host;
@@ -100,6 +111,8 @@ final class WalCompactor {
     }
     if (busiest != null) {
       startCheckpoint(busiest);
+    } else if (mostShrunk != null && replayExcessBytes > maxReplayExcessBytes) {
+      startCheckpoint(mostShrunk);
     }
     if (oldest != null && isDue(oldest.getUsage(), budgetBytes, copiedBytes, activeCount)) {
       lastCheckpointPosition = wal.getEndPosition();

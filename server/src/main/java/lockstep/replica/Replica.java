@@ -93,7 +93,7 @@ final class Replica {
     state = new ReplicaState(shard, log, context, this::handleLoaded);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
     transferPlanner = new TransferPlanner(host, log, checkpointer::getSnapshotIndex, context);
-    state.reload(snapshotIndex);
+    state.reloadThrough(snapshotIndex, raft.getCommitIndex());
   }
 
   long getReplicaId() {

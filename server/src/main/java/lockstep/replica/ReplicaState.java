@@ -98,15 +98,27 @@ final class ReplicaState {
 
   /** Loads the state up to the first cached entry; all entries before that are committed. */
   void reload(long snapshotIndex) {
+    reloadThrough(snapshotIndex, 0);
+  }
+
+  /**
+   * Also applies the cached entries up to {@code commitIndex}, which may free much of the state.
+   */
+  void reloadThrough(long snapshotIndex, long commitIndex) {
     discard();
     appliedIndex = Math.max(snapshotIndex, log.getFirstCachedIndex() - 1);
     long[] positions = log.getPositions(snapshotIndex + 1, appliedIndex + 1);
+    List<LogEntry> cachedEntries = new ArrayList<>();
+    while (appliedIndex < Math.min(commitIndex, log.getLastIndex())) {
+      cachedEntries.add(log.getCachedEntry(++appliedIndex));
+    }
     long maxStateBytes =
         context.getServices().memory().getPool(MemoryBudget.Use.STATE).getLimitBytes();
     startLoad(
         context.getBackgroundExecutor(),
         snapshotIndex,
         positions,
+        cachedEntries,
         maxStateBytes / LARGE_LOAD_DIVISOR);
   }
 
@@ -119,11 +131,15 @@ final class ReplicaState {
 
   /** The past peaks of several shards may not fit in the heap together, so large loads queue. */
   private void startLoad(
-      Executor executor, long snapshotIndex, long[] positions, long maxHeapBytes) {
+      Executor executor,
+      long snapshotIndex,
+      long[] positions,
+      List<LogEntry> cachedEntries,
+      long maxHeapBytes) {
     long loadGeneration = generation;
     context.runInBackground(
         executor,
-        () -> loadState(snapshotIndex, positions, maxHeapBytes),
+        () -> loadState(snapshotIndex, positions, cachedEntries, maxHeapBytes),
         result -> {
           if (loadGeneration != generation || result.isEmpty()) {
             return;
@@ -134,12 +150,13 @@ final class ReplicaState {
                 context.getServices().largeLoadExecutor(),
                 snapshotIndex,
                 positions,
+                cachedEntries,
                 Long.MAX_VALUE);
             return;
           }
           loadPeakHeapBytes = result.get().peakHeapBytes();
           applier = new EntryApplier(machine, context.getBackgroundExecutor());
-          appliedIndex = snapshotIndex + positions.length;
+          appliedIndex = snapshotIndex + positions.length + cachedEntries.size();
           machine.preloadBundles();
           onLoaded.run();
         });
@@ -149,7 +166,8 @@ final class ReplicaState {
    * Returns nothing if a newer snapshot has replaced the one at {@code snapshotIndex}, or has freed
    * the entries after it. Whoever published that snapshot reloads.
    */
-  private Optional<Loaded> loadState(long snapshotIndex, long[] positions, long maxHeapBytes)
+  private Optional<Loaded> loadState(
+      long snapshotIndex, long[] positions, List<LogEntry> cachedEntries, long maxHeapBytes)
       throws IOException {
     NodeServices services = context.getServices();
     int shardCount = services.directory().getDescriptor().shardCount();
@@ -173,11 +191,14 @@ final class ReplicaState {
       }
       long peakBytes = loaded.getStatistics().estimateHeapBytes();
       long unmeasuredBytes = 0;
-      for (int offset = 0; offset < positions.length; offset++) {
+      for (int offset = 0; offset < positions.length + cachedEntries.size(); offset++) {
         if (peakBytes > maxHeapBytes) {
           return Optional.of(new Loaded(null, peakBytes));
         }
-        LogEntry entry = readEntry(services.wal(), positions[offset]);
+        LogEntry entry =
+            offset < positions.length
+                ? readEntry(services.wal(), positions[offset])
+                : cachedEntries.get(offset - positions.length);
         EntryApplier.applyEntry(loaded, snapshotIndex + 1 + offset, entry);
         unmeasuredBytes += entry.getSizeBytes();
         if (unmeasuredBytes > StateSizeEstimate.LOG_BYTES_PER_ESTIMATE) {

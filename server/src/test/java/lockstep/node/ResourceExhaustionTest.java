@@ -32,6 +32,8 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class ResourceExhaustionTest {
@@ -206,14 +208,15 @@ class ResourceExhaustionTest {
     }
   }
 
-  @Test
-  void checkpointsAShardThatHasShrunk() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void checkpointsAShardThatHasShrunk(int shardCount) throws IOException {
     try (TestCluster cluster =
             TestCluster.start(
                 options ->
                     options
                         .setNodeCount(1)
-                        .setShardCount(1)
+                        .setShardCount(shardCount)
                         .setProperty("min-wal-size", "512MiB")
                         .setProperty("max-state-size", "32MiB"));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {

@@ -91,10 +91,10 @@ class ReplicaStateTest {
     log.append(ENTRY, 0);
     log.append(ENTRY, 1);
     log.markSynced(Long.MAX_VALUE);
-    log.evict(2);
+    log.evict(1);
     ReplicaState state = new ReplicaState(0, log, createContext(peakBytes), () -> {});
 
-    state.reload(0);
+    state.reloadThrough(0, 2);
     assertThat(largeLoads).hasSize(queuedCount);
     largeLoads.forEach(Runnable::run);
     assertThat(state.isLoaded()).isTrue();
