@@ -94,6 +94,52 @@
           (close-channel! (lsa/chan producer name))))
       (is (= [[1 2] [3] nil] (repeatedly 3 #(a/poll! channel)))))))
 
+(deftest early-termination-puts-the-final-outputs-of-other-handles
+  (let [name (create-name)
+        batches (lsa/chan *client* name 1 (partition-all 3))
+        limited (lsa/chan *client* name 1 (take 1))
+        channel (lsa/auto-ack (lsa/chan *client* name))]
+    (is (= [true true true false]
+           [(a/>!! batches 1) (a/>!! batches 2) (a/>!! limited :last) (a/>!! batches 3)]))
+    (is (= [:last [1 2] nil] (repeatedly 3 #(take-value channel))))))
+
+(deftest final-outputs-have-the-delay-of-the-last-input
+  (doseq [close-channel! [(fn [_]) a/close!]]
+    (let [name (create-name)
+          channel (lsa/auto-ack (lsa/chan *client* name 4))]
+      (with-open [producer (connect-client)]
+        (doto (lsa/chan producer name 4 (partition-all 2))
+          (lsa/put! 1 {:delay-ms 3600000})
+          close-channel!))
+      (is (nil? (a/poll! channel)))
+      (is (= 1 (:delayed (lsa/get-stats channel)))))))
+
+(deftest final-outputs-have-the-key-of-the-last-accepted-input
+  (let [name (create-name)
+        channel (lsa/chan *client* name 4)]
+    (with-open [producer (connect-client)]
+      (let [pairs (lsa/chan producer name 4 (partition-all 2))]
+        (run! #(lsa/put! pairs % {:key :account}) [1 2 3])
+        (is (thrown? IllegalArgumentException (lsa/put! pairs 4 {:key 1.5})))))
+    (let [first-pair (take-value channel)]
+      (is (= [[1 2] nil] [first-pair (a/poll! channel)]))
+      (lsa/ack! channel first-pair)
+      (is (= [3] (a/poll! channel))))))
+
+(deftest closing-the-client-puts-final-outputs-after-a-cancelled-or-pending-put
+  (doseq [cancel? [true false]]
+    (let [name (create-name)
+          channel (lsa/auto-ack (lsa/chan *client* name 1))]
+      (with-open [producer (connect-client)]
+        (let [pairs (lsa/chan producer name 1 (partition-all 2))
+              plain (lsa/chan producer name)
+              _ (run! #(a/>!! pairs %) [1 2 3])
+              [^Thread thread outcome] (start-blocked-thread #(lsa/put! plain :blocked))]
+          (when cancel?
+            (.interrupt thread)
+            (await-value outcome))))
+      (is (= [[1 2] [3] nil] (repeatedly 3 #(a/poll! channel))) (str "cancel? " cancel?)))))
+
 (deftest deleting-a-channel-discards-the-inputs-of-its-transducers
   (let [name (create-name)]
     (doto (lsa/chan *client* name 1 (partition-all 2)) (a/>!! :deleted) lsa/delete!)

@@ -195,22 +195,43 @@ final class ChannelWriter {
       PutOptions options,
       @Nullable PutReservation reservation,
       PutListener listener) {
+    try {
+      if (options.key() != null) {
+        // Rejects an invalid key before the transducer retains the input and its options.
+        var unused = encode(true, options);
+      }
+      synchronized (putTransducer) {
+        if (!putTransducer.isComplete()) {
+          putAll(
+              encodeAll(putTransducer.transform(value, options), options), reservation, listener);
+          return;
+        }
+      }
+    } finally {
+      if (reservation != null) {
+        reservation.cancel();
+      }
+      closeIfTerminated(putTransducer);
+    }
+    putAll(List.of(), null, outcome -> listener.handleOutcome(() -> requireClosed(outcome)));
+  }
+
+  /**
+   * Closes the channel once after early termination. Every put calls this, so that none overtakes
+   * the close.
+   */
+  private void closeIfTerminated(PutTransducer putTransducer) {
+    if (!putTransducer.isClosePending()) {
+      return;
+    }
+    // Holding the monitor of putTransducer here could deadlock with another handle's termination.
+    boolean hasOtherOutputs = channels.transducers.flushChannel(name, putTransducer);
     synchronized (putTransducer) {
-      boolean wasComplete = putTransducer.isComplete();
-      try {
-        if (wasComplete) {
-          putAll(List.of(), null, outcome -> listener.handleOutcome(() -> requireClosed(outcome)));
-        } else {
-          putAll(encodeAll(putTransducer.transform(value), options), reservation, listener);
-        }
-      } finally {
-        if (reservation != null) {
-          reservation.cancel();
-        }
-        if (!wasComplete && putTransducer.isComplete()) {
-          wasClosed = true;
-          submit(new Operation.CloseChannel(name), createHandler(this::reportIfFailed));
-        }
+      if (putTransducer.isClosePending()) {
+        wasClosed = true;
+        submit(
+            new Operation.CloseChannel(name, hasOtherOutputs), createHandler(this::reportIfFailed));
+        putTransducer.clearPendingClose();
       }
     }
   }
@@ -281,7 +302,16 @@ final class ChannelWriter {
   }
 
   private ResultHandler createHandler(PutListener listener) {
+    return createHandler(listener, /* isFinalOutput= */ false);
+  }
+
+  private ResultHandler createHandler(PutListener listener, boolean isFinalOutput) {
     return new ResultHandler() {
+      @Override
+      public boolean isAwaitedOnClose() {
+        return isFinalOutput;
+      }
+
       @Override
       public boolean acceptsRefusal() {
         // A transducer's outputs must not be put in part.
@@ -390,11 +420,12 @@ final class ChannelWriter {
     PutTransducer putTransducer = Objects.requireNonNull(transducer);
     synchronized (putTransducer) {
       try {
-        List<byte[]> outputs = encodeAll(putTransducer.restart(), PutOptions.DEFAULTS);
+        List<byte[]> outputs = encodeAll(putTransducer.restart(), putTransducer.getLastOptions());
         if (!outputs.isEmpty()) {
           for (List<byte[]> batch : PutBatches.split(outputs)) {
             submit(
-                new Operation.PutAll(name, batch, 0, true), createHandler(this::reportIfDropped));
+                new Operation.PutAll(name, batch, 0, true),
+                createHandler(this::reportIfDropped, /* isFinalOutput= */ true));
           }
         }
         return !outputs.isEmpty();
@@ -413,7 +444,7 @@ final class ChannelWriter {
       return submitClose(hasOtherOutputs);
     }
     synchronized (transducer) {
-      List<byte[]> outputs = encodeAll(transducer.complete(), PutOptions.DEFAULTS);
+      List<byte[]> outputs = encodeAll(transducer.complete(), transducer.getLastOptions());
       if (!outputs.isEmpty()) {
         putAll(outputs, null, this::reportIfDropped);
       }

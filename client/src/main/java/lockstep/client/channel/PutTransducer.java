@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.handle.PutOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ final class PutTransducer {
   private final List<Object> outputs = new ArrayList<>();
   private boolean isComplete;
   private boolean hasInput;
+  private volatile boolean isClosePending;
+  private PutOptions lastOptions = PutOptions.DEFAULTS;
 
   PutTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
     this.exceptionHandler = exceptionHandler;
@@ -51,10 +54,26 @@ final class PutTransducer {
     return isComplete;
   }
 
+  /** Returns whether it has terminated early and no close has been submitted. Needs no monitor. */
+  boolean isClosePending() {
+    return isClosePending;
+  }
+
+  void clearPendingClose() {
+    isClosePending = false;
+  }
+
+  /** Returns the options of the last input, which apply to the final outputs. */
+  PutOptions getLastOptions() {
+    return lastOptions;
+  }
+
   /** Returns the outputs for {@code input}, including the final ones if it terminates. */
-  List<Object> transform(Object input) {
+  List<Object> transform(Object input, PutOptions options) {
+    lastOptions = options;
     hasInput = true;
     if (RT.isReduced(runStep(() -> reducer.invoke(outputs, input)))) {
+      isClosePending = true;
       return complete();
     }
     return removeOutputs();

@@ -438,7 +438,9 @@ final class ClientSession {
     }
     if (!areParkedRequestsAbandoned) {
       areParkedRequestsAbandoned = true;
-      window.getUnanswered().stream().filter(request -> request.canPark).forEach(this::abandon);
+      window.getUnanswered().stream()
+          .filter(request -> request.canPark && !request.isAwaitedOnClose())
+          .forEach(this::abandon);
     }
     if (window.getUnanswered().isEmpty()) {
       sendClose();

@@ -201,6 +201,10 @@ final class Request extends ClientCommand implements Cancellable {
     return handler != null && handler.acceptsRefusal();
   }
 
+  boolean isAwaitedOnClose() {
+    return handler != null && handler.isAwaitedOnClose();
+  }
+
   boolean isHandlerPending() {
     return handler != null;
   }

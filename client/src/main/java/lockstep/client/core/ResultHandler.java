@@ -17,6 +17,14 @@ public interface ResultHandler extends FailureHandler {
     return false;
   }
 
+  /**
+   * Returns whether a closing client waits for this put instead of abandoning it. The put must not
+   * wait for room.
+   */
+  default boolean isAwaitedOnClose() {
+    return false;
+  }
+
   /** Returns a handler that runs {@code action} whatever the outcome. */
   static ResultHandler onCompletion(Runnable action) {
     return new ResultHandler() {
