@@ -8,10 +8,9 @@ flipped in the other's WAL manifest. The shard answered 0, and the quarantine wi
 The last committed entry of a quarantine came only from the intact prefix of its WAL, which was empty. A snapshot holds only
 committed state, so its header now counts too.
 
-## Still open
+## The remaining case
 
-Writes that are in no snapshot, and lie after the damage in the WAL, are not seen. That needs a reader that continues past damage, which was not attempted.
-`LostWritesTest.shardStopsIfOnlyADamagedWalHasItsWrites` is expected to fail.
+Writes that lie only after the damage in the WAL needed [a second fix](k180-quarantine-after-damage.md).
 
 ## Test and cost
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
 import lockstep.raft.EntryId;
@@ -20,6 +21,7 @@ import lockstep.shard.StateMachineFactory;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.Disk;
 import lockstep.storage.InactiveStorage;
+import lockstep.storage.NodeStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,24 +66,48 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
   /** Returns, by shard, the last entry that a quarantine on {@code disk} records as committed. */
   public static Map<Integer, EntryId> readLastCommits(Disk disk) throws IOException {
     Map<Integer, EntryId> commits = new TreeMap<>();
-    BiConsumer<Integer, EntryId> addCommit =
+    BiConsumer<Integer, EntryId> mergeCommit =
         (shard, commit) -> commits.merge(shard, commit, BinaryOperator.maxBy(EntryId::compareTo));
     for (InactiveStorage storage : InactiveStorage.openQuarantines(disk)) {
       try (storage) {
-        WalReplay replay = new WalReplay();
-        storage.replayIntactRecords(replay);
-        replay.findLastCommits().forEach(addCommit);
-        for (int shard : storage.getSnapshots().listShards()) {
-          try (InputStream input = storage.getSnapshots().open(shard)) {
-            addCommit.accept(shard, SnapshotFormat.readHeader(input).prefix().getLastEntryId());
-          } catch (DamagedStorageException damage) {
-            LOGGER.warn(
-                "shard {}: a quarantined snapshot is unreadable: {}", shard, damage.getMessage());
-          }
+        for (WalReplay replay : replayAllValidRecords(storage)) {
+          replay.findLastCommits().forEach(mergeCommit);
         }
+        readSnapshotCommits(storage).forEach(mergeCommit);
       }
     }
     return Map.copyOf(commits);
+  }
+
+  /** Returns one replay of an intact WAL, and one more for each fragment of a damaged WAL. */
+  private static List<WalReplay> replayAllValidRecords(InactiveStorage storage) throws IOException {
+    List<WalReplay> replays = new ArrayList<>();
+    Supplier<NodeStorage.ReplayVisitor> addReplay =
+        () -> {
+          WalReplay replay = new WalReplay();
+          replays.add(replay);
+          return replay;
+        };
+    try {
+      storage.replayRecords(addReplay.get());
+    } catch (DamagedStorageException damage) {
+      LOGGER.warn("Reading the valid pages of a quarantined WAL: {}", damage.getMessage());
+      storage.replayFragments(addReplay);
+    }
+    return replays;
+  }
+
+  private static Map<Integer, EntryId> readSnapshotCommits(InactiveStorage storage)
+      throws IOException {
+    Map<Integer, EntryId> commits = new TreeMap<>();
+    for (int shard : storage.getSnapshots().listShards()) {
+      try (InputStream input = storage.getSnapshots().open(shard)) {
+        commits.put(shard, SnapshotFormat.readHeader(input).prefix().getLastEntryId());
+      } catch (DamagedStorageException damage) {
+        LOGGER.warn("shard {}: a quarantined snapshot is unusable: {}", shard, damage.getMessage());
+      }
+    }
+    return commits;
   }
 
   /** Returns the state after the last entry, committed or not. */

@@ -16,12 +16,12 @@ record FileNames(long incarnation) {
 
   private static final Pattern DATA_FILE = Pattern.compile("(wal|snapshot)-[0-9a-f]{16}-.+");
 
-  private static final Pattern QUARANTINED_MANIFEST =
-      Pattern.compile(QUARANTINE_PREFIX + "wal-([0-9a-f]{16})-manifest");
+  private static final Pattern QUARANTINED_DATA_FILE =
+      Pattern.compile(QUARANTINE_PREFIX + "(?:wal|snapshot)-([0-9a-f]{16})-.+");
 
-  /** Returns the incarnation whose quarantined WAL manifest is {@code name}, or null. */
-  static @Nullable Long parseQuarantinedManifest(String name) {
-    Matcher matcher = QUARANTINED_MANIFEST.matcher(name);
+  /** Returns the incarnation of the quarantined WAL or snapshot file {@code name}, or null. */
+  static @Nullable Long parseQuarantinedIncarnation(String name) {
+    Matcher matcher = QUARANTINED_DATA_FILE.matcher(name);
     return matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : null;
   }
 

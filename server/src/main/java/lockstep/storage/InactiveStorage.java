@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,11 +26,11 @@ public final class InactiveStorage implements Closeable {
     snapshots = new ChunkedSnapshotStore(disk, names);
   }
 
-  /** Opens each incarnation that has a WAL manifest in quarantine. */
+  /** Opens each incarnation that has a WAL or snapshot file in quarantine. */
   public static List<InactiveStorage> openQuarantines(Disk disk) throws IOException {
     Map<Long, NodeMetadata> metadataByIncarnation = new TreeMap<>();
     for (String name : disk.listFiles()) {
-      Long incarnation = FileNames.parseQuarantinedManifest(name);
+      Long incarnation = FileNames.parseQuarantinedIncarnation(name);
       if (incarnation != null) {
         metadataByIncarnation.putIfAbsent(incarnation, NodeMetadata.createSubstitute(incarnation));
       } else if (name.startsWith(FileNames.QUARANTINE_PREFIX)
@@ -70,6 +71,12 @@ public final class InactiveStorage implements Closeable {
   public void replayRecords(NodeStorage.ReplayVisitor visitor) throws IOException {
     segments.load();
     new WalRecovery(disk, metadata, segments, visitor).scanLog();
+  }
+
+  /** Visits the records of all valid WAL pages, with a new visitor after each gap or restart. */
+  public void replayFragments(Supplier<NodeStorage.ReplayVisitor> visitorFactory)
+      throws IOException {
+    new WalFragments(disk, metadata.incarnation()).replayFragments(visitorFactory);
   }
 
   /** Returns the record at a position that a replay has visited. */

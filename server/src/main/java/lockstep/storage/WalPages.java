@@ -65,8 +65,7 @@ final class WalPages {
 
   /** Returns whether the page is intact and was written at {@code position}. */
   static boolean isValidAt(byte[] bytes, int page, long incarnation, long position) {
-    return (long) LONG.get(bytes, page + POSITION_OFFSET) == position
-        && hasValidChecksum(bytes, page, incarnation);
+    return getPosition(bytes, page) == position && hasValidChecksum(bytes, page, incarnation);
   }
 
   private static int computeChecksum(byte[] bytes, int page, long incarnation) {
@@ -76,6 +75,10 @@ final class WalPages {
 
   static int getVersion(byte[] bytes, int page) {
     return (short) SHORT.get(bytes, page + VERSION_OFFSET);
+  }
+
+  static long getPosition(byte[] bytes, int page) {
+    return (long) LONG.get(bytes, page + POSITION_OFFSET);
   }
 
   static long getBootCounter(byte[] bytes, int page) {

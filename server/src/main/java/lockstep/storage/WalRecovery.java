@@ -1,14 +1,11 @@
 package lockstep.storage;
 
-import static lockstep.storage.WalPages.HEADER_BYTES;
-import static lockstep.storage.WalPages.LENGTH_BYTES;
 import static lockstep.storage.WalPages.PAGE_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import lockstep.wire.Codec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a WAL, finds its end, and makes everything below that end durable.
@@ -28,14 +25,10 @@ final class WalRecovery {
   private final long incarnation;
   private final NodeMetadata.Boot lastBoot;
   private final WalSegments segments;
-  private final NodeStorage.ReplayVisitor visitor;
+  private final WalPageDecoder decoder;
   private final AtomicFile<TailCopy> tailCopyFile;
   private long endPosition;
   private long recordedSyncedPosition;
-
-  private byte @Nullable [] partialRecord;
-  private int partialLength;
-  private long partialPosition;
 
   WalRecovery(
       Disk disk, NodeMetadata metadata, WalSegments segments, NodeStorage.ReplayVisitor visitor) {
@@ -43,7 +36,7 @@ final class WalRecovery {
     this.incarnation = metadata.incarnation();
     this.lastBoot = metadata.getLastBoot();
     this.segments = segments;
-    this.visitor = visitor;
+    decoder = new WalPageDecoder(visitor);
     tailCopyFile =
         new AtomicFile<>(disk, new FileNames(incarnation).getTailCopyName(), TAIL_COPY_CODEC);
   }
@@ -120,54 +113,10 @@ final class WalRecovery {
       }
       recordedSyncedPosition = Math.max(recordedSyncedPosition, syncedPosition);
       endPosition += PAGE_BYTES;
-      replayPage(bytes, page, position);
+      decoder.replayPage(bytes, page, position);
     } else if (syncedPosition > recordedSyncedPosition
         && WalPages.hasValidChecksum(bytes, page, incarnation)) {
       recordedSyncedPosition = syncedPosition;
-    }
-  }
-
-  private void replayPage(byte[] bytes, int page, long position) {
-    int offset = page + HEADER_BYTES;
-    int continuationBytes = WalPages.getContinuationBytes(bytes, page);
-    if (continuationBytes == 0) {
-      // A partial record is the end of a torn write, after which a later boot continued.
-      partialRecord = null;
-    } else {
-      continuePartialRecord(bytes, offset, continuationBytes);
-      offset += continuationBytes;
-    }
-    int pageEnd = page + PAGE_BYTES;
-    while (offset + LENGTH_BYTES <= pageEnd) {
-      int length = WalPages.getRecordLength(bytes, offset);
-      if (length < 0) {
-        return;
-      }
-      long recordPosition = position + offset - page;
-      offset += LENGTH_BYTES;
-      if (length <= pageEnd - offset) {
-        visitor.visitRecord(recordPosition, bytes, offset, length);
-      } else {
-        partialRecord = new byte[length];
-        partialLength = 0;
-        partialPosition = recordPosition;
-        continuePartialRecord(bytes, offset, pageEnd - offset);
-      }
-      offset += length;
-    }
-  }
-
-  private void continuePartialRecord(byte[] bytes, int offset, int count) {
-    byte[] record = partialRecord;
-    if (record == null) {
-      // The record began in a segment that has been deleted.
-      return;
-    }
-    System.arraycopy(bytes, offset, record, partialLength, count);
-    partialLength += count;
-    if (partialLength == record.length) {
-      partialRecord = null;
-      visitor.visitRecord(partialPosition, record, 0, record.length);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -176,6 +177,11 @@ public final class SimulatedDisk {
     files.clear();
     durableFiles.clear();
     unsyncedDirectoryChanges.clear();
+  }
+
+  /** Flips the lowest bit of the byte at {@code offset} in the file {@code name}. */
+  public void flipBit(String name, int offset) {
+    Objects.requireNonNull(files.get(name), name).flipBit(offset, 0);
   }
 
   /**

@@ -122,12 +122,39 @@ class LostWritesTest {
   void shardStopsIfOnlyAQuarantineHasItsWrites(int writeCount) {
     rollBackWrites(writeCount);
     SimulatedDisk disk = servers.get(0).getDisk();
-    servers.get(0).recordDamage();
     disk.restoreImage(disk.captureImage(), /* isInPlace= */ false);
+
+    assertRestartKeepsQuarantine("quarantine-wal-");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"manifest, 20", "segment, 100"})
+  void shardStopsIfItsWritesFollowTheDamageInAQuarantinedWal(String namePart, int offset) {
+    rollBackWrites(WRITE_COUNT);
+    SimulatedDisk disk = servers.get(0).getDisk();
+    disk.deleteFiles("snapshot-");
+    disk.listFileNames().stream()
+        .filter(name -> name.contains(namePart))
+        .forEach(name -> disk.flipBit(name, offset));
+
+    assertRestartKeepsQuarantine("quarantine-wal-");
+  }
+
+  @Test
+  void shardStopsIfAQuarantineWithoutAWalHasItsWrites() {
+    rollBackWrites(COMPACTING_WRITE_COUNT);
+    assertThat(servers.get(0).getDisk().deleteFiles("wal-")).isTrue();
+
+    assertRestartKeepsQuarantine("quarantine-snapshot-");
+  }
+
+  private void assertRestartKeepsQuarantine(String fileNamePrefix) {
+    servers.get(0).recordDamage();
     servers.forEach(SimulatedServer::endOutage);
 
     nodes.assertUnanswered(nodes.connectClient().readCount(0));
-    assertThat(disk.listFileNames()).anyMatch(name -> name.startsWith("quarantine-wal-"));
+    assertThat(servers.get(0).getDisk().listFileNames())
+        .anyMatch(name -> name.startsWith(fileNamePrefix));
   }
 
   @ParameterizedTest
@@ -142,10 +169,6 @@ class LostWritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a shard serves an earlier state if one disk is rolled back and another has the writes only after damage in its WAL",
-      withExceptions = AssertionError.class)
   void shardStopsIfOnlyADamagedWalHasItsWrites() {
     rollBackWrites(1);
     restartWithoutWalFiles("manifest");
