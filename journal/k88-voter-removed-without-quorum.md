@@ -19,3 +19,5 @@ Nearby: commands used only the seeds' node lists. They now merge the list of eve
 
 These failed without the fix: `NodeCommandTest.addRefusesTheIdOfARunningNodeAlsoFromASeedAddress` and `statusIsCurrentAlthoughItsSeedHasAnOldNodeList`, and
 `RebuildTest.startOnAnEmptyDirectoryDoesNotRemoveAVoterThatTheMajorityNeeds`. There is no cost.
+
+The server then rejoins after 16 failure timeouts, as after any restart while another server is down.
