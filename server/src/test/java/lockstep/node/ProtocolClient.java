@@ -70,7 +70,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
     }
   }
 
-  /** Returns the next message that is not about routes. */
+  /** Returns the next message that is not about routes, and is no bare receipt. */
   ServerMessage receive() throws InterruptedException {
     while (true) {
       boolean wasClosed = closeReason.isDone();
@@ -81,6 +81,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
         }
       } else if (!(message instanceof ServerMessage.ClusterView
           || message instanceof ServerMessage.GatewayStatus
+          || message instanceof ServerMessage.Committed
           || message instanceof ServerMessage.HeartbeatReply
           || message instanceof ServerMessage.RouteChanged)) {
         return message;
