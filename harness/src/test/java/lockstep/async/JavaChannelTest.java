@@ -154,7 +154,7 @@ class JavaChannelTest {
     channel.close();
     HookedTask.constructionHook =
         () -> {
-          throw new IllegalStateException("the task lacks a field");
+          throw new NoClassDefFoundError("a class that the task needs");
         };
     ConsumerOptions options =
         ConsumerOptions.DEFAULTS
@@ -193,7 +193,7 @@ class JavaChannelTest {
     channel.put("next");
     HookedTask.constructionHook =
         () -> {
-          throw new IllegalStateException("the task lacks a field");
+          throw new NoClassDefFoundError("a class that the task needs");
         };
     assertThat(Clojure.var("clojure.core.async/alts!!").invoke(List.of(channel)))
         .isEqualTo(List.of("next", channel));
