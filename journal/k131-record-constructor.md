@@ -7,8 +7,8 @@
 **Fix.** `JavaRecordFactory` runs the constructor, compares its result with the stored fields, and restores those that changed. Skipping the constructor was rejected: it supplies defaults for added fields, and unmodifiable copies.
 A server restores with a generated constructor. In a client, reflection and `sun.misc.Unsafe` refuse a record's fields, so the agent exports the JDK's internal `Unsafe`; without an agent, decoding fails with the cause.
 If the constructor fills a missing field, its other changes may be a migration, so only those that a second run repeats are undone.
-Writes into the collections and arrays that it receives are undone from snapshots, which do not enter other records.
+Writes into the collections and arrays that it receives are undone from snapshots. At first those did not enter nested records, whose lists then grew at each decoding.
 
-**Tests.** `JavaConstantsTest.storedRecordKeepsItsFields` failed without the fix.
+**Tests.** `JavaConstantsTest.storedRecordKeepsItsFields` and `storedRecordKeepsTheCollectionsOfANestedRecord` failed without the fix.
 
-**Cost.** A shallow copy and comparison of each collection in a decoded Java record.
+**Cost.** A shallow copy and comparison of each collection in a decoded Java record, once for each record that encloses it.

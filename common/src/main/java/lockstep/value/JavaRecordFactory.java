@@ -189,6 +189,8 @@ final class JavaRecordFactory {
         if (snapshot.content instanceof Object[] elements) {
           addSnapshots(elements, snapshots);
         }
+      } else if (value instanceof Record record) {
+        addSnapshots(RecordType.getJavaFactory(record).getFieldValues(record), snapshots);
       }
     }
   }

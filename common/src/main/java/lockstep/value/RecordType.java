@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,10 @@ final class RecordType {
     javaFactory = isJavaRecord ? new JavaRecordFactory(constructor, fields) : null;
     Field.setAccessible(fields, true);
     layout = RecordLayout.fromTypes(createDescriptor(type), keys, constructor.getParameterTypes());
+  }
+
+  static JavaRecordFactory getJavaFactory(Record record) {
+    return Objects.requireNonNull(TYPES.get(record.getClass()).javaFactory);
   }
 
   static RecordLayout getLayout(Class<?> type) {

@@ -110,6 +110,14 @@ class JavaConstantsTest {
     }
   }
 
+  record Itinerary(List<String> stops) {}
+
+  record Tour(List<Itinerary> days) {
+    Tour {
+      days.forEach(day -> day.stops().add("depot"));
+    }
+  }
+
   record Manifest(String title, List<String> items) {
     Manifest {
       title = "manifest " + title;
@@ -355,6 +363,11 @@ class JavaConstantsTest {
     assertSameResult(new Barcode("12"), barcode -> barcode);
     assertSameResult(
         new RoundTrip(new ArrayList<>(List.of("north")), List.of(new ArrayList<>())), trip -> trip);
+  }
+
+  @Test
+  void storedRecordKeepsTheCollectionsOfANestedRecord() {
+    assertSameResult(new Tour(List.of(new Itinerary(new ArrayList<>()))), tour -> tour);
   }
 
   @Test
