@@ -5,15 +5,23 @@ A task that halted its worker five times took 20 prefetched tasks with it. With 
 
 **Cause.** A shard counts the failure of a taker against every value that it has assigned to it.
 
-**Fix.**
+**First fix, replaced.** The consumer did not prefetch a value for its last attempt, and the leader returned the deliveries after a closed connection uncounted.
+A value that was sent to a frozen or cut-off worker still lost an attempt. And an uncounted value could follow later ones with a delivery count of 1, which a history checker
+reported as a break of FIFO order. One counter had two jobs: to mark a redelivery, and to count runs.
 
-- `PrefetchGate` gives back a value on its last attempt unless a handler is free, and pauses prefetching. A consumer with limited attempts starts to prefetch only after its first value,
-  since that may be the one that brought down its predecessor.
-- The leader notes the first delivery after a connection has closed, and `ExpireDisconnectedTaker` returns those uncounted. Such a value can follow later ones with a delivery count of 1.
+**Fix.** The delivery count rises with every failure of a taker, and with every give-back of a value that was overtaken. The attempt number is separate. A consumer with limited attempts commits
+`StartAttempt` before it calls its handler, and the failure of a taker uses an attempt only of the deliveries so marked. The same mistake was in withdrawn takes: a value that
+was under way to a closing consumer lost an attempt if it had been overtaken.
 
-A value that is sent to a frozen or cut-off worker still counts: the shard cannot tell that worker from one that the value brought down, unless each start is committed before the handler runs.
-Running the handler once more was rejected, because it would exceed `:max-attempts`.
+| Rejected | Why |
+|---|---|
+| Commit the start only of the last attempt | Earlier attempts are then either lost without a run, or not counted after a crash, which exceeds `:max-attempts` |
+| Send the start without waiting for it | A handler that halts its process at once is never counted |
 
-**Test.** `attempt_test.clj`: `value-is-not-prefetched-for-its-last-attempt`; `UnsentDeliveryTest`. Seen to fail without the fix.
+A worker can still fail between that commit and the first instruction of its handler, for at most `:concurrency` values. No protocol closes that gap: the shard receives the same messages
+as from a worker whose handler halts the process in its first instruction, and that run must count.
 
-**Cost.** With `:max-attempts 1`, `:prefetch` has no effect.
+**Test.** `attempt_test.clj`: `failure-of-a-worker-uses-an-attempt-only-of-the-value-that-it-ran` and `attempt-numbers-omit-deliveries-without-a-run` failed without the fix.
+`UnsentDeliveryTest` covers frozen and disconnected workers.
+
+**Cost.** With limited attempts, one more commit and round trip before each run; otherwise only before a redelivery. The crash of a plain taker no longer counts toward a consumer's `:max-attempts`.

@@ -283,6 +283,13 @@ public sealed interface Operation {
   @Tag(28)
   record CheckDelivery(DeliveryId delivery) implements Settlement {}
 
+  /**
+   * States that a handler is about to run on the value, so that a failure of the taker counts as an
+   * attempt. Result: {@link Result.AttemptStarted} instead of {@link Result.Done}.
+   */
+  @Tag(101)
+  record StartAttempt(DeliveryId delivery) implements Settlement {}
+
   /** Removes the value from its channel. */
   @Tag(22)
   record Ack(DeliveryId delivery) implements Settlement {}
@@ -290,7 +297,9 @@ public sealed interface Operation {
   /**
    * Returns a value to its original position.
    *
-   * @param isFailure whether the application saw the value, which raises its delivery count
+   * @param isFailure whether the application saw the value, which counts as an attempt. Otherwise
+   *     the delivery count rises only if the channel has delivered a later value, and never before
+   *     format 3.
    */
   @Tag(23)
   record Nack(DeliveryId delivery, boolean isFailure) implements Settlement {}

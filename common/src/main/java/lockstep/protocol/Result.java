@@ -84,6 +84,12 @@ public sealed interface Result {
   @Tag(30)
   record Notified(int noticeCount, boolean hasMoreValues) implements Result {}
 
+  /**
+   * Answers {@link Operation.StartAttempt}; {@code attemptNumber} is 1 plus the failed attempts.
+   */
+  @Tag(100)
+  record AttemptStarted(int attemptNumber) implements Result {}
+
   /** {@code count} units of demand were withdrawn. Deliveries had used any others. */
   @Tag(60)
   record DemandReduced(int count) implements Result {}

@@ -76,7 +76,9 @@
     (check-condition (and error
                           (>= attempts max-attempts)
                           (or (not= ::failing-task (:type (ex-data error)))
-                              (= [task attempts] ((juxt :task :attempt) (ex-data error)))))
+                              (and (= task (:task (ex-data error)))
+                                   (= max-attempts attempts)
+                                   (<= attempts (:attempt (ex-data error))))))
                      "dead letter" task failure)
     (check-condition (ls/dosync (lsa/ack! dead-letters task)
                                 (contains? (:pending (first (swap-vals! ledger update :pending disj task)))

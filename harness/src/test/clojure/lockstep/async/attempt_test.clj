@@ -4,8 +4,8 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *other-client* await-value create-name run-with-cluster
-                     take-value wait-until]]
+             :refer [*client* *other-client* await-value connect-client create-name
+                     run-with-cluster take-value wait-until]]
             [lockstep.core :as ls])
   (:import [java.util ArrayList]
            [java.util.concurrent CompletableFuture]))
@@ -72,28 +72,42 @@
       (a/close! dead-letters)
       (is (= [{:id 1}] (filter map? (cons (a/poll! results) (take-value letters))))))))
 
-(deftest value-is-not-prefetched-for-its-last-attempt
-  (doseq [[max-attempts first-value] [[1 nil] [2 :quick]]]
-    (let [channel (lsa/chan *client* (create-name) 100)
-          [started proceed] (repeatedly promise)]
-      (when first-value
-        (lsa/put! channel first-value {:key 1})
-        (lsa/put! channel first-value {:key 1})
-        (take-value channel))
-      (dotimes [index 4] (lsa/put! channel index))
-      (when first-value
-        (run! #(lsa/nack! channel %) (vec (repeatedly 4 #(take-value channel))))
-        (lsa/ack! channel first-value))
-      (with-open [_ (lsa/consume channel
-                                 #(when (number? %) (deliver started true) @proceed)
-                                 {:prefetch 8 :max-attempts max-attempts :dead-letter (a/chan)})]
-        (try
-          (await-value started)
-          (is (= 3 (->> (repeatedly #(lsa/get-stats channel))
-                        (some #(when (= 1 (:held %)) (:buffered %)))
-                        future
-                        await-value)))
-          (finally (deliver proceed true)))))))
+(deftest failure-of-a-worker-uses-an-attempt-only-of-the-value-that-it-ran
+  (let [channel-name (create-name)
+        channel (lsa/chan *client* channel-name 100)
+        dead-letters (lsa/chan *client* (create-name) 100)
+        [started proceed] (repeatedly promise)
+        runs (atom [])]
+    (dotimes [index 4] (lsa/put! channel index))
+    (a/close! channel)
+    (try
+      (with-open [worker (connect-client)]
+        (take-value (lsa/chan worker channel-name))
+        (lsa/consume (lsa/chan worker channel-name)
+                     (fn [value] (deliver started value) @proceed)
+                     {:prefetch 8 :max-attempts 1 :on-error identity})
+        (is (= 1 (await-value started))))
+      (finally (deliver proceed true)))
+    (consume-all channel
+                 #(swap! runs conj [% (lsa/delivery-count channel %)])
+                 {:max-attempts 1 :dead-letter dead-letters})
+    (is (= [0 2 3] (map first @runs)))
+    (is (= [0 2] (first @runs)))
+    (is (= [1 nil] [(a/poll! dead-letters) (a/poll! dead-letters)]))
+    (is (= 1 (:attempts (lsa/get-failure dead-letters 1))))))
+
+(deftest attempt-numbers-omit-deliveries-without-a-run
+  (doseq [max-attempts [2 nil]]
+    (let [channel-name (create-name)
+          channel (doto (lsa/chan *client* channel-name 1) (lsa/put! :task) a/close!)
+          attempts (atom [])]
+      (with-open [worker (connect-client)]
+        (take-value (lsa/chan worker channel-name)))
+      (consume-all channel
+                   (fn [_] (when (< (count @attempts) 2) (throw (ex-info "failed" {}))))
+                   {:max-attempts max-attempts :retry-delay-ms 1
+                    :on-failure (fn [_ _ attempt] (swap! attempts conj attempt))})
+      (is (= [1 2] @attempts)))))
 
 (deftest future-of-a-handler-can-close-its-consumer
   (let [channel (doto (lsa/chan *client* (create-name) 1) (lsa/put! :stop))

@@ -89,3 +89,19 @@
                          #(ls/dosync-async (swap! % str))]]
     (let [label (ls/atom *client* (create-name) (->Label 1))]
       (is (= "bound1" (await-value (binding [*label-prefix* "bound"] (update-async! label))))))))
+
+(deftest closing-consumer-returns-the-attempt-whose-start-is-in-flight
+  (let [channel (open-channel 1 2)
+        [first-run second-run] (repeatedly promise)
+        options {:prefetch 1 :max-attempts 1 :dead-letter (open-channel) :on-error identity}]
+    (try
+      (with-open [_ (lsa/consume channel
+                                 (fn [value]
+                                   (lsa/ack! channel value)
+                                   (.holdReplies *gate*)
+                                   (deliver first-run value))
+                                 options)]
+        (is (= 1 (await-value first-run))))
+      (finally (.releaseReplies *gate*)))
+    (with-open [_ (lsa/consume channel #(deliver second-run %) options)]
+      (is (= 2 (await-value second-run))))))

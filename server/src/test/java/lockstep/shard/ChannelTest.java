@@ -264,7 +264,7 @@ class ChannelTest {
   }
 
   @Test
-  void unseenValueReturnsToItsPositionWithoutCountingAsFailure() {
+  void overtakenUnseenValueReturnsToItsPositionAsARedelivery() {
     createChannel(ChannelBuffer.Kind.FIXED, 8, "a", "b", "c");
     worker.demand(channel, 2);
     worker.call(new Operation.Nack(worker.deliveries.get(1).id(), true));
@@ -273,7 +273,7 @@ class ChannelTest {
     assertThat(otherWorker.getDeliveredValues()).containsExactly("a", "b", "c");
     assertThat(otherWorker.deliveries)
         .extracting(DeliveredValue::deliveryCount)
-        .containsExactly(1, 2, 1);
+        .containsExactly(2, 2, 1);
   }
 
   @Test

@@ -11,12 +11,14 @@ import java.util.concurrent.TimeUnit;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
+import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,10 @@ public final class ChannelConsumer implements Closeable {
   // Guarded by this object's monitor.
   private final Set<PendingTake> takes = new LinkedHashSet<>();
   private final ArrayDeque<TakeOutcome.Taken> prefetched = new ArrayDeque<>();
-  private final PrefetchGate prefetchGate;
+
+  /** The values whose {@link Operation.StartAttempt} is in flight. They count as running. */
+  private final Set<TakeOutcome.Taken> startingValues = new LinkedHashSet<>();
+
   private int runningCount;
   private int overdueCount;
 
@@ -52,7 +57,6 @@ public final class ChannelConsumer implements Closeable {
     this.channel = channel;
     this.processor = processor;
     this.options = options;
-    this.prefetchGate = new PrefetchGate(options);
     this.executor = new HandlerPool(options.threadFactory());
   }
 
@@ -90,6 +94,9 @@ public final class ChannelConsumer implements Closeable {
     if (!isStopping) {
       isStopping = true;
       // Prefetched values go back first, or another take could get a later one that is under way.
+      List<TakeOutcome.Taken> unstartedValues = List.copyOf(startingValues);
+      startingValues.clear();
+      unstartedValues.forEach(this::cancelAttempt);
       advance();
       List.copyOf(takes).forEach(PendingTake::cancel);
     }
@@ -107,14 +114,10 @@ public final class ChannelConsumer implements Closeable {
         giveBack(taken);
       } else {
         runningCount++;
-        executor.execute(
-            () -> {
-              chargeBudget(taken, -1);
-              processor.process(taken, executor, new Work(taken));
-            });
+        startAttempt(taken);
       }
     }
-    int capacity = concurrency <= 0 ? 0 : concurrency + prefetchGate.getPrefetchCount();
+    int capacity = concurrency <= 0 ? 0 : concurrency + options.prefetch();
     int expectedTakeCount = capacity - prefetched.size() - runningCount;
     // Each refill is a logged request, so it waits until half of the demand has been used. A small
     // one waits for all of it, which limits a backlogged consumer to one refill per round trip.
@@ -134,6 +137,62 @@ public final class ChannelConsumer implements Closeable {
     }
   }
 
+  /**
+   * Commits the start of an attempt before the handler runs, since the shard cannot otherwise tell
+   * a value that has crashed its worker from one that the worker never ran. That is skipped if the
+   * attempts are unlimited and the attempt number is known.
+   */
+  private void startAttempt(TakeOutcome.Taken taken) {
+    DeliveryId id = taken.delivered().id();
+    if (id.isPromised()
+        || (options.maxAttempts() == Integer.MAX_VALUE && taken.delivered().deliveryCount() == 1)) {
+      runHandler(taken, 1);
+      return;
+    }
+    startingValues.add(taken);
+    channel.channels.core.submit(
+        new Operation.StartAttempt(id),
+        null,
+        ClientCore.NO_TIMEOUT,
+        new ResultHandler() {
+          @Override
+          public void handleResult(Result result) {
+            handleAttemptStart(taken, result);
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            handleAttemptStart(taken, null);
+          }
+        });
+  }
+
+  private synchronized void handleAttemptStart(TakeOutcome.Taken taken, @Nullable Result result) {
+    if (!startingValues.remove(taken)) {
+      return;
+    }
+    if (result instanceof Result.AttemptStarted started) {
+      runHandler(taken, started.attemptNumber());
+    } else {
+      cancelAttempt(taken);
+      advance();
+    }
+  }
+
+  private void cancelAttempt(TakeOutcome.Taken taken) {
+    runningCount--;
+    chargeBudget(taken, -1);
+    giveBack(taken);
+  }
+
+  private void runHandler(TakeOutcome.Taken taken, int attemptNumber) {
+    executor.execute(
+        () -> {
+          chargeBudget(taken, -1);
+          processor.process(taken, attemptNumber, executor, new Work(taken, attemptNumber));
+        });
+  }
+
   /** Requests that the shard has not answered by now continue in the background. */
   private synchronized void end() {
     isStopping = true;
@@ -145,12 +204,8 @@ public final class ChannelConsumer implements Closeable {
   private synchronized void handleTake(PendingTake take, TakeOutcome outcome) {
     takes.remove(take);
     if (outcome instanceof TakeOutcome.Taken taken) {
-      if (prefetchGate.admitValue(taken) || runningCount < options.concurrency()) {
-        chargeBudget(taken, 1);
-        prefetched.add(taken);
-      } else {
-        giveBack(taken);
-      }
+      chargeBudget(taken, 1);
+      prefetched.add(taken);
     } else if (outcome instanceof TakeOutcome.Drained) {
       isDrained = true;
     } else if (outcome instanceof TakeOutcome.Failed failed && !isStopping) {
@@ -202,10 +257,12 @@ public final class ChannelConsumer implements Closeable {
   /** The work on one delivery. It counts as running until it releases its slot. */
   private final class Work implements DeliveryProcessor.Progress {
     private final TakeOutcome.Taken taken;
+    private final int attemptNumber;
     private boolean hasSlot = true;
 
-    Work(TakeOutcome.Taken taken) {
+    Work(TakeOutcome.Taken taken, int attemptNumber) {
       this.taken = taken;
+      this.attemptNumber = attemptNumber;
     }
 
     @Override
@@ -235,7 +292,7 @@ public final class ChannelConsumer implements Closeable {
         if (verdict == DeliveryProcessor.Verdict.ACKNOWLEDGE) {
           settle(new Operation.Ack(id), this::handleAcknowledged);
         } else if (verdict == DeliveryProcessor.Verdict.RETRY) {
-          Duration delay = options.computeRetryDelay(taken.delivered().deliveryCount());
+          Duration delay = options.computeRetryDelay(attemptNumber);
           long delayMillis = Operation.DelayedNack.convertToMillis(delay);
           settle(
               failure == null
@@ -252,7 +309,6 @@ public final class ChannelConsumer implements Closeable {
         } else {
           settlingCount--;
         }
-        prefetchGate.recordHandledValue(taken);
         // The handler may have given its value back.
         isDrained = false;
         advance();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param concurrency the most values that are handled at once
  * @param prefetch further values to hold, so that a free handler needs no round trip
- * @param maxAttempts deliveries of one value after which a failure goes to {@code deadLetter}
+ * @param maxAttempts attempts on one value after which a failure goes to {@code deadLetter}
  * @param deadLetter handles a value that has used up its attempts; if null, it is discarded
  * @param retryDelay the time for which the shard withholds a failed value; it doubles with each
  *     delivery
@@ -218,10 +218,10 @@ public record ConsumerOptions(
         listener);
   }
 
-  /** Returns the delay after delivery number {@code deliveryCount} has failed. */
-  Duration computeRetryDelay(int deliveryCount) {
+  /** Returns the delay after attempt {@code attemptNumber} has failed. */
+  Duration computeRetryDelay(int attemptNumber) {
     double maxNanos = (double) Math.max(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos());
     return Duration.ofNanos(
-        (long) Math.min(Math.scalb((double) retryDelay.toNanos(), deliveryCount - 1), maxNanos));
+        (long) Math.min(Math.scalb((double) retryDelay.toNanos(), attemptNumber - 1), maxNanos));
   }
 }

@@ -11,7 +11,7 @@ import lockstep.wire.MalformedDataException;
  * Why a consumer gave up on a value.
  *
  * @param channelName the channel that it was consuming
- * @param attemptCount the deliveries that failed
+ * @param attemptCount the attempts that failed
  * @param error a copy of the last exception
  */
 public record DeliveryFailure(String channelName, int attemptCount, Throwable error) {

@@ -62,8 +62,8 @@ final class DeliveryProcessor<T> {
   }
 
   /** Runs on a thread of {@code executor}, and continues there if the handler is asynchronous. */
-  void process(TakeOutcome.Taken taken, Executor executor, Progress progress) {
-    new Attempt(taken, executor, progress).start();
+  void process(TakeOutcome.Taken taken, int attemptNumber, Executor executor, Progress progress) {
+    new Attempt(taken, attemptNumber, executor, progress).start();
   }
 
   void handleClientClose(Executor executor) {
@@ -77,20 +77,20 @@ final class DeliveryProcessor<T> {
     private final TakeOutcome.Taken taken;
     private final Executor executor;
     private final Progress progress;
-    private final int deliveryCount;
+    private final int attemptNumber;
 
-    Attempt(TakeOutcome.Taken taken, Executor executor, Progress progress) {
+    Attempt(TakeOutcome.Taken taken, int attemptNumber, Executor executor, Progress progress) {
       this.taken = taken;
       this.executor = executor;
       this.progress = progress;
-      deliveryCount = taken.delivered().deliveryCount();
+      this.attemptNumber = attemptNumber;
     }
 
     void start() {
       if (taken.epoch().hasEnded()) {
         progress.finish(Verdict.SETTLED, null);
         return;
-      } else if (deliveryCount > options.maxAttempts() && options.deadLetter() != null) {
+      } else if (attemptNumber > options.maxAttempts() && options.deadLetter() != null) {
         // Earlier attempts ended with their takers, which this value may have brought down.
         giveUp(null);
         return;
@@ -174,7 +174,7 @@ final class DeliveryProcessor<T> {
       if (error != null && !delivery.isSettled && OutageBackoff.isCausedByOutage(error)) {
         reportOutage(error);
       } else if (error != null) {
-        reportFailure(delivery, error);
+        reportFailure(delivery, error, attemptNumber);
       }
       decide(delivery, error, this::failAttempt);
     }
@@ -200,7 +200,7 @@ final class DeliveryProcessor<T> {
     private void failAttempt(Throwable error) {
       if (OutageBackoff.isCausedByOutage(error)) {
         progress.finish(Verdict.POSTPONE, null);
-      } else if (deliveryCount >= options.maxAttempts() && !taken.epoch().hasEnded()) {
+      } else if (attemptNumber >= options.maxAttempts() && !taken.epoch().hasEnded()) {
         giveUp(error);
       } else {
         progress.finish(Verdict.RETRY, null);
@@ -309,7 +309,7 @@ final class DeliveryProcessor<T> {
               : new LockstepException(
                   ErrorType.DELIVERY_REVOKED,
                   "the last attempt threw no exception: its taker failed, or gave the value back");
-      int attemptCount = error != null ? deliveryCount : deliveryCount - 1;
+      int attemptCount = error != null ? attemptNumber : attemptNumber - 1;
       return new DeliveryFailure(channel.getName().toString(), attemptCount, lastError)
           .encode(channel.channels.runtime);
     }
@@ -374,7 +374,7 @@ final class DeliveryProcessor<T> {
         : error;
   }
 
-  private void reportFailure(Delivery<T> delivery, Throwable error) {
+  private void reportFailure(Delivery<T> delivery, Throwable error, int attemptNumber) {
     FailureListener listener = options.failureListener();
     if (listener == null
         || !options.errorListener().equals(ConsumerOptions.DEFAULTS.errorListener())) {
@@ -384,7 +384,7 @@ final class DeliveryProcessor<T> {
       CallerContext.ThreadState thread = CallerContext.getThreadState();
       thread.handledDelivery = delivery;
       try {
-        listener.handleFailure(delivery.getValue(), error, delivery.getDeliveryCount());
+        listener.handleFailure(delivery.getValue(), error, attemptNumber);
       } catch (Throwable e) {
         reportError(e);
       } finally {

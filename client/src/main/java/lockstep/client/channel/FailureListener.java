@@ -6,7 +6,7 @@ public interface FailureListener {
    * Runs before {@code value} is given back or becomes a dead letter; may block.
    *
    * @param error what the handler threw, or a {@link java.util.concurrent.TimeoutException}
-   * @param attempt the delivery count, from 1
+   * @param attempt the attempt number, from 1
    */
   void handleFailure(Object value, Throwable error, int attempt);
 }

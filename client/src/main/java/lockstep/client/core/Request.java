@@ -126,6 +126,8 @@ final class Request extends ClientCommand implements Cancellable {
     }
     if (operation.isPut()) {
       target.pendingPuts.addPut(this);
+    } else if (operation instanceof Operation.Nack nack && !nack.isFailure()) {
+      target.takers.prepareGiveBack(nack.channel());
     }
     if (operation instanceof Operation.Offer
         || (operation instanceof Operation.Reserve && !canPark)) {

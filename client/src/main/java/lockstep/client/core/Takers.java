@@ -120,15 +120,16 @@ final class Takers {
     }
   }
 
+  /** Keeps the values that are under way from overtaking one that is about to be given back. */
+  void prepareGiveBack(ObjectName channel) {
+    Taker taker = takers.get(channel);
+    if (taker != null && taker.demand + taker.withdrawnCount > 0) {
+      taker.startGivingBack();
+    }
+  }
+
   /** Keeps takes in order with later operations whose result depends on them. */
   void sendDemandBefore(Operation operation) {
-    if (operation instanceof Operation.Nack nack && !nack.isFailure()) {
-      // A value that is under way would overtake the one that is given back.
-      Taker taker = takers.get(nack.channel());
-      if (taker != null && taker.demand + taker.withdrawnCount > 0) {
-        taker.startGivingBack();
-      }
-    }
     if (!changedTakers.isEmpty()
         && operation instanceof Operation.ChannelOperation
         && !(operation instanceof Operation.Ack)) {
@@ -171,7 +172,7 @@ final class Takers {
       taker.lastValueBytes = delivery.value().length;
       if (!delivery.id().isPromised() && (taker.isGivingBack || memory.isFull())) {
         taker.startGivingBack();
-        giveBack(delivery, /* isFailure= */ false);
+        giveBack(delivery);
         return;
       } else if (taker.withdrawnTakes.tryMatch(delivery, deliveryEpoch, taker.takes.peek())) {
         markChanged(taker);
@@ -185,7 +186,10 @@ final class Takers {
   private void handOver(DeliveredValue delivery, TakerEpoch deliveryEpoch) {
     Taker taker = takers.get(delivery.id().channel());
     if (taker == null || taker.takes.isEmpty()) {
-      giveBack(delivery, /* isFailure= */ false);
+      if (!delivery.id().isPromised()) {
+        prepareGiveBack(delivery.id().channel());
+        giveBack(delivery);
+      }
       return;
     }
     // One copy of a promised value serves every take.
@@ -204,10 +208,10 @@ final class Takers {
   }
 
   /** Returns a value that the application has not seen to its position in the channel. */
-  void giveBack(DeliveredValue delivery, boolean isFailure) {
+  void giveBack(DeliveredValue delivery) {
     if (!delivery.id().isPromised()) {
       session.submitInternal(
-          new Operation.Nack(delivery.id(), isFailure),
+          new Operation.Nack(delivery.id(), /* isFailure= */ false),
           ClientScheduler.NEVER,
           ClientSession.IGNORING_HANDLER);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Disposes of one session's values that arrived after their take was withdrawn, or their poll timed
  * out. A value returns without a trace only if the channel has delivered no later one. Otherwise
- * its take gets it after all, and if that has ended, it counts as a failed delivery.
+ * its take gets it after all, and if that has ended, it returns with a higher delivery count.
  */
 final class UnseenValues {
   /** Longer than a failover. */
@@ -77,7 +77,7 @@ final class UnseenValues {
     } else if (take != null && take.isPending()) {
       take.deliverValue(match.delivery, match.epoch);
     } else {
-      session.takers.giveBack(match.delivery, /* isFailure= */ true);
+      session.takers.giveBack(match.delivery);
     }
   }
 }

@@ -52,10 +52,6 @@ class TakersTest {
     return new Operation.UndoDeliveries(CHANNEL, List.of(valueId));
   }
 
-  private static Operation createFailure(long valueId) {
-    return new Operation.Nack(new DeliveryId(CHANNEL, valueId, 1), true);
-  }
-
   @Test
   void readsArePacedOnlyWhileATakeWaits() {
     ObjectName atom = ObjectName.of("atom");
@@ -285,7 +281,7 @@ class TakersTest {
     leader.reply(1, new Result.Taken(createValue(4, 1)));
     assertThat(leader.drainOperations()).containsExactly(createUndo(4));
     leader.reply(2, new Result.WouldBlock());
-    assertThat(leader.drainOperations()).containsExactly(createFailure(4));
+    assertThat(leader.drainOperations()).containsExactly(createGiveBack(4));
   }
 
   @Test
@@ -345,7 +341,7 @@ class TakersTest {
     assertThat(handler.events).containsExactly("empty");
     leader.send(createDelivered(1));
     leader.reply(3, new Result.WouldBlock());
-    assertThat(leader.drainOperations()).containsExactly(createUndo(1), createFailure(1));
+    assertThat(leader.drainOperations()).containsExactly(createUndo(1), createGiveBack(1));
   }
 
   @Test

@@ -313,7 +313,15 @@ public final class ChannelRequests {
       throw new IllegalStateException("delivery " + id + " is locked by a transaction");
     }
     if (settlement instanceof Operation.Nack nack) {
-      channel.returnDelivery(held, nack.isFailure());
+      if (nack.isFailure() || table.getLogFormatVersion() < 3) {
+        channel.returnDelivery(held, nack.isFailure());
+      } else if (undoDeliveries(channel, session, List.of(id.valueId())).equals(WOULD_BLOCK)) {
+        channel.returnWithoutAttempt(held);
+      }
+    } else if (settlement instanceof Operation.StartAttempt) {
+      held.isAttemptStarted = true;
+      return new Result.AttemptStarted(
+          held.delivery.deliveryCount() - channel.unattemptedCounts.get(id.valueId()));
     } else if (settlement instanceof Operation.DelayedNack nack) {
       channel.delayDelivery(
           held, table.delays, nack.delayMillis(), /* isFailure= */ true, nack.failure());

@@ -56,7 +56,9 @@ public final class ChannelSnapshots {
   private record DeliveryImage(
       @Nullable Long sessionId, DeliveredValue delivery, long number, boolean isLocked) {}
 
-  private record MatchImage(DeliveryImage image, long matchNumber) {}
+  private record MatchImage(DeliveryImage image, long matchNumber, boolean isAttemptStarted) {}
+
+  private record UnattemptedImage(long valueId, int deliveryCount) {}
 
   private record RequestImage(
       long sessionId, long sequence, Operation.ChannelOperation operation) {}
@@ -73,6 +75,7 @@ public final class ChannelSnapshots {
   private static final Codec<NoticeImage> NOTICE_CODEC = Codec.of(NoticeImage.class);
   private static final Codec<DeliveryImage> DELIVERY_CODEC = Codec.of(DeliveryImage.class);
   private static final Codec<MatchImage> MATCH_CODEC = Codec.of(MatchImage.class);
+  private static final Codec<UnattemptedImage> UNATTEMPTED_CODEC = Codec.of(UnattemptedImage.class);
   private static final Codec<RequestImage> REQUEST_CODEC = Codec.of(RequestImage.class);
 
   private ChannelSnapshots() {}
@@ -154,7 +157,7 @@ public final class ChannelSnapshots {
     for (HeldDelivery held : channel.deliveries.copyEntries()) {
       Long sessionId = held.holder == null ? null : held.holder.taker.sessionId;
       DeliveryImage image = new DeliveryImage(sessionId, held.delivery, held.number, held.isLocked);
-      deliveries.add(new MatchImage(image, held.matchNumber));
+      deliveries.add(new MatchImage(image, held.matchNumber, held.isAttemptStarted));
     }
     snapshot.addLazily(
         MATCH_CODEC,
@@ -172,6 +175,12 @@ public final class ChannelSnapshots {
     }
     snapshot.addAll(REQUEST_CODEC, requests);
     snapshot.addLazily(VALUE_CODEC, channel.orderingKeys.captureValues());
+    snapshot.addAll(
+        UNATTEMPTED_CODEC,
+        channel.unattemptedCounts.long2IntEntrySet().stream()
+            .map(entry -> new UnattemptedImage(entry.getLongKey(), entry.getIntValue()))
+            .sorted(Comparator.comparingLong(UnattemptedImage::valueId))
+            .toList());
     snapshot.add(PROGRESS_CODEC, new ProgressImage(channel.hasDueValue, channel.wasDrained));
   }
 
@@ -210,6 +219,9 @@ public final class ChannelSnapshots {
     for (Channel channel : table.channels.values()) {
       restoreContent(table, channel, snapshot);
       if (snapshot.getFormatVersion() > 2) {
+        for (UnattemptedImage value : snapshot.readAll(UNATTEMPTED_CODEC)) {
+          channel.unattemptedCounts.put(value.valueId(), value.deliveryCount());
+        }
         ProgressImage image = snapshot.read(PROGRESS_CODEC);
         table.delays.scheduleChannel(channel, image.hasDueValue());
         channel.wasDrained = image.wasDrained();
@@ -264,13 +276,14 @@ public final class ChannelSnapshots {
         snapshot.getFormatVersion() > 2
             ? snapshot.readAll(MATCH_CODEC)
             : snapshot.readAll(DELIVERY_CODEC).stream()
-                .map(image -> new MatchImage(image, 0))
+                .map(image -> new MatchImage(image, 0, false))
                 .toList();
     for (MatchImage match : matches) {
       DeliveryImage image = match.image();
       HeldDelivery held = new HeldDelivery(image.delivery(), image.number());
       held.isLocked = image.isLocked();
       held.matchNumber = match.matchNumber();
+      held.isAttemptStarted = match.isAttemptStarted();
       channel.deliveries.addEntry(held);
       countUnblockedValue(channel, image.delivery().value());
       if (image.sessionId() == null) {

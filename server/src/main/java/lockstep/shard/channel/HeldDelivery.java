@@ -28,6 +28,9 @@ final class HeldDelivery extends IdTable.Entry {
   /** Whether a coordinator was told that the delivery is valid, and may have acknowledged it. */
   boolean isLocked;
 
+  /** Whether a handler may have run on it, so that a failure of its taker counts as an attempt. */
+  boolean isAttemptStarted;
+
   HeldDelivery(DeliveredValue delivery, long number) {
     super(delivery.id().valueId());
     this.delivery = delivery;

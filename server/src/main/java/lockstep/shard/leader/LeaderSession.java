@@ -83,12 +83,6 @@ final class LeaderSession {
   /** When one of its running requests last ended, or the first of them started. */
   long lastProgressNanos;
 
-  /** The number of the first delivery since the connection closed, which no client has received. */
-  long firstUnsentNumber = Long.MAX_VALUE;
-
-  /** The deliveries up to this number precede the latest attachment, and may have been received. */
-  long lastReplayedNumber;
-
   LeaderSession(Session session, LeaderMemory memory, long nowNanos) {
     this.memory = memory;
     this.waitingMessages = new WaitingMessages(memory.requests);

@@ -99,16 +99,8 @@ final class SessionExpiry {
     if (!disconnectedSessions.isEmpty()) {
       expiredIds.addAll(findOverdueReconnections(disconnectedSessions));
     }
-    expiredIds.forEach((long sessionId) -> expireTaker(sessionId));
+    expiredIds.forEach((long sessionId) -> log.appendCommand(new Command.ExpireTaker(sessionId)));
     gateway.sweepSessions(this::checkSession);
-  }
-
-  private void expireTaker(long sessionId) {
-    long firstUnsentNumber = requireNonNull(gateway.findSession(sessionId)).firstUnsentNumber;
-    log.appendCommand(
-        firstUnsentNumber == Long.MAX_VALUE
-            ? new Command.ExpireTaker(sessionId)
-            : new Command.ExpireDisconnectedTaker(sessionId, firstUnsentNumber));
   }
 
   /** Returns whether {@code taker} has been silent for the taker timeout. */

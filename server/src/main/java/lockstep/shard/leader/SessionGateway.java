@@ -165,8 +165,6 @@ final class SessionGateway {
     session.isAttached = true;
     session.attachCount++;
     session.receiptIndex = 0;
-    session.firstUnsentNumber = Long.MAX_VALUE;
-    session.lastReplayedNumber = log.state.channels.getLastDeliveryNumber(session.getId());
     clearSilence(session);
     long takerEpoch = log.state.channels.getTakerEpoch(session.getId());
     sendMessage(
@@ -277,10 +275,6 @@ final class SessionGateway {
   }
 
   void sendDelivery(long sessionId, long number, DeliveredValue delivery) {
-    LeaderSession session = sessions.get(sessionId);
-    if (session != null && hasDisconnected(session) && number > session.lastReplayedNumber) {
-      session.firstUnsentNumber = Math.min(session.firstUnsentNumber, number);
-    }
     sendMessage(
         sessionId, new ServerMessage.Delivered(log.state.shard, sessionId, number, delivery));
   }

@@ -182,19 +182,7 @@ public sealed interface Command {
   record ExpireTaker(long sessionId) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.channels.expireTaker(sessionId, Long.MAX_VALUE);
-    }
-  }
-
-  /**
-   * As {@link ExpireTaker}. The deliveries from {@code firstUnsentNumber} on were never sent, and
-   * do not count as failed.
-   */
-  @Tag(140)
-  record ExpireDisconnectedTaker(long sessionId, long firstUnsentNumber) implements Command {
-    @Override
-    public void applyTo(ShardState state) {
-      state.channels.expireTaker(sessionId, firstUnsentNumber);
+      state.channels.expireTaker(sessionId);
     }
   }
 
