@@ -13,7 +13,17 @@ A disk that was rolled back, or damaged, within that time then voted without an 
 
 Not built: treating every peer that was alive at an exit as unobserved. It costs nothing per write, but two servers that crash together could not resume with one of them.
 
-A proxy between servers that closes a connection in order, or a firewall that rejects, still passes for the end of a process.
+A proxy between servers that closes a connection in order still passes for the end of a process.
+
+## A firewall that rejects
+
+Found by a model that checked this entry. A reset followed by a refusal counted as an exit, so a witness behind such a rule vouched for a disk that was
+rolled back later. A refusal now ends only a boot that was never verified. `WitnessTest.firewallThatRejectsIsNotTakenForAnExit` failed without that.
+A crash that resets the connection, where it would normally close in order, now counts as a power loss.
+
+One case remains (`WitnessTest.firewallThatRejectsDoesNotHideAWholeBoot`): the rule begins while the server is stopped or starting, hides all of its next boot,
+and the disk is rolled back to before that. The witness then receives exactly the packets of a server that stayed stopped, and the disk is the same too.
+Distrusting refusals would make every restart of over 3.75 s need `force` while another server is down, which the guarantees rule out.
 
 ## Tests and cost
 

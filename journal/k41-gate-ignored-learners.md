@@ -13,9 +13,7 @@ one of them, if a promoted learner completes the majority.
 It waits for learners too. That also covers a third server that is up but slow to report.
 
 The same mistake had a second form. After `force` a shard has one member, which adds the others alone. Rolled back to that time, it
-led at once. It now gives every node 8 failure timeouts to report. Waiting for them without limit was not chosen: the survivor of a
-`force` could then not restart until its lost peers are replaced (`ForceCommandTest`), and its files are the same in both cases.
-`RolledBackDiskTest.formerSoleVoterDoesNotLeadAlone` shows what remains.
+led at once. It now [waits for every node](k43-quarantine-as-evidence.md#a-rollback-to-just-after-force).
 
 ## Test and cost
 

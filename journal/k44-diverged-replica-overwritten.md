@@ -14,8 +14,8 @@ A replica that has missed skipped terms asks the leader for its last committed e
 leader could not confirm the entry, and every harmless `force` would have ended in a diverged replica. So snapshots keep the first index of the last
 1,024 terms. A replica also saves its commit index once its log has been idle for a tick.
 
-An entry that committed in the last two ticks (100 ms) before a stop, or before a follower's next heartbeat, still looks uncommitted. It is given
-up only if it is the only lost one, and an operator has accepted the loss. Keeping every such tail would make most harmless `force` commands end in diverged replicas.
+An entry that committed in the last two ticks (100 ms) before a stop, or before a follower's next heartbeat, still looks uncommitted. Such a tail
+[is kept too](k119-last-write-discarded.md).
 
 ## Test and cost
 

@@ -67,9 +67,7 @@ final class ClusterNode implements ShardLoops {
             environment.memory(),
             new SerialExecutor(environment.backgroundExecutor()),
             quarantinedCommits);
-    witness =
-        new Witness(
-            controlLoop::nanoTime, services.directory(), options.failureTimeout().toNanos());
+    witness = new Witness(controlLoop::nanoTime, services.directory(), services.timeouts());
     networkLoop =
         new NetworkLoop(
             options,

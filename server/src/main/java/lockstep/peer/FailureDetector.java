@@ -60,7 +60,7 @@ public final class FailureDetector {
   /** Releases what waits for this node's witnesses to know of its start, or of a live peer. */
   private void confirmAnnouncements() {
     Collection<Peer> peers = directory.getPeers();
-    if (tickCount > Witness.START_DELAY_TIMEOUT_COUNT * TICKS_PER_TIMEOUT
+    if (tickCount > timeouts.getStartDelayNanos() * TICKS_PER_TIMEOUT / timeouts.failureNanos()
         || peers.stream().allMatch(Peer::hasAnswered)) {
       directory.markStartAnnounced();
     }

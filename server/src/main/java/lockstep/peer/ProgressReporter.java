@@ -103,7 +103,8 @@ public final class ProgressReporter {
     void handleTick() {
       if (sender != null && peer.isAliveDirectly()) {
         lastContactNanos = loop.nanoTime();
-      } else if (loop.nanoTime() - lastContactNanos > timeouts.getElectionNanos()) {
+      } else if (loop.nanoTime() - lastContactNanos > timeouts.getStartDelayNanos() / 2) {
+        // The witness must probe the port of a silent peer more than once per start delay.
         reportUnansweredHandshake();
         close();
       }

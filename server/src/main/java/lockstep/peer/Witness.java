@@ -13,6 +13,7 @@ import lockstep.peer.ControlMessage.Observation;
 import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.ControlMessage.Progress;
 import lockstep.peer.PeerHello.Boot;
+import lockstep.raft.RaftTimeouts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Witness {
   /** Failure timeouts after a ping within which a closed port shows the end of its sender. */
   static final int SILENCE_TIMEOUT_COUNT = 2;
-
-  /**
-   * Failure timeouts for which a new boot promises nothing, unless all of its peers have answered.
-   */
-  static final int START_DELAY_TIMEOUT_COUNT = 16;
 
   private static final int MAX_BOOTS_PER_NODE = 8;
 
@@ -130,11 +126,11 @@ public final class Witness {
   private final Map<Integer, List<BootRecord>> recordsByNode = new HashMap<>();
   private final Map<Integer, Absence> absencesByNode = new HashMap<>();
 
-  public Witness(LongSupplier nanoClock, PeerDirectory directory, long failureNanos) {
+  public Witness(LongSupplier nanoClock, PeerDirectory directory, RaftTimeouts timeouts) {
     this.nanoClock = nanoClock;
     this.directory = directory;
-    maxSilenceNanos = SILENCE_TIMEOUT_COUNT * failureNanos;
-    maxGapNanos = (START_DELAY_TIMEOUT_COUNT - 1) * failureNanos;
+    maxSilenceNanos = SILENCE_TIMEOUT_COUNT * timeouts.failureNanos();
+    maxGapNanos = timeouts.getStartDelayNanos() - timeouts.failureNanos();
   }
 
   long readClock() {
@@ -161,9 +157,14 @@ public final class Witness {
     getRecord(boot).end = new ProcessEnd(readClock(), List.of());
   }
 
-  /** Reports that no process listens at the address of {@code nodeId}. */
+  /**
+   * Reports that the address of {@code nodeId} refuses connections. A firewall can do that for a
+   * running process, so it ends only the boots that did not complete their start.
+   */
   synchronized void observeAbsence(int nodeId) {
-    recordsByNode.getOrDefault(nodeId, List.of()).forEach(BootRecord::observeAbsence);
+    recordsByNode.getOrDefault(nodeId, List.of()).stream()
+        .filter(record -> !record.isVerified)
+        .forEach(BootRecord::observeAbsence);
     observeUnservedPort(nodeId, readClock());
   }
 

@@ -91,6 +91,11 @@ public final class RaftLog {
     return getFloorEntry(terms, terms.firstKey()).getValue();
   }
 
+  /** Returns the lowest known term above {@code term}, or {@code term} if there is none. */
+  public long findTermAfter(long term) {
+    return terms.values().stream().filter(known -> known > term).findFirst().orElse(term);
+  }
+
   /** Returns the first known entry of each of the last terms up to {@code index}, latest first. */
   public List<EntryId> listTermStarts(long index) {
     return terms.headMap(index, true).descendingMap().entrySet().stream()

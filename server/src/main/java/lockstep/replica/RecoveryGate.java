@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.LogPrefix;
@@ -58,6 +60,7 @@ final class RecoveryGate {
   private List<Integer> awaitedNodeIds = List.of();
   private boolean isBehindQuarantine;
   private boolean isVerified;
+  private boolean isForced;
   private long nextQueryNanos;
 
   RecoveryGate(int shard, RaftReplica raft, ReplicaContext context) {
@@ -154,6 +157,11 @@ final class RecoveryGate {
     }
   }
 
+  /** Reports that a forced recovery in this process created the replica, as the sole voter. */
+  void markForced() {
+    isForced = true;
+  }
+
   /** Stops waiting for absent voters if a majority has reported, at an operator's risk. */
   void skipAbsentVoters(int linkEpoch) {
     if (!awaitedNodeIds.isEmpty() || isBehindQuarantine) {
@@ -178,22 +186,14 @@ final class RecoveryGate {
       return;
     }
     Membership membership = latestLog.membership();
-    // A learner may have been promoted since, and have formed a majority with rolled-back voters.
-    List<Integer> absentNodeIds =
-        membership.members().stream()
-            .filter(member -> !hasReported(member))
-            .map(Member::nodeId)
-            .sorted()
-            .toList();
+    boolean hasTimeoutPassed =
+        context.nanoTime() - startNanos > context.getServices().timeouts().getElectionNanos();
+    List<Integer> absentNodeIds = findAbsentNodeIds(membership, hasTimeoutPassed);
     boolean hasMajority =
         membership.getVoters().stream().filter(this::hasReported).count()
             >= membership.getQuorumSize();
-    boolean hasTimeoutPassed =
-        context.nanoTime() - startNanos > context.getServices().timeouts().getElectionNanos();
-    boolean isComplete =
-        absentNodeIds.isEmpty() && !mayHaveGrownUnseen(membership, hasTimeoutPassed);
     boolean isVouchedFor = hasMajority && hasWitness(absentNodeIds);
-    boolean hasEnoughReports = isComplete || (isVouchedFor && hasTimeoutPassed);
+    boolean hasEnoughReports = absentNodeIds.isEmpty() || (isVouchedFor && hasTimeoutPassed);
     isBehindQuarantine = hasEnoughReports && !isOpen() && hasQuarantinedCommitAfter(latestLog);
     if ((hasEnoughReports && !isBehindQuarantine) || hasVerifiedMajority(membership, highestTerm)) {
       awaitedNodeIds = List.of();
@@ -204,7 +204,7 @@ final class RecoveryGate {
       raft.abstainThrough(skipTerms(highestTerm, linkEpoch.getAsInt()));
       open(latestLog, highestTerm);
     } else {
-      awaitedNodeIds = isVouchedFor ? List.of() : absentNodeIds;
+      awaitedNodeIds = isVouchedFor || isForced ? List.of() : absentNodeIds;
     }
     if (allowsLeadership()) {
       isVerified = true;
@@ -227,16 +227,22 @@ final class RecoveryGate {
     return Long.compare(Epochs.getRecoveryId(replicaId), Epochs.getRecoveryId(raft.getReplicaId()));
   }
 
-  /**
-   * A sole voter adds members alone, so any node that has not reported may be one. After the
-   * timeout only connected nodes are awaited.
-   */
-  private boolean mayHaveGrownUnseen(Membership membership, boolean hasTimeoutPassed) {
-    return membership.getVoters().size() == 1
-        && directory.getDescriptor().replicaCount() > 1
-        && directory.getPeers().stream()
-            .filter(peer -> !hasTimeoutPassed || (peer.isAlive() && peer.reachesThisNode()))
-            .anyMatch(peer -> !reportsByNode.containsKey(peer.getNodeId()));
+  /** Returns the nodes that may be voters of a later membership and have not reported, in order. */
+  private List<Integer> findAbsentNodeIds(Membership membership, boolean hasTimeoutPassed) {
+    // A learner may have been promoted since, and have formed a majority with rolled-back voters.
+    Set<Integer> nodeIds = new TreeSet<>();
+    membership.members().stream()
+        .filter(member -> !hasReported(member))
+        .forEach(member -> nodeIds.add(member.nodeId()));
+    if (membership.getVoters().size() == 1 && directory.getDescriptor().replicaCount() > 1) {
+      // A sole voter adds members alone. A forced recovery has given up the disconnected nodes.
+      directory.getPeers().stream()
+          .filter(peer -> !reportsByNode.containsKey(peer.getNodeId()))
+          .filter(
+              peer -> !isForced || !hasTimeoutPassed || (peer.isAlive() && peer.reachesThisNode()))
+          .forEach(peer -> nodeIds.add(peer.getNodeId()));
+    }
+    return List.copyOf(nodeIds);
   }
 
   private boolean hasQuarantinedCommitAfter(LogPrefix latestLog) {

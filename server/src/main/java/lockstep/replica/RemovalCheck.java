@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.cluster.Route;
 import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
 import lockstep.raft.RaftLog;
@@ -7,15 +8,15 @@ import lockstep.raft.RaftReplica;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a replica may be deleted, or replaced by a snapshot. If the shard continued
- * without it at an operator's risk, it may hold the only copy of committed entries. It is then kept
- * until the leader confirms the last of them.
+ * Decides whether a replica may be deleted or overwritten. If the shard continued without it from
+ * rolled-back disks, it may hold the only copy of acknowledged writes, also after the commit index
+ * that it has saved. It is then kept until the leader confirms that it lacks none.
  */
 final class RemovalCheck {
   private final int shard;
   private final RaftReplica raft;
   private final ReplicaContext context;
-  private long confirmedIndex;
+  private long confirmedTerm;
   private long nextQueryNanos;
 
   RemovalCheck(int shard, RaftReplica raft, ReplicaContext context) {
@@ -25,9 +26,22 @@ final class RemovalCheck {
     nextQueryNanos = context.nanoTime();
   }
 
-  /** Returns whether terms were skipped between this replica's last commit and {@code term}. */
+  /** Returns whether terms were skipped before {@code term}, since this log was last checked. */
   boolean hasMissedSkippedTerms(long term) {
-    return raft.getCommitIndex() > 0 && RecoveryGate.hasSkippedTerms(getLastCommit().term(), term);
+    RaftLog log = raft.getLog();
+    return log.getLastIndex() > 0
+        && RecoveryGate.hasSkippedTerms(Math.max(log.getLastTerm(), confirmedTerm), term);
+  }
+
+  /** Returns whether this replica's own commits show that it has the history of {@code route}. */
+  boolean hasFollowed(Route route) {
+    return raft.getLog().getLastIndex() == 0
+        || getLastCommit().term() == route.term()
+        || raft.getLog().getMembership(raft.getCommitIndex()).hasRemoved(raft.getReplicaId());
+  }
+
+  boolean hasCommitAfter(long term) {
+    return getLastCommit().term() > term;
   }
 
   /**
@@ -40,29 +54,59 @@ final class RemovalCheck {
             && !RecoveryGate.hasSkippedTerms(entry.term(), log.getFirstKnownTerm()));
   }
 
-  boolean isConfirmed() {
-    return confirmedIndex == raft.getCommitIndex();
+  /**
+   * Returns whether {@code log} has {@code entry}, or shows that it never committed. The next
+   * election shows that, unless it followed skipped terms.
+   */
+  private static boolean containsOrSupersedes(RaftLog log, EntryId entry) {
+    return log.hasEntry(entry)
+        || !RecoveryGate.hasSkippedTerms(entry.term(), log.findTermAfter(entry.term()));
+  }
+
+  boolean isConfirmed(long term) {
+    return confirmedTerm >= term;
+  }
+
+  /** The leader's history may lack this replica's id, and then it sends this replica nothing. */
+  void handleTick() {
+    Route route = context.getServices().routes().getRoute(shard);
+    if (hasMissedSkippedTerms(route.term())) {
+      queryLeaderIfDue(route.leader());
+    }
   }
 
   void queryLeaderIfDue(@Nullable Integer leader) {
     if (leader != null && context.nanoTime() - nextQueryNanos >= 0) {
       nextQueryNanos = context.nanoTime() + context.getServices().timeouts().failureNanos();
-      context.sendToNode(leader, new ReplicaMessage.EntryQuery(shard, getLastCommit()));
+      RaftLog log = raft.getLog();
+      context.sendToNode(
+          leader,
+          new ReplicaMessage.EntryQuery(
+              shard, getLastCommit(), log.getEntryId(log.getLastIndex())));
     }
   }
 
+  /** Answers also before the leader's first commit, which may need the replica that asks. */
   void handleQuery(int sourceNodeId, ReplicaMessage.EntryQuery query) {
     LeaderRole leader = raft.getLeader();
-    if (leader != null && leader.hasCommittedEntry() && query.entry().term() < raft.getTerm()) {
+    if (leader == null || query.lastCommit().term() > raft.getTerm()) {
+      return;
+    }
+    boolean isReplaceable =
+        (query.lastCommit().index() == 0 || containsCommit(raft.getLog(), query.lastCommit()))
+            && containsOrSupersedes(raft.getLog(), query.lastEntry());
+    // A deposed leader that committed nothing can lack an entry that its successor has committed.
+    if (isReplaceable
+        || leader.hasCommittedEntry()
+        || RecoveryGate.hasSkippedTerms(query.lastEntry().term(), raft.getTerm())) {
       context.sendToNode(
-          sourceNodeId,
-          new ReplicaMessage.EntryReport(
-              shard, query.entry(), containsCommit(raft.getLog(), query.entry())));
+          sourceNodeId, new ReplicaMessage.EntryReport(shard, raft.getTerm(), isReplaceable));
     }
   }
 
-  void handleConfirmation(EntryId entry) {
-    confirmedIndex = entry.index();
+  /** Records that the leaders up to {@code term} may overwrite this replica. */
+  void handleConfirmation(long term) {
+    confirmedTerm = Math.max(confirmedTerm, term);
   }
 
   private EntryId getLastCommit() {

@@ -120,8 +120,14 @@ final class Replica {
     return removalCheck;
   }
 
-  LostCommitGuard getLostCommitGuard() {
-    return lostCommitGuard;
+  /** Ends a wait for absent voters or for a lost commit, at an operator's risk. */
+  void acceptLoss(int linkEpoch) {
+    long previousTerm = raft.getTerm();
+    gate.skipAbsentVoters(linkEpoch);
+    lostCommitGuard.acceptLoss(linkEpoch);
+    if (RecoveryGate.hasSkippedTerms(previousTerm, raft.getTerm())) {
+      removalCheck.handleConfirmation(raft.getTerm());
+    }
   }
 
   void saveCommit() {
@@ -137,15 +143,21 @@ final class Replica {
           raft.getCommitIndex());
       markDiverged();
     }
-    if (isDiverged) {
-      removalCheck.queryLeaderIfDue(route.leader());
+    if (removalCheck.isConfirmed(route.term())
+        || (!isDiverged && removalCheck.hasFollowed(route))) {
+      return true;
     }
-    return !isDiverged || removalCheck.isConfirmed();
+    if (!isDiverged && route.leader() != null && removalCheck.hasCommitAfter(route.term())) {
+      // In the leader's history, the removal would precede that commit.
+      handleContradiction(route.leader());
+    }
+    removalCheck.queryLeaderIfDue(route.leader());
+    return false;
   }
 
   void handleEntryReport(int leaderNodeId, ReplicaMessage.EntryReport report) {
-    if (report.isCommitted()) {
-      removalCheck.handleConfirmation(report.entry());
+    if (report.isReplaceable()) {
+      removalCheck.handleConfirmation(report.term());
     } else if (!isDiverged) {
       handleContradiction(leaderNodeId);
     }
@@ -160,10 +172,12 @@ final class Replica {
 
   private void handleContradiction(int leaderNodeId) {
     LOGGER.error(
-        "shard {}: the leader on node {} lacks entries that this replica has committed, up to"
-            + " index {}; the replica keeps its data and takes no part. See `lockstep status`",
+        "shard {}: the leader on node {} lacks entries of this replica, whose log ends at index {}"
+            + " and is committed at least up to index {}; the replica keeps its data and takes no part."
+            + " See `lockstep status`",
         shard,
         leaderNodeId,
+        log.getLastIndex(),
         raft.getCommitIndex());
     markDiverged();
   }
@@ -246,6 +260,11 @@ final class Replica {
       handleContradiction(source.nodeId());
       return;
     }
+    if (message instanceof RaftMessage.LeaderMessage
+        && removalCheck.hasMissedSkippedTerms(message.term())) {
+      removalCheck.queryLeaderIfDue(source.nodeId());
+      return;
+    }
     if (message.term() > raft.getTerm()) {
       closeEntry();
     } else if (message instanceof RaftMessage.Append append
@@ -297,6 +316,9 @@ final class Replica {
     gate.handleTick();
     lostCommitGuard.handleTick();
     commitRecorder.handleTick();
+    if (!isDiverged) {
+      removalCheck.handleTick();
+    }
     if (!gate.isOpen()) {
       return;
     }
@@ -339,14 +361,6 @@ final class Replica {
 
   long getUnappliedBytes() {
     return unappliedBytes;
-  }
-
-  void fetchSnapshot(int sourceNodeId) {
-    if (removalCheck.hasMissedSkippedTerms(raft.getTerm()) && !removalCheck.isConfirmed()) {
-      removalCheck.queryLeaderIfDue(sourceNodeId);
-    } else {
-      checkpointer.startFetching(sourceNodeId);
-    }
   }
 
   void handleTruncation(long firstRemovedIndex) {

@@ -92,7 +92,7 @@ final class ReplicaIo implements RaftHost {
 
   @Override
   public void fetchSnapshot(int nodeId) {
-    replica.fetchSnapshot(nodeId);
+    replica.getCheckpointer().startFetching(nodeId);
   }
 
   @Override

@@ -52,13 +52,17 @@ public sealed interface ReplicaMessage {
       @Nullable EntryId quarantinedCommit)
       implements ReplicaMessage {}
 
-  /** Asks the leader whether it has committed {@code entry}. */
+  /**
+   * Asks the leader whether it has every entry of the sender's log that may have committed.
+   *
+   * @param lastCommit the last entry that the sender knows to be committed
+   */
   @Tag(22)
-  record EntryQuery(int shard, EntryId entry) implements ReplicaMessage {}
+  record EntryQuery(int shard, EntryId lastCommit, EntryId lastEntry) implements ReplicaMessage {}
 
-  /** Answers an {@link EntryQuery}. */
+  /** The answer of the leader of {@code term} to an {@link EntryQuery}. */
   @Tag(23)
-  record EntryReport(int shard, EntryId entry, boolean isCommitted) implements ReplicaMessage {}
+  record EntryReport(int shard, long term, boolean isReplaceable) implements ReplicaMessage {}
 
   /** A client has proved that the shard committed {@code entry}, which its leader lacked. */
   @Tag(150)

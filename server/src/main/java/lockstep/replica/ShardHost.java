@@ -91,8 +91,7 @@ public final class ShardHost {
   /** Lets a restarted replica continue with a majority, although absent voters may have more. */
   public void skipAbsentVoters(int linkEpoch) {
     if (replica != null) {
-      replica.getGate().skipAbsentVoters(linkEpoch);
-      replica.getLostCommitGuard().acceptLoss(linkEpoch);
+      replica.acceptLoss(linkEpoch);
     }
   }
 
@@ -302,6 +301,7 @@ public final class ShardHost {
         () -> {
           isStartingEpoch = false;
           resumeSeed(member, SeedSnapshot.createPrefix(epoch, membership));
+          Objects.requireNonNull(replica).getGate().markForced();
           completion.complete(true);
         });
     return completion;

@@ -73,6 +73,9 @@ class ForceCommandTest {
       // The client has seen log indexes that node 0 never had.
       assertThat(client.call("read-counters", 3)).isEqualTo(List.of(0L, 0L, 0L));
       cluster.restart(0);
+      // Its files could also be a rollback from a time when the other nodes had rejoined.
+      RolledBackDiskTest.awaitStatusText(cluster, "4 shards wait for nodes [1, 2]");
+      RolledBackDiskTest.forceLeader(cluster);
       try (SampleClient second = new SampleClient(cluster)) {
         second.call("increment-counters!");
       }

@@ -17,7 +17,6 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 has writes that node 2 missed and that a rollback takes from node 1. It starts last. */
 @Timeout(180)
@@ -230,10 +229,6 @@ class RolledBackDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a server that is rolled back to just after `force`, and starts alone, serves that state",
-      withExceptions = AssertionError.class)
   void formerSoleVoterDoesNotLeadAlone() throws IOException {
     try (TestCluster cluster = startCluster()) {
       rollBackToForce(cluster);
@@ -248,6 +243,14 @@ class RolledBackDiskTest {
                       current.hasAllLeaders()
                           || !current.findAwaitedNodeIds(current.shards().get(0)).isEmpty());
       assertThat(status.hasAllLeaders()).isFalse();
+      awaitStatusText(cluster, "1 shards wait for nodes [0, 2]");
+
+      forceLeader(cluster);
+      assertThat(readCounters(cluster)).isEqualTo(List.of(0L));
+      for (int nodeId : List.of(0, 2)) {
+        cluster.restart(nodeId);
+        awaitStatusText(cluster, "Node " + nodeId + " has committed writes");
+      }
     }
   }
 }

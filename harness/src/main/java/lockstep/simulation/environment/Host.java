@@ -22,6 +22,7 @@ public final class Host {
 
   @Nullable Listener listener;
   boolean dropsOutboundConnections;
+  boolean rejectsBlockedConnections;
   boolean dropsInboundConnections;
   boolean isPoweredOn = true;
   long extraDelay;
@@ -38,6 +39,11 @@ public final class Host {
   /** Returns the connections that are open on this host. */
   public List<Socket> getSockets() {
     return new ArrayList<>(sockets);
+  }
+
+  /** Makes this host's connection attempts on a blocked path fail with a refusal, not a timeout. */
+  public void setRejectsBlockedConnections(boolean isRejecting) {
+    rejectsBlockedConnections = isRejecting;
   }
 
   boolean canReach(Host destination) {

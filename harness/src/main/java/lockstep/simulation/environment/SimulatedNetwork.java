@@ -137,6 +137,8 @@ public final class SimulatedNetwork {
       }
       if (scheduler.getTime() >= deadline) {
         loop.addSocketEvent(() -> handler.handleClose("connection timed out"));
+      } else if (source.rejectsBlockedConnections && source.blockCounts.containsKey(target)) {
+        loop.addSocketEvent(() -> handler.handleClose(ConnectionHandler.REFUSED));
       } else if (!source.canReach(target)
           || !target.canReach(source)
           || source.dropsOutboundConnections

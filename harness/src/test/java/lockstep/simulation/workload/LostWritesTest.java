@@ -1,5 +1,6 @@
 package lockstep.simulation.workload;
 
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -198,6 +199,24 @@ class LostWritesTest {
     nodes.assertUnanswered(nodes.connectClient().readCount(0));
   }
 
+  @Test
+  void directoryThatReturnsAfterAnEmptyStartIsKeptIfItHasLostWrites() {
+    rollBackWrites(WRITE_COUNT);
+    SimulatedServer holder = servers.get(0);
+    SimulatedDisk.Image image = holder.getDisk().captureImage();
+    holder.recordDamage();
+    holder.getDisk().erase();
+    servers.forEach(SimulatedServer::endOutage);
+    nodes.awaitHealthy();
+    holder.startOutage(false);
+    holder.getDisk().restoreImage(image, /* isInPlace= */ true);
+    nodes.cluster.forgetCommittedLogs();
+    holder.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+
+    assertThat(nodes.getReplicaStatus(holder, 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 400, FOLLOWER", "1, 0, DIVERGED", "20, 400, DIVERGED"})
   void replicaThatReturnsAfterForceIsKeptIfItHasLostWrites(
@@ -222,21 +241,64 @@ class LostWritesTest {
     assertThat(returned.commitIndex() > COMPACTING_WRITE_COUNT).isEqualTo(lostWriteCount == 0);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "after `force`, a returning server gives up a lost write from its last 100 ms without being listed",
-      withExceptions = AssertionError.class)
-  void replicaIsKeptIfItsOnlyLostWriteJustPrecededItsStop() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, COMPACTING_WRITE_COUNT})
+  void replicaIsKeptIfItsOnlyLostWriteJustPrecededItsStop(int laterWriteCount) {
     rollBackWrites(1, /* idleDuration= */ 0);
     nodes.getPeers(servers.get(0)).forEach(SimulatedServer::endOutage);
     nodes.scheduler.runFor(3 * SECOND);
     nodes.cluster.skipAbsentVoters();
-    nodes.writeIncrements(0, 1);
+    nodes.writeIncrements(0, laterWriteCount);
     servers.get(0).endOutage();
     nodes.scheduler.runFor(10 * SECOND);
 
     assertThat(nodes.getReplicaStatus(servers.get(0), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, COMPACTING_WRITE_COUNT})
+  void replicaRejoinsIfAnElectionBeforeForceSupersededItsLastEntry(int laterWriteCount) {
+    Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0));
+    SimulatedServer absent = nodes.getLeader(0);
+    Runnable reconnect = nodes.separate(absent.getHost(), nodes.getPeers(absent));
+    var unused = client.increment(0);
+    nodes.scheduler.runFor(20 * MILLISECOND);
+    nodes.separate(client.host, servers);
+    ReplicaStatus isolated = nodes.getReplicaStatus(absent, 0);
+    assertThat(isolated.lastIndex()).isGreaterThan(isolated.commitIndex());
+    absent.startOutage(true);
+    reconnect.run();
+    nodes.writeIncrements(0, 1);
+    restartPeersWithForce(absent);
+    nodes.writeIncrements(0, laterWriteCount);
+    absent.endOutage();
+
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @Test
+  void replicaThatReturnsAfterForceGetsASnapshotFromALeaderThatNeedsItToCommit() {
+    nodes.writeIncrements(0, 1);
+    nodes.scheduler.runFor(SECOND);
+    SimulatedServer absent = servers.get(0);
+    absent.getProcess().pause();
+    restartPeersWithForce(absent);
+    nodes.writeIncrements(0, COMPACTING_WRITE_COUNT);
+    nodes.getPeers(absent).stream()
+        .filter(server -> server.isLeading(0))
+        .forEach(server -> server.startOutage(false));
+    absent.getProcess().resume();
+
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0)))
+        .isEqualTo(1 + COMPACTING_WRITE_COUNT);
+  }
+
+  private void restartPeersWithForce(SimulatedServer absent) {
+    nodes.getPeers(absent).forEach(server -> server.startOutage(true));
+    nodes.getPeers(absent).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters();
   }
 
   @Test
@@ -247,10 +309,7 @@ class LostWritesTest {
     absent.startOutage(false);
     nodes.writeIncrements(0, WRITE_COUNT);
     nodes.writeIncrements(1, COMPACTING_WRITE_COUNT);
-    nodes.getPeers(absent).forEach(server -> server.startOutage(true));
-    nodes.getPeers(absent).forEach(SimulatedServer::endOutage);
-    nodes.scheduler.runFor(3 * SECOND);
-    nodes.cluster.skipAbsentVoters();
+    restartPeersWithForce(absent);
     nodes.writeIncrements(0, 1);
     absent.endOutage();
 

@@ -299,9 +299,21 @@ class RecoveryGateTest {
       nodes.getPeers(absent).forEach(SimulatedServer::endOutage);
       nodes.scheduler.runFor(3 * SECOND);
       assertThat(servers).noneMatch(server -> server.isLeading(0));
+      long survivingIndex =
+          nodes.getPeers(absent).stream()
+              .mapToLong(server -> nodes.getReplicaStatus(server, 0).lastIndex())
+              .max()
+              .orElseThrow();
       nodes.cluster.skipAbsentVoters();
       assertThat(nodes.awaitResult(interrupted)).isEqualTo(2 * round + 2);
       absent.endOutage();
+      nodes.scheduler.runFor(2 * SECOND);
+      ReplicaStatus returned = nodes.getReplicaStatus(absent, 0);
+      if (returned.role() == ReplicaRole.DIVERGED) {
+        // An entry that only this server has could also be a write that a rollback has lost.
+        assertThat(returned.lastIndex()).isGreaterThan(survivingIndex);
+        eraseDisk(absent);
+      }
       nodes.awaitHealthy();
     }
   }

@@ -61,6 +61,16 @@ final class ScriptedNodes {
 
   ScriptedNodes(
       int nodeCount, int replicaCount, int shardCount, Duration replacementDelay, long heapBytes) {
+    this(nodeCount, replicaCount, shardCount, replacementDelay, heapBytes, ShardOptions.DEFAULTS);
+  }
+
+  ScriptedNodes(
+      int nodeCount,
+      int replicaCount,
+      int shardCount,
+      Duration replacementDelay,
+      long heapBytes,
+      ShardOptions shardOptions) {
     ClusterProfile profile =
         new ClusterProfile(
             nodeCount,
@@ -72,7 +82,7 @@ final class ScriptedNodes {
             /* logCacheBytes= */ 16 << 10,
             NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS,
             replacementDelay,
-            ShardOptions.DEFAULTS,
+            shardOptions,
             /* maxNetworkLatency= */ 200 * MICROSECOND,
             /* socketBufferBytes= */ 256 << 10,
             /* maxSyncLatency= */ MILLISECOND,
@@ -256,6 +266,17 @@ final class ScriptedNodes {
 
   List<SimulatedServer> getPeers(SimulatedServer server) {
     return cluster.getServers().stream().filter(peer -> !peer.equals(server)).toList();
+  }
+
+  /** As {@link #separate}, but a firewall resets the open connections and refuses new ones. */
+  Runnable rejectConnections(Host host, List<SimulatedServer> servers) {
+    Runnable reconnect = separate(host, servers);
+    host.setRejectsBlockedConnections(true);
+    host.getSockets().forEach(socket -> socket.reset(/* isPeerNotified= */ false));
+    return () -> {
+      host.setRejectsBlockedConnections(false);
+      reconnect.run();
+    };
   }
 
   /** Drops the packets between {@code host} and {@code servers}, and returns what ends that. */

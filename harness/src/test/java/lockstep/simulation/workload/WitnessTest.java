@@ -103,6 +103,40 @@ class WitnessTest {
     assertWritesSurvive(20);
   }
 
+  @Test
+  void firewallThatRejectsIsNotTakenForAnExit() {
+    nodes.scheduler.runFor(SECOND);
+    holder.getProcess().pause();
+    nodes.scheduler.runFor(SECOND);
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    Runnable reconnect = nodes.rejectConnections(witness.getHost(), List.of(restarted, holder));
+    holder.getProcess().resume();
+    nodes.writeIncrements(0, 20);
+    rollBack(image, /* isPowerLoss= */ true);
+    reconnect.run();
+
+    assertWritesSurvive(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a shard serves an earlier state if a firewall that rejects hides a whole boot, which a rollback then undoes",
+      withExceptions = AssertionError.class)
+  void firewallThatRejectsDoesNotHideAWholeBoot() {
+    nodes.scheduler.runFor(SECOND);
+    restarted.startOutage(false);
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    nodes.scheduler.runFor(SECOND);
+    Runnable reconnect = nodes.rejectConnections(witness.getHost(), List.of(restarted, holder));
+    restarted.endOutage();
+    nodes.writeIncrements(0, 20);
+    rollBack(image, /* isPowerLoss= */ false);
+    reconnect.run();
+
+    assertWritesSurvive(20);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 2 * MILLISECOND, 20 * MILLISECOND, 300 * MILLISECOND})
   void witnessVouchesAfterStartsThatFailed(long uptime) {

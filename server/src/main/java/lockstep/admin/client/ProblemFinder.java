@@ -125,7 +125,7 @@ final class ProblemFinder {
     List<Integer> divergedShards = status.findDivergedShards(nodeId);
     if (!divergedShards.isEmpty()) {
       addWarning(
-          "Node %d has committed writes that the leaders of shards %s lack."
+          "Node %d has committed writes that the leaders of shards %s lack, or writes that were in flight when it stopped."
               .formatted(nodeId, divergedShards),
           "It keeps them until you choose a history: see \"Diverged replicas\" in docs/recovery.md.");
     }
