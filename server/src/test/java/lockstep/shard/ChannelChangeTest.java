@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import lockstep.shard.link.LinkCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -135,5 +136,25 @@ class ChannelChangeTest {
     assertThat(owner.results.get(offer))
         .isEqualTo(isPutting ? new Result.WouldBlock() : new Result.Done());
     assertThat(takeValues()).containsExactly(isPutting ? "a" : "b");
+  }
+
+  @Test
+  void offerOnRoomOfALostCoordinatorIsRefused() {
+    owner.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    writer.transact(List.of(results), List.of(), List.of(channel), run -> "no put");
+    fixture.settle();
+    Operation offer = new Operation.Offer(channel, new byte[] {'a'});
+    long waitingOffer = owner.send(offer);
+    fixture.shards.get(0).isDown = true;
+    fixture.advanceTime(Duration.ofMillis(100));
+    assertThat(owner.results.get(waitingOffer)).isEqualTo(new Result.ShardUnreachable(0));
+    assertThat(owner.call(offer)).isEqualTo(new Result.ShardUnreachable(0));
+
+    owner.demand(channel, 1);
+    assertThat(owner.call(offer)).isEqualTo(new Result.Done());
+    fixture.shards.get(0).isDown = false;
+    fixture.releaseMessages();
   }
 }

@@ -17,7 +17,6 @@ import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Acknowledgements and puts inside transactions that another shard coordinates. */
 class ChannelTransactionTest {
@@ -254,24 +253,53 @@ class ChannelTransactionTest {
         .isZero();
   }
 
-  @Test
-  void statisticsDoNotWaitForAnUnreachableCoordinator() {
+  /** Loses shard 0 after it has returned an acknowledgement that the channel has not applied. */
+  private void loseCoordinatorOfAcknowledgement() {
+    worker.demand(channel, 1);
     fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
-    processTask(takeTask());
+    processTask(worker.deliveries.get(0).id());
     fixture.settle();
-    long statistics = worker.send(new Operation.GetStatistics(channel));
     fixture.shards.get(0).isDown = true;
-    fixture.advanceTime(Duration.ofMillis(100));
-    assertThat(worker.results.get(statistics)).isInstanceOf(Result.Statistics.class);
+  }
+
+  private void restoreCoordinator() {
     fixture.shards.get(0).isDown = false;
     fixture.releaseMessages();
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "get-stats and poll! miss a returned acknowledgement if its coordinator is lost before it tells the channel",
-      withExceptions = AssertionError.class)
+  void pollIsRefusedOnlyIfALostAcknowledgementMayUnblockItsValue() {
+    Operation poll = new Operation.Poll(channel);
+    producer.put(channel, "first", 0, "key");
+    loseCoordinatorOfAcknowledgement();
+    List.of("other", "blocked").forEach(value -> producer.put(channel, value, 0, "other key"));
+    assertThat(worker.call(poll)).isInstanceOf(Result.Taken.class);
+    assertThat(worker.call(poll)).isEqualTo(new Result.WouldBlock());
+
+    // The reservation of the transaction fills the buffer, so this put parks.
+    producer.put(channel, "second", 0, "key");
+    assertThat(worker.call(poll)).isEqualTo(new Result.ShardUnreachable(0));
+    producer.put(channel, "no key");
+    assertThat(worker.call(poll)).isInstanceOf(Result.Taken.class);
+    assertThat(worker.call(poll)).isEqualTo(new Result.ShardUnreachable(0));
+    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.ShardUnreachable(0));
+
+    restoreCoordinator();
+    assertThat(worker.call(poll)).isInstanceOf(Result.Taken.class);
+  }
+
+  @Test
+  void pollSeesAnAcknowledgementThatUnblocksAParkedPut() {
+    producer.put(channel, "first", 0, "key");
+    loseCoordinatorOfAcknowledgement();
+    fixture.shards.get(0).isDown = false;
+    producer.put(channel, "second", 0, "key");
+    long poll = worker.send(new Operation.Poll(channel));
+    fixture.releaseMessages();
+    assertThat(worker.results.get(poll)).isInstanceOf(Result.Taken.class);
+  }
+
+  @Test
   void statisticsAreNotStaleWhileTheCoordinatorIsUnreachable() {
     fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
     processTask(takeTask());

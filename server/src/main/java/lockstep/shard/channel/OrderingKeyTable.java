@@ -81,6 +81,11 @@ final class OrderingKeyTable {
     return keys.containsKey(new Key(bytes));
   }
 
+  /** Returns whether the present key {@code bytes} blocks a value. */
+  boolean hasBlockedValue(byte[] bytes) {
+    return getKey(bytes).first != null;
+  }
+
   int getBlockedCount() {
     return blockedValues.size();
   }

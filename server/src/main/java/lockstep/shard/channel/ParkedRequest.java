@@ -113,6 +113,16 @@ final class ParkedRequest implements PendingRequest {
     return operation.isPut() || isOffer();
   }
 
+  /** Returns the values that this request puts. */
+  List<byte[]> listValues() {
+    if (operation instanceof Operation.Put put) {
+      return List.of(put.value());
+    } else if (operation instanceof Operation.Offer offer) {
+      return List.of(offer.value());
+    }
+    return operation instanceof Operation.PutAll put ? put.values() : List.of();
+  }
+
   private boolean isAwait() {
     return operation instanceof Operation.AwaitNotice || operation instanceof Operation.AwaitValue;
   }

@@ -11,16 +11,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds a poll or a request for statistics until other shards have released the channel's
  * deliveries that they had when it arrived. Their transactions may have acknowledged those and
- * returned. It does not wait for an unreachable shard, whose loss must not stop the channel.
+ * returned. A poll does not wait for an unreachable shard; see {@link StuckChannels}.
  */
 final class AcknowledgementWaiter implements RunningRequest {
   private final ReleaseWaiters releaseWaiters;
   private final ArrayDeque<DeliveryId> deliveries;
+  private final boolean awaitsStuckDeliveries;
   private @Nullable RunningRequest waiter;
 
-  private AcknowledgementWaiter(ReleaseWaiters releaseWaiters, ArrayDeque<DeliveryId> deliveries) {
+  private AcknowledgementWaiter(ReleaseWaiters releaseWaiters, ArrayDeque<DeliveryId> deliveries, boolean awaitsStuckDeliveries) {
     this.releaseWaiters = releaseWaiters;
     this.deliveries = deliveries;
+    this.awaitsStuckDeliveries = awaitsStuckDeliveries;
   }
 
   static boolean canDefer(Operation operation) {
@@ -48,7 +50,7 @@ final class AcknowledgementWaiter implements RunningRequest {
         .flatMap(claim -> claim.getFootprint().deliveries().stream())
         .filter(delivery -> delivery.channel().equals(name))
         .forEach(deliveries::add);
-    AcknowledgementWaiter waiter = new AcknowledgementWaiter(releaseWaiters, deliveries);
+    AcknowledgementWaiter waiter = new AcknowledgementWaiter(releaseWaiters, deliveries, operation instanceof Operation.GetStatistics);
     return waiter.tryAwaitNextDelivery(task) ? waiter : null;
   }
 
@@ -61,8 +63,8 @@ final class AcknowledgementWaiter implements RunningRequest {
         };
     while (!deliveries.isEmpty()) {
       DeliveryId delivery = deliveries.remove();
-      if (releaseWaiters.isGranted(delivery) && !releaseWaiters.isStuck(delivery)) {
-        waiter = releaseWaiters.addWaiter(delivery, resume, shard -> resume.run());
+      if (releaseWaiters.isGranted(delivery) && (awaitsStuckDeliveries || !releaseWaiters.isStuck(delivery))) {
+        waiter = releaseWaiters.addWaiter(delivery, resume, awaitsStuckDeliveries ? null : shard -> resume.run());
         return true;
       }
     }

@@ -53,16 +53,23 @@ final class ChannelChanges {
       }
       return claims.isEmpty();
     }
+
+    boolean hasStuckOffer() {
+      return waiters.iterator().next().isOffer
+          && !log.context.isShardReachable(claims.getFirst().getCoordinator());
+    }
   }
 
   private static final class Waiter implements RunningRequest {
     final PendingChange change;
     final int byteCount;
+    final boolean isOffer;
     final Runnable task;
 
-    Waiter(PendingChange change, int byteCount, Runnable task) {
+    Waiter(PendingChange change, int byteCount, boolean isOffer, Runnable task) {
       this.change = change;
       this.byteCount = byteCount;
+      this.isOffer = isOffer;
       this.task = task;
     }
 
@@ -102,7 +109,7 @@ final class ChannelChanges {
     if (change == null) {
       return null;
     }
-    Waiter waiter = new Waiter(change, OperationChecks.estimateBytes(operation), retry);
+    Waiter waiter = new Waiter(change, OperationChecks.estimateBytes(operation), isOffer(operation), retry);
     change.waiters.add(waiter);
     change.sessionIds.add(sessionId);
     return waiter;
@@ -118,7 +125,7 @@ final class ChannelChanges {
    */
   boolean deferDeletion(ObjectName channel, Runnable retry) {
     PendingChange change = findPendingChange(channel, /* isDeletion= */ true);
-    return change != null && change.waiters.add(new Waiter(change, 0, retry));
+    return change != null && change.waiters.add(new Waiter(change, 0, /* isOffer= */ false, retry));
   }
 
   private static boolean isChange(Operation operation) {
@@ -135,7 +142,7 @@ final class ChannelChanges {
         || operation instanceof Operation.Reserve;
   }
 
-  private static boolean isOffer(Operation operation) {
+  static boolean isOffer(Operation operation) {
     return operation instanceof Operation.Offer
         || (operation instanceof Operation.Reserve && !operation.canPark());
   }
@@ -146,11 +153,7 @@ final class ChannelChanges {
     return isOffer(operation)
         && channel != null
         && channel.isFilledByReservations(state.channels.getLogFormatVersion())
-        && state
-            .claims
-            .findClaims(names -> names.putChannels().contains(operation.channel()))
-            .stream()
-            .allMatch(claim -> log.context.isShardReachable(claim.getCoordinator()));
+        && StuckChannels.findStuckPutClaims(log, operation.channel()).isEmpty();
   }
 
   private boolean changesChannel(Operation.ChannelOperation operation) {
@@ -193,7 +196,7 @@ final class ChannelChanges {
   }
 
   private void resumeChange(PendingChange change) {
-    if (change.waiters.isEmpty() || change.haveClaimsEnded()) {
+    if (change.waiters.isEmpty() || change.haveClaimsEnded() || change.hasStuckOffer()) {
       changes.remove(change.channel);
       while (!change.waiters.isEmpty()) {
         Waiter waiter = change.waiters.iterator().next();

@@ -402,7 +402,11 @@ final class RequestAdmission {
     } else if (channelChanges.canDefer(operation) && tryDeferWrite(session, sequence, operation)) {
       return;
     } else if (operation instanceof Operation.ChannelOperation channelOperation) {
-      if (operation instanceof Operation.DelayedNack || operation instanceof Operation.Postpone) {
+      Result refusal = StuckChannels.findRefusal(log, channelOperation);
+      if (refusal != null) {
+        log.appendCommand(new Command.Reject(session.getId(), sequence, refusal));
+        return;
+      } else if (operation instanceof Operation.DelayedNack || operation instanceof Operation.Postpone) {
         delayTimer.advanceClock();
       } else if (operation instanceof Operation.GetStatistics) {
         delayTimer.advanceClock();
