@@ -323,6 +323,16 @@ final class BundleBuilder implements Reachability.Listener {
   @Override
   public void onStaticField(ReachedClass owner, FieldNode field) {
     Class<?> type = owner.model.type;
+    if (type.isAnnotationPresent(ClientOnly.class)) {
+      queue.add(
+          queue.getPath(),
+          () -> {
+            queue.setLocation(() -> "");
+            throw new UnencodableValueException(
+                "this operation runs only in a client; call it outside ls/dosync and update functions");
+          });
+      return;
+    }
     boolean isClojure =
         ClassLayout.isClosure(type)
             || IType.class.isAssignableFrom(type)

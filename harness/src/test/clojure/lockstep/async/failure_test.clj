@@ -222,6 +222,18 @@
       (is (thrown-with-msg? Exception #"core.async operations run only in a client"
                             (swap! total update-fn))))))
 
+(deftest the-refusal-of-a-client-operation-in-a-transaction-names-the-cause
+  (let [client *client*
+        channel (lsa/chan client (create-name) 1)]
+    (doseq [[operation run-transaction] {"get-stats" #(ls/dosync (lsa/get-stats channel))
+                                         "nack!" #(ls/dosync (lsa/nack! channel 1))
+                                         "ack-async!" #(ls/dosync (lsa/ack-async! channel 1))
+                                         "delete!" #(ls/dosync (lsa/delete! channel))
+                                         "scan" #(ls/dosync (vec (ls/scan client "")))}]
+      (is (thrown-with-msg? Exception
+                            (re-pattern (str "/" operation " -> this operation runs only in a client"))
+                            (run-transaction))))))
+
 (defn- then-accept [^CompletableFuture future f]
   (.thenAccept future (reify Consumer (accept [_ value] (f value)))))
 

@@ -1,5 +1,6 @@
 package lockstep.client.runtime;
 
+import lockstep.function.ClientOnly;
 import clojure.lang.IFn;
 import clojure.lang.LockingTransaction;
 import clojure.lang.RT;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a transaction body in the calling thread, and keeps it from the cluster, where an abort
  * could not undo its effects and its reads would not be isolated.
  */
+@ClientOnly
 public final class LocalTransaction {
   /** A Var, so that it is conveyed to the futures and {@code go} blocks that the body starts. */
   private static final Var CURRENT = Var.create(null).setDynamic();
