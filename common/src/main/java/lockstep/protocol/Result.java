@@ -54,7 +54,10 @@ public sealed interface Result {
   @Tag(20)
   record ChannelFull(ObjectName channel) implements Result {}
 
-  /** Like {@link NotApplied}, for a poll, an offer or a fail-fast transaction that {@code shard} would hold up. */
+  /**
+   * Like {@link NotApplied}, for a poll, an offer or a fail-fast transaction that {@code shard}
+   * would hold up.
+   */
   @Tag(25)
   record ShardUnreachable(int shard) implements Result {}
 

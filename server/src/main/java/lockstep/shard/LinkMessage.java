@@ -150,6 +150,14 @@ public sealed interface LinkMessage {
   @Tag(20)
   record Restart(int epoch) implements LinkMessage {}
 
+  /** Asks for a {@link Pong} after the answers to all earlier messages of the sender. */
+  @Tag(121)
+  record Ping(long term, long sentNanos) implements LinkMessage {}
+
+  /** Returns the fields of a {@link Ping}. */
+  @Tag(122)
+  record Pong(long term, long sentNanos) implements LinkMessage {}
+
   /**
    * What an attempt may read on a participant.
    *

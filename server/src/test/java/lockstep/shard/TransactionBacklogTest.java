@@ -11,7 +11,6 @@ import lockstep.protocol.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many waiting transactions do not delay the work that is independent of them. */
 class TransactionBacklogTest {
@@ -102,10 +101,6 @@ class TransactionBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "an overloaded coordinator gets more messages per transaction the longer its backlog waits",
-      withExceptions = AssertionError.class)
   void waitingTransactionsCostTheirCoordinatorNoFurtherMessages() {
     fixture.holdMessages(envelope -> envelope.target() == 0);
     for (int count = 0; count < 100; count++) {
@@ -113,5 +108,31 @@ class TransactionBacklogTest {
     }
     fixture.advanceTime(Duration.ofSeconds(2));
     assertThat(fixture.takeHeldMessages().size()).isLessThan(3 * 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {LinkMessage.Forward.class, LinkMessage.Propose.class, LinkMessage.QueryPuts.class})
+  void messageIsRepeatedIfItIsLostAndNotWhileItIsQueued(Class<? extends LinkMessage> type) {
+    createChannel(10);
+    int slowShard = type == LinkMessage.Forward.class ? 1 : 2;
+    fixture.holdMessages(
+        envelope ->
+            type == LinkMessage.QueryPuts.class
+                ? envelope.source() == slowShard
+                    && !(envelope.message() instanceof LinkMessage.Granted)
+                : envelope.target() == slowShard);
+    long sequence =
+        client.transact(
+            List.of(remoteKey), List.of(), List.of(channel), run -> "" + run.put(channel, "a"));
+    fixture.settle();
+    int messageCount = fixture.findMessages(type).size();
+    fixture.advanceTime(Duration.ofSeconds(3));
+    assertThat(client.results).doesNotContainKey(sequence);
+    assertThat(fixture.findMessages(type)).hasSize(messageCount);
+
+    fixture.takeHeldMessages();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(client.getReturned(sequence)).isEqualTo("true");
   }
 }

@@ -59,7 +59,10 @@ final class Poll extends ClientCommand implements Cancellable {
                 if (failure.resolution() != null) {
                   var unused = failure.resolution().thenAccept(result -> giveBack(session, result));
                 }
-                fail(failure.kind() == RequestFailure.Kind.SHARD_UNREACHABLE ? failure : RequestFailure.createUnavailable(failure.message()));
+                fail(
+                    failure.kind() == RequestFailure.Kind.SHARD_UNREACHABLE
+                        ? failure
+                        : RequestFailure.createUnavailable(failure.message()));
               }
             });
   }

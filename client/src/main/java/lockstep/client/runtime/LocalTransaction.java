@@ -1,6 +1,5 @@
 package lockstep.client.runtime;
 
-import lockstep.function.ClientOnly;
 import clojure.lang.IFn;
 import clojure.lang.LockingTransaction;
 import clojure.lang.RT;
@@ -9,6 +8,7 @@ import clojure.lang.Var;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
+import lockstep.function.ClientOnly;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.value.Reflection;

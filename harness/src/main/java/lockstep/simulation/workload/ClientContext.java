@@ -90,7 +90,9 @@ final class ClientContext {
     if (failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED) {
       throw new ViolationException("client", "unexpected " + failure);
     }
-    if (timeout == ClientCore.NO_TIMEOUT && !isClosing && failure.kind() != RequestFailure.Kind.SHARD_UNREACHABLE) {
+    if (timeout == ClientCore.NO_TIMEOUT
+        && !isClosing
+        && failure.kind() != RequestFailure.Kind.SHARD_UNREACHABLE) {
       scheduler.trace("client", clientId, failure);
       recordRevocation();
     }

@@ -19,7 +19,10 @@ final class AcknowledgementWaiter implements RunningRequest {
   private final boolean awaitsStuckDeliveries;
   private @Nullable RunningRequest waiter;
 
-  private AcknowledgementWaiter(ReleaseWaiters releaseWaiters, ArrayDeque<DeliveryId> deliveries, boolean awaitsStuckDeliveries) {
+  private AcknowledgementWaiter(
+      ReleaseWaiters releaseWaiters,
+      ArrayDeque<DeliveryId> deliveries,
+      boolean awaitsStuckDeliveries) {
     this.releaseWaiters = releaseWaiters;
     this.deliveries = deliveries;
     this.awaitsStuckDeliveries = awaitsStuckDeliveries;
@@ -50,7 +53,9 @@ final class AcknowledgementWaiter implements RunningRequest {
         .flatMap(claim -> claim.getFootprint().deliveries().stream())
         .filter(delivery -> delivery.channel().equals(name))
         .forEach(deliveries::add);
-    AcknowledgementWaiter waiter = new AcknowledgementWaiter(releaseWaiters, deliveries, operation instanceof Operation.GetStatistics);
+    AcknowledgementWaiter waiter =
+        new AcknowledgementWaiter(
+            releaseWaiters, deliveries, operation instanceof Operation.GetStatistics);
     return waiter.tryAwaitNextDelivery(task) ? waiter : null;
   }
 
@@ -63,8 +68,11 @@ final class AcknowledgementWaiter implements RunningRequest {
         };
     while (!deliveries.isEmpty()) {
       DeliveryId delivery = deliveries.remove();
-      if (releaseWaiters.isGranted(delivery) && (awaitsStuckDeliveries || !releaseWaiters.isStuck(delivery))) {
-        waiter = releaseWaiters.addWaiter(delivery, resume, awaitsStuckDeliveries ? null : shard -> resume.run());
+      if (releaseWaiters.isGranted(delivery)
+          && (awaitsStuckDeliveries || !releaseWaiters.isStuck(delivery))) {
+        waiter =
+            releaseWaiters.addWaiter(
+                delivery, resume, awaitsStuckDeliveries ? null : shard -> resume.run());
         return true;
       }
     }

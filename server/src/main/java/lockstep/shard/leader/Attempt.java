@@ -26,6 +26,9 @@ final class Attempt extends Ticket {
     /** The last proposal to this participant. */
     int step;
 
+    /** When that proposal was last sent. */
+    long sentNanos;
+
     /** The last step whose repeated grant was allowed to omit values. */
     int omissionStep;
 

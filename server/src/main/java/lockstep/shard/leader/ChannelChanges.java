@@ -109,7 +109,8 @@ final class ChannelChanges {
     if (change == null) {
       return null;
     }
-    Waiter waiter = new Waiter(change, OperationChecks.estimateBytes(operation), isOffer(operation), retry);
+    Waiter waiter =
+        new Waiter(change, OperationChecks.estimateBytes(operation), isOffer(operation), retry);
     change.waiters.add(waiter);
     change.sessionIds.add(sessionId);
     return waiter;

@@ -39,6 +39,7 @@ final class OriginLeader {
   final TransactionWindow window;
 
   private final LeaderLog log;
+  private final LinkRoundTrips roundTrips;
   private final ShardState state;
   private final SessionGateway gateway;
   private final BundleManager bundles;
@@ -61,6 +62,7 @@ final class OriginLeader {
 
   OriginLeader(
       LeaderLog log,
+      LinkRoundTrips roundTrips,
       SessionGateway gateway,
       BundleManager bundles,
       CallRunner runner,
@@ -68,6 +70,7 @@ final class OriginLeader {
       CoordinatorLeader coordinator,
       ProbeResponder probeResponder) {
     this.log = log;
+    this.roundTrips = roundTrips;
     this.gateway = gateway;
     this.bundles = bundles;
     this.runner = runner;
@@ -401,7 +404,9 @@ final class OriginLeader {
     long nowNanos = log.context.nanoTime();
     restartUnbound(
         transaction ->
-            nowNanos - transaction.lastCheckNanos >= FORWARD_TIMEOUT_NANOS
+            (nowNanos - transaction.lastCheckNanos >= FORWARD_TIMEOUT_NANOS
+                    && roundTrips.confirmRoundTrip(
+                        transaction.coordinator, transaction.lastCheckNanos))
                 || !log.context.isShardReachable(transaction.coordinator));
     resumeDispatch();
     boolean hasOutage = !window.isEmpty() && StuckKeys.hasOutage(log);

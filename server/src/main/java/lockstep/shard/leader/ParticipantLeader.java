@@ -39,6 +39,9 @@ final class ParticipantLeader {
     /** When the attempt arrived or was granted. */
     long startNanos = log.context.nanoTime();
 
+    /** When the last vote or grant was sent. */
+    long sentNanos = startNanos;
+
     RemoteAttempt(int coordinator, Proposal proposal) {
       super(coordinator, proposal.attemptId());
       this.proposal = proposal;
@@ -56,6 +59,7 @@ final class ParticipantLeader {
   }
 
   private final LeaderLog log;
+  private final LinkRoundTrips roundTrips;
   private final ShardState state;
   private final SessionGateway gateway;
   private final LinkTransport transport;
@@ -73,6 +77,7 @@ final class ParticipantLeader {
 
   ParticipantLeader(
       LeaderLog log,
+      LinkRoundTrips roundTrips,
       SessionGateway gateway,
       LinkTransport transport,
       KeyScheduler scheduler,
@@ -81,6 +86,7 @@ final class ParticipantLeader {
       OriginLeader origin,
       ChannelChanges channelChanges) {
     this.log = log;
+    this.roundTrips = roundTrips;
     this.gateway = gateway;
     this.transport = transport;
     this.scheduler = scheduler;
@@ -199,6 +205,7 @@ final class ParticipantLeader {
   }
 
   private void sendVote(RemoteAttempt attempt) {
+    attempt.sentNanos = log.context.nanoTime();
     log.context.sendToShardImmediately(
         attempt.coordinator,
         new LinkMessage.Vote(
@@ -206,6 +213,7 @@ final class ParticipantLeader {
   }
 
   private void sendGrant(RemoteAttempt attempt, boolean canOmit) {
+    attempt.sentNanos = log.context.nanoTime();
     Footprint footprint = attempt.proposal.footprint();
     LinkMessage.GrantedValues values =
         ClaimReader.readValues(log, attempt, footprint, canOmit, attempt.maxValueBytes);
@@ -374,7 +382,9 @@ final class ParticipantLeader {
           && (!isReachable
               || StuckKeys.hasStuckKey(log, scheduler, attempt.proposal.footprint()))) {
         refuseAttempt(attempt);
-      } else if (isReachable && nowNanos - attempt.startNanos >= CHECK_INTERVAL_NANOS) {
+      } else if (isReachable
+          && nowNanos - attempt.sentNanos >= CHECK_INTERVAL_NANOS
+          && roundTrips.confirmRoundTrip(attempt.coordinator, attempt.sentNanos)) {
         sendVote(attempt);
       }
     }

@@ -406,7 +406,8 @@ final class RequestAdmission {
       if (refusal != null) {
         log.appendCommand(new Command.Reject(session.getId(), sequence, refusal));
         return;
-      } else if (operation instanceof Operation.DelayedNack || operation instanceof Operation.Postpone) {
+      } else if (operation instanceof Operation.DelayedNack
+          || operation instanceof Operation.Postpone) {
         delayTimer.advanceClock();
       } else if (operation instanceof Operation.GetStatistics) {
         delayTimer.advanceClock();

@@ -24,6 +24,7 @@ final class TransactionLeader {
   private final BundleManager bundles;
 
   private final LinkTransport transport;
+  private final LinkRoundTrips roundTrips;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
   private final CoordinatorSelector selector;
@@ -40,13 +41,14 @@ final class TransactionLeader {
     clock = new RankClock(state.shard, state.claims.getHighestPosition(), log.context.nanoTime());
     scheduler = new KeyScheduler(log::scheduleTask, this::resumeWaiters);
     transport = new LinkTransport(log);
+    roundTrips = new LinkRoundTrips(log);
     remoteObjects = new RemoteObjects(state, log.memory.grantedValues);
     releaseWaiters = new ReleaseWaiters(log, scheduler);
     channelChanges = new ChannelChanges(log);
     probeResponder = new ProbeResponder(log, scheduler, channelChanges, this::sendProbeReply);
-    withheldResults = new WithheldResults(log, gateway);
+    withheldResults = new WithheldResults(log, roundTrips, gateway);
     selector = new CoordinatorSelector(log, clock);
-    sequencer = new Sequencer(log, transport, scheduler, clock, remoteObjects);
+    sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
     CallRunner runner = new CallRunner(log, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
@@ -58,10 +60,20 @@ final class TransactionLeader {
             selector,
             this::handleLocalDecline,
             this::findPredecessor);
-    origin = new OriginLeader(log, gateway, bundles, runner, selector, coordinator, probeResponder);
+    origin =
+        new OriginLeader(
+            log, roundTrips, gateway, bundles, runner, selector, coordinator, probeResponder);
     participant =
         new ParticipantLeader(
-            log, gateway, transport, scheduler, clock, selector, origin, channelChanges);
+            log,
+            roundTrips,
+            gateway,
+            transport,
+            scheduler,
+            clock,
+            selector,
+            origin,
+            channelChanges);
     linkRestarts = new LinkRestarts(log, transport, coordinator);
 
     state.links.setListener(transport::sendNewCommand);
@@ -112,6 +124,10 @@ final class TransactionLeader {
       probeResponder.handleProbe(source, probe);
     } else if (message instanceof LinkMessage.ProbeReply reply) {
       origin.handleProbeReply(source, reply);
+    } else if (message instanceof LinkMessage.Ping ping) {
+      roundTrips.handlePing(source, ping);
+    } else if (message instanceof LinkMessage.Pong pong) {
+      roundTrips.handlePong(source, pong);
     } else if (message instanceof LinkMessage.FetchBundle fetch) {
       bundles.handleFetch(source, fetch.id());
     } else {

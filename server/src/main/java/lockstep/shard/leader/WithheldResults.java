@@ -21,25 +21,29 @@ final class WithheldResults {
     final List<LinkPosition> positions;
 
     final boolean isHeldHere;
+    long lastCheckNanos;
     long lastQueryNanos;
 
     Waiter(Coordinator.WithheldResult withheld, int shard, long nowNanos) {
       isHeldHere = withheld.putPositions().contains(new LinkPosition(shard, 0));
       this.withheld = withheld;
       positions = new ArrayList<>(withheld.putPositions());
+      lastCheckNanos = nowNanos;
       lastQueryNanos = nowNanos;
     }
   }
 
   private final LeaderLog log;
+  private final LinkRoundTrips roundTrips;
   private final SessionGateway gateway;
   private final int shard;
 
-  /** By attempt id, ordered by the time of the last query. */
+  /** By attempt id, ordered by the time of the last check. */
   private final Long2ObjectLinkedOpenHashMap<Waiter> waiters = new Long2ObjectLinkedOpenHashMap<>();
 
-  WithheldResults(LeaderLog log, SessionGateway gateway) {
+  WithheldResults(LeaderLog log, LinkRoundTrips roundTrips, SessionGateway gateway) {
     this.log = log;
+    this.roundTrips = roundTrips;
     this.gateway = gateway;
     shard = log.state.shard;
   }
@@ -88,16 +92,27 @@ final class WithheldResults {
   void handleTick() {
     long nowNanos = log.context.nanoTime();
     while (!waiters.isEmpty()
-        && nowNanos - waiters.get(waiters.firstLongKey()).lastQueryNanos >= QUERY_INTERVAL_NANOS) {
+        && nowNanos - waiters.get(waiters.firstLongKey()).lastCheckNanos >= QUERY_INTERVAL_NANOS) {
       long attemptId = waiters.firstLongKey();
       Waiter waiter = waiters.getAndMoveToLast(attemptId);
-      waiter.lastQueryNanos = nowNanos;
+      waiter.lastCheckNanos = nowNanos;
       if (log.state.coordinator.findWithheldResult(attemptId) == null) {
         waiters.remove(attemptId);
-      } else {
+      } else if (confirmRoundTrips(waiter)) {
+        waiter.lastQueryNanos = nowNanos;
         sendQueries(waiter, log.context::isShardReachable);
       }
     }
+  }
+
+  private boolean confirmRoundTrips(Waiter waiter) {
+    boolean isConfirmed = true;
+    for (LinkPosition position : waiter.positions) {
+      if (position.shard() != shard && log.context.isShardReachable(position.shard())) {
+        isConfirmed &= roundTrips.confirmRoundTrip(position.shard(), waiter.lastQueryNanos);
+      }
+    }
+    return isConfirmed;
   }
 
   private void sendQueries(Waiter waiter, IntPredicate shardFilter) {
