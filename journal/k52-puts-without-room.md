@@ -16,3 +16,23 @@ A transaction can also reach the channel through another shard, ahead of puts th
 the client sends it only after a reply has shown that the put was admitted. `QueuedPutsTest.transactionThatPutsFollowsTheEarlierPutsOfItsThread` failed without that.
 
 Five tests of `PutAdmissionTest` failed without the fix. A transaction that puts on an unbuffered channel which nobody takes from now waits, as `>!!` does.
+
+## The turn of a transaction
+
+Parked puts took all room as it appeared, so a transaction whose turn had come was allowed to overfill the buffer, or to commit without a taker. So was one that an empty poll had met,
+or an `alts!` take that then lost, or one that was only predicted to put on a second channel.
+
+Now the leader logs how many transactions are in their turn (`SetWaiterCounts`), and parked writes leave that much room. On an unbuffered channel such a transaction is announced to `alts!` takes like a parked put.
+The leader defers the poll, logs it as a taker, and applies it after the commit. The turn is per channel (`GrantInTurn`), and a transaction keeps it while it waits for another channel.
+
+| Rejected | Why |
+|---|---|
+| A placeholder among the parked writes | Each dead transaction would block the queue until it expired |
+| Defer every take until the transaction has overfilled the buffer | A lost shard would delay the takers of a full channel |
+| Keep unlimited room for transactions that wait for another channel | Takers would starve beside parked puts. At most the buffer size is kept |
+
+A take that ends after the transaction has reserved its room still leaves the value for the next taker, as a [withdrawn take](k50-withdrawn-takes-reorder.md) does with a plain put.
+A transaction on [several channels](k150-two-unbuffered-channels.md) still needs no taker on an empty unbuffered one.
+
+`PutAdmissionTest.transactionAmongLaterPutsNeedsATaker` and 11 cases of `TransactionTurnTest` failed without the fix. Room stays unused for one round trip between shards per waiting transaction,
+and for up to 2 s if its origin is lost. A transaction that meets an `alts!` take on an unbuffered channel runs twice.

@@ -192,3 +192,13 @@
     (with-open [_ (lsa/consume channel identity {:max-attempts 1 :dead-letter dead-letters})]
       (let [[_ {:keys [error attempts]}] (describe-dead-letter dead-letters)]
         (is (= [1 :lockstep/delivery-revoked] [attempts (:type (second error))]))))))
+
+(deftest check-of-a-held-value-gives-no-room
+  (let [channel (doto (lsa/chan *client* (create-name) 1) (lsa/put! {:id 1}))
+        task (take-value channel)
+        _ (lsa/put! channel :buffered)
+        transaction (ls/dosync-async (and (lsa/held? channel task) (lsa/put! channel :excess)))]
+    (is (= ::waiting (deref transaction 1000 ::waiting)))
+    (is (= :buffered (take-value channel)))
+    (is (true? (await-value transaction)))
+    (is (= :excess (take-value channel)))))

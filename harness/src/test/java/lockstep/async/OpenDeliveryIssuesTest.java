@@ -7,7 +7,6 @@ import clojure.lang.IFn;
 import clojure.lang.Keyword;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.RemoteChannel;
-import lockstep.handle.ChannelHandle;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -84,24 +83,5 @@ class OpenDeliveryIssuesTest {
     channel.takeAsync().join();
     assertThat(new boolean[] {channel.isHeld(revoked), channel.isHeld(revoked)})
         .containsOnly(false);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "a transaction that only checks or captures a held value of a full channel puts on it"
-              + " without waiting for room",
-      withExceptions = AssertionError.class)
-  void checkOfAHeldValueGivesNoRoom() throws Exception {
-    RemoteChannel<Object> channel = openChannel(client, "full");
-    channel.put("held");
-    Object task = channel.take().getValue();
-    channel.put("buffered");
-    ChannelHandle handle = channel;
-    client
-        .transactAsync(() -> handle.isHeld(task) && handle.putInTransaction("excess"))
-        .exceptionally(timeout -> false)
-        .join();
-    assertThat(channel.getStatistics().bufferedCount()).isEqualTo(1);
   }
 }

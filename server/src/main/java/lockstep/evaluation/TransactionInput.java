@@ -37,6 +37,13 @@ public interface TransactionInput {
     NOT_FOUND,
 
     /** The transaction has no reservation, so the run ends in {@link Evaluation.NeedsKeys}. */
-    NOT_RESERVED
+    NOT_RESERVED,
+
+    /** The channel is full, so the run commits only if it acknowledges a value of that channel. */
+    OPEN_FOR_REQUEUE;
+
+    public boolean isOpen() {
+      return this == OPEN || this == OPEN_FOR_REQUEUE;
+    }
   }
 }

@@ -44,6 +44,7 @@ public sealed interface LinkMessage {
    *
    * @param epoch the epoch of the link
    * @param clock see {@link lockstep.shard.ordering.RankClock}
+   * @param turnChannels as in {@link Forward}
    * @param affinity the strongest one among the attempt's keys, if several of them are busy
    * @param maxValueBytes the size of the values for which the coordinator has memory
    * @param canOmit whether a repeated grant may omit shared values, as the first does
@@ -53,6 +54,7 @@ public sealed interface LinkMessage {
       int epoch,
       long clock,
       Proposal proposal,
+      List<ObjectName> turnChannels,
       @Nullable Affinity affinity,
       long maxValueBytes,
       boolean canOmit)
@@ -88,6 +90,7 @@ public sealed interface LinkMessage {
    * Asks the receiver to coordinate a transaction. It waits for no commit.
    *
    * @param forwardNumber tells this copy from the request's earlier ones
+   * @param turnChannels the channels whose parked writes the transaction precedes
    * @param isRetry whether the transaction has been parked or declined, or must not be rerouted
    * @param maxGuessCount how many names a run may add beyond the first that it misses
    */
@@ -98,6 +101,7 @@ public sealed interface LinkMessage {
       Call call,
       Footprint footprint,
       boolean canOverflow,
+      List<ObjectName> turnChannels,
       boolean isRetry,
       boolean failsFast,
       int maxGuessCount)
@@ -124,19 +128,24 @@ public sealed interface LinkMessage {
 
   /**
    * Asks for a {@link ProbeReply} once no key of {@code footprint} is stuck and {@code fullChannel}
-   * has room.
+   * has room. The transaction keeps its turns on {@code turnChannels}.
    */
   @Tag(7)
   record Probe(
       long transactionId,
       Footprint footprint,
       @Nullable ObjectName fullChannel,
+      List<ObjectName> turnChannels,
       boolean hasSeveralPutChannels)
       implements LinkMessage {}
 
-  /** A parked transaction may begin again; {@code canOverflow} is for its next proposal. */
+  /** A parked transaction may begin again; it precedes the parked writes of {@code turnChannel}. */
   @Tag(8)
-  record ProbeReply(long transactionId, boolean canOverflow) implements LinkMessage {}
+  record ProbeReply(long transactionId, @Nullable ObjectName turnChannel) implements LinkMessage {}
+
+  /** A transaction no longer needs room in {@code channel}. If this is lost, its turn expires. */
+  @Tag(100)
+  record EndTurn(long transactionId, ObjectName channel) implements LinkMessage {}
 
   /** Asks for the code of a forwarded call, or of a validator that {@link Granted} carried. */
   @Tag(9)

@@ -94,8 +94,10 @@ class PutAdmissionTest {
   void transactionServesAWaitingAltsTake() {
     createChannel(Kind.UNBUFFERED, 0);
     long await = worker.send(new Operation.AwaitNotice(channel, 1));
-    assertThat(producer.getReturned(putInTransaction("a"))).isEqualTo("committed");
+    long transaction = putInTransaction("a");
     assertThat(worker.results.get(await)).isInstanceOf(Result.Notified.class);
+    assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
+    assertThat(producer.getReturned(transaction)).isEqualTo("committed");
   }
 
   @Test
@@ -215,10 +217,6 @@ class PutAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a transaction whose turn has come among waiting puts commits without room or a taker",
-      withExceptions = AssertionError.class)
   void transactionAmongLaterPutsNeedsATaker() {
     createChannel(Kind.UNBUFFERED, 0);
     putInTransaction("1");

@@ -91,6 +91,10 @@ final class ScriptedEvaluator implements Evaluator {
     try {
       run.requireBundle(call.bundleId());
       String result = bodies.get(INDEX_CODEC.read(new WireReader(call.payload()))).run(run);
+      if (!run.unreservedChannels.isEmpty()) {
+        return new Evaluation.NeedsKeys(
+            List.of(), run.unreservedChannels.stream().distinct().toList());
+      }
       return new Evaluation.Completed(
           List.copyOf(run.writes.values()), run.acknowledgements, run.puts, result.getBytes(UTF_8));
     } catch (Abort abort) {
@@ -110,6 +114,8 @@ final class ScriptedEvaluator implements Evaluator {
     List<ObjectName> guessedKeys = List.of();
 
     List<ObjectName> guessedChannels = List.of();
+
+    private final List<ObjectName> unreservedChannels = new ArrayList<>();
 
     private Run(Call call, TransactionInput input) {
       this.call = call;
@@ -169,9 +175,9 @@ final class ScriptedEvaluator implements Evaluator {
 
     boolean put(ObjectName channel, String value) {
       return switch (input.getPutAccess(channel)) {
-        case OPEN -> puts.add(new Evaluation.Put(channel, value.getBytes(UTF_8)));
+        case OPEN, OPEN_FOR_REQUEUE -> puts.add(new Evaluation.Put(channel, value.getBytes(UTF_8)));
         case CLOSED, NOT_FOUND -> false;
-        case NOT_RESERVED -> throw new Abort(new Evaluation.NeedsKeys(List.of(), List.of(channel)));
+        case NOT_RESERVED -> unreservedChannels.add(channel);
       };
     }
 

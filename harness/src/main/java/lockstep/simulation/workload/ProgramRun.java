@@ -245,7 +245,8 @@ final class ProgramRun {
 
   private void putValue(Program.Put put) throws EarlyExit {
     switch (input.getPutAccess(put.channel())) {
-      case OPEN -> puts.add(new Evaluation.Put(put.channel(), encodePut(put.effect())));
+      case OPEN, OPEN_FOR_REQUEUE ->
+          puts.add(new Evaluation.Put(put.channel(), encodePut(put.effect())));
       case CLOSED -> refusedValues.add(put.effect().value());
       case NOT_FOUND -> throw new EarlyExit(FailureKind.NOT_FOUND, "no channel " + put.channel());
       case NOT_RESERVED ->

@@ -191,7 +191,7 @@ final class ChannelEffects {
           unreservedChannels.add(channel.getName());
         }
       }
-      case OPEN -> {
+      case OPEN, OPEN_FOR_REQUEUE -> {
         if (puts.size() == Limits.MAX_TRANSACTION_PUTS) {
           throw Guard.exceedLimit(
               "a transaction puts more than "

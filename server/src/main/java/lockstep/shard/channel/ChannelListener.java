@@ -18,7 +18,4 @@ public interface ChannelListener {
 
   /** Reports that {@code channel} may have more or less room, or was closed or deleted. */
   default void onSettled(Channel channel) {}
-
-  /** Reports that a poll or a peek found no value in {@code channel}. */
-  default void onEmptyPoll(Channel channel) {}
 }

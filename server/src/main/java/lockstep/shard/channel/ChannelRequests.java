@@ -80,7 +80,9 @@ public final class ChannelRequests {
       endNotices(channel, session, Integer.MAX_VALUE);
       return DONE;
     } else if (operation instanceof Operation.Peek) {
-      return channel.hasValue() ? DONE : describeEmptyChannel(channel, session);
+      return channel.hasValue() || channel.countUnmatchedTransactions() > 0
+          ? DONE
+          : describeEmptyChannel(channel, session);
     } else if (operation instanceof Operation.AwaitNotice
         || operation instanceof Operation.AwaitValue) {
       return parkRequest(channel, session, sequence, operation);
@@ -271,7 +273,6 @@ public final class ChannelRequests {
   }
 
   private Result describeEmptyChannel(Channel channel, Session session) {
-    table.listener.onEmptyPoll(channel);
     Subscription subscription = channel.subscriptions.get(session.getId());
     int ownIdleCount = subscription != null && subscription.isIdleHolder() ? 1 : 0;
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;

@@ -32,7 +32,8 @@ public final class ChannelSnapshots {
       int transactionReservationCount) {}
 
   /** Both flags can lag behind the state that they describe, so a reader cannot derive them. */
-  private record ProgressImage(boolean hasDueValue, boolean wasDrained) {}
+  private record ProgressImage(
+      boolean hasDueValue, boolean wasDrained, WaiterCounts waiterCounts) {}
 
   private record TableImage(
       int logFormatVersion, long clockMillis, List<ArrivalTimes.Range> arrivalRanges) {}
@@ -181,7 +182,9 @@ public final class ChannelSnapshots {
             .map(entry -> new UnattemptedImage(entry.getLongKey(), entry.getIntValue()))
             .sorted(Comparator.comparingLong(UnattemptedImage::valueId))
             .toList());
-    snapshot.add(PROGRESS_CODEC, new ProgressImage(channel.hasDueValue, channel.wasDrained));
+    snapshot.add(
+        PROGRESS_CODEC,
+        new ProgressImage(channel.hasDueValue, channel.wasDrained, channel.waiterCounts));
   }
 
   /** Fills the empty {@code table}, whose sessions have been restored. */
@@ -225,6 +228,7 @@ public final class ChannelSnapshots {
         ProgressImage image = snapshot.read(PROGRESS_CODEC);
         table.delays.scheduleChannel(channel, image.hasDueValue());
         channel.wasDrained = image.wasDrained();
+        channel.waiterCounts = image.waiterCounts();
       }
     }
     if (snapshot.getFormatVersion() > 1) {

@@ -56,6 +56,10 @@ final class CallRunner {
     if (!(evaluation instanceof Evaluation.Completed completed)) {
       return evaluation;
     }
+    List<ObjectName> fullChannels = view.listFullChannels(completed);
+    if (!fullChannels.isEmpty()) {
+      return new Evaluation.NeedsKeys(List.of(), fullChannels);
+    }
     Result.Failed violation = Outcomes.findViolation(completed, call, view);
     if (violation == null) {
       violation = ShortageChecks.findViolation(log, completed, view);

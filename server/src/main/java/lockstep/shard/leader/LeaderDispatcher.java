@@ -65,6 +65,7 @@ public final class LeaderDispatcher implements ShardLeader {
             bundles,
             transactions.releaseWaiters,
             transactions.channelChanges,
+            transactions.probeResponder,
             watches,
             transactions.origin,
             delayTimer);
@@ -188,11 +189,6 @@ public final class LeaderDispatcher implements ShardLeader {
     @Override
     public void onClockNeeded() {
       delayTimer.scheduleReading();
-    }
-
-    @Override
-    public void onEmptyPoll(Channel channel) {
-      probeResponder.answerOldestProbe(channel);
     }
 
     @Override

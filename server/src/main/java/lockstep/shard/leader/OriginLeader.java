@@ -201,7 +201,8 @@ final class OriginLeader {
             ++transaction.forwardCount,
             call,
             footprint,
-            transaction.canOverflow,
+            transaction.canOverflow(),
+            transaction.turnChannels,
             transaction.isRetry || transaction.operation.isOrdered(),
             transaction.failsFast,
             transaction.maxGuessCount);

@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
@@ -35,7 +38,6 @@ final class ParkedTransactions {
 
   void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
     transaction.fullChannel = fullChannel;
-    transaction.canOverflow = false;
     transaction.unansweredShards = new IntArraySet(splitFootprint(transaction).keySet());
     transaction.unansweredShards.add(log.state.shard);
     transactions.put(transaction.getId(), transaction);
@@ -46,15 +48,42 @@ final class ParkedTransactions {
     if (!transactions.isEmpty()) {
       transactions.remove(transaction.getId());
     }
+    if (transaction.fullChannel != null
+        && !transaction.turnChannels.contains(transaction.fullChannel)) {
+      endTurn(transaction, transaction.fullChannel);
+    }
+    for (int index = 0; index < transaction.turnChannels.size(); index++) {
+      endTurn(transaction, transaction.turnChannels.get(index));
+    }
+  }
+
+  private void endTurn(RunningTransaction transaction, ObjectName channel) {
+    LinkMessage.EndTurn message = new LinkMessage.EndTurn(transaction.getId(), channel);
+    if (log.state.isLocal(channel)) {
+      localResponder.handleEndTurn(log.state.shard, message);
+    } else {
+      log.context.sendToShard(channel.getShard(log.state.shardCount), message);
+    }
+  }
+
+  private @Nullable ObjectName findFullChannel(RunningTransaction transaction, int shard) {
+    ObjectName channel = transaction.fullChannel;
+    return channel != null && channel.getShard(log.state.shardCount) == shard ? channel : null;
   }
 
   /** Returns the transaction that {@code reply} unparks, if any. */
   @Nullable RunningTransaction handleReply(int source, LinkMessage.ProbeReply reply) {
     RunningTransaction transaction = transactions.get(reply.transactionId());
-    if (transaction == null || !transaction.unansweredShards.remove(source)) {
+    ObjectName channel = reply.turnChannel();
+    if (transaction == null
+        || !Objects.equals(channel, findFullChannel(transaction, source))
+        || !transaction.unansweredShards.remove(source)) {
       return null;
     }
-    transaction.canOverflow |= reply.canOverflow();
+    if (channel != null && !transaction.turnChannels.contains(channel)) {
+      transaction.turnChannels =
+          Stream.concat(transaction.turnChannels.stream(), Stream.of(channel)).toList();
+    }
     return transaction.unansweredShards.isEmpty() ? transactions.remove(transaction.getId()) : null;
   }
 
@@ -101,16 +130,24 @@ final class ParkedTransactions {
     if (!canBegin.test(parts)) {
       return;
     }
-    for (int shard : transaction.unansweredShards.toIntArray()) {
+    // No room is kept for a transaction that waits for an outage to end.
+    List<ObjectName> turnChannels =
+        transaction.fullChannel == null
+            ? List.of()
+            : transaction.turnChannels.stream()
+                .filter(transaction.listNeededChannels()::contains)
+                .toList();
+    IntArraySet shards = new IntArraySet(transaction.unansweredShards);
+    turnChannels.forEach(channel -> shards.add(channel.getShard(log.state.shardCount)));
+    for (int shard : shards.toIntArray()) {
       Footprint footprint = parts.getOrDefault(shard, Footprint.EMPTY);
-      ObjectName channel = transaction.fullChannel;
-      boolean hasChannel = channel != null && channel.getShard(log.state.shardCount) == shard;
       LinkMessage.Probe probe =
           new LinkMessage.Probe(
               transaction.getId(),
               footprint,
-              hasChannel ? channel : null,
-              transaction.footprint.putChannels().size() > 1);
+              findFullChannel(transaction, shard),
+              turnChannels,
+              transaction.listNeededChannels().size() > 1);
       if (shard == log.state.shard) {
         localResponder.handleProbe(shard, probe);
       } else {

@@ -30,6 +30,7 @@ final class ParticipantLeader {
   /** An attempt of another shard. It has a {@link Claim} in the state while it holds its keys. */
   private final class RemoteAttempt extends Ticket {
     Proposal proposal;
+    List<ObjectName> turnChannels = List.of();
 
     long maxValueBytes = Sequencer.UNRESERVED_BYTES_PER_KEY;
 
@@ -141,6 +142,7 @@ final class ParticipantLeader {
       attempt = addAttempt(source, proposal);
     }
     attempt.maxValueBytes = message.maxValueBytes();
+    attempt.turnChannels = message.turnChannels();
     if (isNew) {
       selector.countAttempt(proposal.footprint().keys(), message.affinity());
       queueAttempt(attempt, false);
@@ -192,7 +194,11 @@ final class ParticipantLeader {
       refuseAttempt(attempt);
       return true;
     }
-    log.appendCommand(new Command.Grant(attempt.coordinator, attempt.proposal));
+    Command.Grant grant = new Command.Grant(attempt.coordinator, attempt.proposal);
+    log.appendCommand(
+        attempt.turnChannels.isEmpty()
+            ? grant
+            : new Command.GrantInTurn(grant, attempt.turnChannels));
     scheduler.holdKeys(attempt);
     attempt.startNanos = log.context.nanoTime();
     sendGrant(attempt, true);

@@ -1,16 +1,18 @@
 package lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.WaiterCounts;
+import lockstep.shard.leader.TurnQueue.Prober;
 import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.state.Command;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the probes of parked transactions, and remembers those that wait for a full channel. */
 final class ProbeResponder {
@@ -26,29 +28,11 @@ final class ProbeResponder {
     void sendReply(int shard, LinkMessage.ProbeReply reply);
   }
 
-  private record Prober(int shard, long transactionId) {}
-
-  /**
-   * A prober has waited as long as a put would once its channel has {@code matchCount}, and no
-   * write up to {@code lastParkedNumber}.
-   */
-  private record Turn(long matchCount, long lastParkedNumber) {}
-
-  private static final class ProbeQueue {
-    final Map<Prober, Turn> turns = new LinkedHashMap<>();
-
-    final Set<Prober> recentProbers = new HashSet<>();
-    long lastRoom;
-
-    /** Each overflow takes a further match. */
-    long nextOverflowMatchCount;
-  }
-
   private final LeaderLog log;
   private final KeyScheduler scheduler;
   private final ChannelChanges channelChanges;
   private final ReplySender sender;
-  private final Map<ObjectName, ProbeQueue> queues = new HashMap<>();
+  private final Map<ObjectName, ChannelWaiters> waitersByChannel = new LinkedHashMap<>();
   private int waitingCount;
   private long lastExpiryNanos;
   private int tickCount;
@@ -62,107 +46,103 @@ final class ProbeResponder {
     lastExpiryNanos = log.context.nanoTime();
   }
 
+  /** Clears the counts of the previous term. Its transactions probe again. */
+  void resetWaiterCounts() {
+    for (Channel channel : log.state.channels.getChannels()) {
+      if (!channel.getWaiterCounts().equals(WaiterCounts.NONE)) {
+        log.appendCommand(new Command.SetWaiterCounts(channel.getName(), WaiterCounts.NONE));
+      }
+    }
+  }
+
   void handleProbe(int source, LinkMessage.Probe probe) {
     if (StuckKeys.hasStuckKey(log, scheduler, probe.footprint())
         || channelChanges.hasConflict(probe.footprint())) {
       return;
     }
+    Prober prober = new Prober(source, probe.transactionId());
+    for (ObjectName name : probe.turnChannels()) {
+      ChannelWaiters waiters = waitersByChannel.get(name);
+      if (waiters != null && !name.equals(probe.fullChannel())) {
+        waiters.turns.renewTurn(prober);
+        waiters.scheduleUpdate();
+      }
+    }
     Channel channel =
         probe.fullChannel() == null ? null : log.state.channels.findChannel(probe.fullChannel());
-    boolean canOverflow = false;
-    if (probe.hasSeveralPutChannels()) {
-      // Takers need not wait on all channels at once. Since the permission to overflow applies to
-      // each of them, the transaction first waits for its turn where puts are parked.
-      channel =
-          probe.footprint().putChannels().stream()
-              .map(log.state.channels::findChannel)
-              .filter(
-                  other ->
-                      other != null && other.getParkedWriteCount() > 0 && countRoom(other) <= 0)
-              .findFirst()
-              .orElse(channel);
-      canOverflow = channel != null && channel.isUnbuffered() && channel.isVacant();
-    }
-    if (channel == null || canOverflow || countRoom(channel) > 0) {
-      sender.sendReply(source, new LinkMessage.ProbeReply(probe.transactionId(), canOverflow));
-    } else {
-      ProbeQueue queue = queues.computeIfAbsent(channel.getName(), unused -> new ProbeQueue());
-      long matchCount = channel.getMatchCount() + channel.getParkedWriteCount() + 1;
-      Turn turn = new Turn(matchCount, channel.getLastParkedNumber());
-      Prober prober = new Prober(source, probe.transactionId());
-      if (waitingCount < MAX_WAITING_PROBES && queue.turns.putIfAbsent(prober, turn) == null) {
-        waitingCount++;
-      }
-      if (queue.turns.containsKey(prober)) {
-        queue.recentProbers.add(prober);
-      }
-    }
-  }
-
-  /** Forgets the probes of the transactions that have ended. */
-  void handleTick() {
-    if (++tickCount < EXPIRY_TICK_COUNT
-        || log.context.nanoTime() - lastExpiryNanos < EXPIRY_INTERVAL_NANOS) {
+    if (channel == null || hasRoomWithoutTurn(channel)) {
+      sendReply(prober, probe.fullChannel());
       return;
     }
-    tickCount = 0;
-    lastExpiryNanos = log.context.nanoTime();
-    waitingCount = 0;
-    for (ProbeQueue queue : queues.values()) {
-      queue.turns.keySet().retainAll(queue.recentProbers);
-      queue.recentProbers.clear();
-      waitingCount += queue.turns.size();
-    }
-    queues.values().removeIf(queue -> queue.turns.isEmpty());
-  }
-
-  private long countRoom(Channel channel) {
-    return channel.countTransactionRoom(false, log.state.channels.getLogFormatVersion());
-  }
-
-  /** Lets one transaction put for a taker that only polls, and so never makes room. */
-  void answerOldestProbe(Channel channel) {
-    ProbeQueue queue = queues.isEmpty() ? null : queues.get(channel.getName());
-    if (queue != null && !queue.turns.isEmpty() && channel.isUnbuffered()) {
-      Prober prober = queue.turns.keySet().iterator().next();
-      queue.turns.remove(prober);
-      answerProber(prober, /* canOverflow= */ true);
+    ChannelWaiters waiters =
+        waitersByChannel.computeIfAbsent(
+            channel.getName(),
+            name -> new ChannelWaiters(log, channel, next -> sendReply(next, name)));
+    if (waitingCount < MAX_WAITING_PROBES || waiters.turns.hasTurn(prober)) {
+      waitingCount += waiters.turns.addProbe(prober, probe.hasSeveralPutChannels()) ? 1 : 0;
+      waiters.scheduleUpdate();
     }
   }
 
-  private void answerProber(Prober prober, boolean canOverflow) {
-    waitingCount--;
+  private boolean hasRoomWithoutTurn(Channel channel) {
+    return channel.countTransactionRoom(
+            /* canOverflow= */ false,
+            /* hasTurn= */ false,
+            log.state.channels.getLogFormatVersion())
+        > 0;
+  }
+
+  private void sendReply(Prober prober, @Nullable ObjectName turnChannel) {
     sender.sendReply(
-        prober.shard(), new LinkMessage.ProbeReply(prober.transactionId(), canOverflow));
+        prober.shard(), new LinkMessage.ProbeReply(prober.transactionId(), turnChannel));
   }
 
-  /** Answers one waiting probe per unit of new room, and those whose turn has come. */
-  void answerWaitingProbes(Channel channel) {
-    ProbeQueue queue = queues.isEmpty() ? null : queues.get(channel.getName());
-    if (queue == null) {
-      return;
+  void handleEndTurn(int source, LinkMessage.EndTurn message) {
+    ChannelWaiters waiters = waitersByChannel.get(message.channel());
+    if (waiters != null && waiters.turns.removeTurn(new Prober(source, message.transactionId()))) {
+      waitingCount--;
+      waiters.scheduleUpdate();
     }
-    long room = Math.max(countRoom(channel), 0);
-    long newRoom = room - queue.lastRoom;
-    queue.lastRoom = room;
-    for (Iterator<Map.Entry<Prober, Turn>> iterator = queue.turns.entrySet().iterator();
-        iterator.hasNext();
-        newRoom--) {
-      Map.Entry<Prober, Turn> turn = iterator.next();
-      long matchCount = Math.max(turn.getValue().matchCount(), queue.nextOverflowMatchCount);
-      boolean canOverflow =
-          channel.getParkedWriteCount() > 0
-              && channel.getMatchCount() >= matchCount
-              && !channel.hasParkedWriteUpTo(turn.getValue().lastParkedNumber());
-      if (newRoom <= 0 && !canOverflow) {
-        return;
-      } else if (canOverflow) {
-        queue.nextOverflowMatchCount = matchCount + 1;
+  }
+
+  /** Forgets the probes that are no longer repeated, and ends the polls that have timed out. */
+  void handleTick() {
+    if (++tickCount >= EXPIRY_TICK_COUNT
+        && log.context.nanoTime() - lastExpiryNanos >= EXPIRY_INTERVAL_NANOS) {
+      tickCount = 0;
+      lastExpiryNanos = log.context.nanoTime();
+      waitingCount = 0;
+      waitersByChannel.values().removeIf(ChannelWaiters::isEmpty);
+      for (ChannelWaiters waiters : waitersByChannel.values()) {
+        waiters.turns.expireTurns();
+        waitingCount += waiters.turns.getSize();
       }
-      Prober prober = turn.getKey();
-      iterator.remove();
-      answerProber(prober, canOverflow);
     }
-    queues.remove(channel.getName());
+    waitersByChannel.values().forEach(ChannelWaiters::scheduleUpdate);
+  }
+
+  /**
+   * Returns null if a poll of channel {@code name} may run now. Otherwise it is the taker of a
+   * waiting transaction, and {@code task} runs later, unless the result is stopped.
+   */
+  @Nullable RunningRequest deferPoll(ObjectName name, Runnable task) {
+    ChannelWaiters waiters = waitersByChannel.get(name);
+    return waiters == null
+            || requireNonNull(log.state.channels.findChannel(name)).countUnmatchedTransactions()
+                == 0
+        ? null
+        : waiters.addPoll(task);
+  }
+
+  /** Reacts to a change of {@code channel} before the current input ends. */
+  void answerWaitingProbes(Channel channel) {
+    ChannelWaiters waiters =
+        waitersByChannel.isEmpty() ? null : waitersByChannel.get(channel.getName());
+    if (waiters != null) {
+      waiters.scheduleUpdate();
+      if (channel.isClosed()) {
+        waitersByChannel.remove(channel.getName());
+      }
+    }
   }
 }

@@ -41,6 +41,7 @@ final class RequestAdmission {
   private final BundleManager bundles;
   private final ReleaseWaiters releaseWaiters;
   private final ChannelChanges channelChanges;
+  private final ProbeResponder probeResponder;
   private final WatchStreams watches;
   private final OriginLeader origin;
   private final DelayTimer delayTimer;
@@ -51,6 +52,7 @@ final class RequestAdmission {
       BundleManager bundles,
       ReleaseWaiters releaseWaiters,
       ChannelChanges channelChanges,
+      ProbeResponder probeResponder,
       WatchStreams watches,
       OriginLeader origin,
       DelayTimer delayTimer) {
@@ -59,6 +61,7 @@ final class RequestAdmission {
     this.bundles = bundles;
     this.releaseWaiters = releaseWaiters;
     this.channelChanges = channelChanges;
+    this.probeResponder = probeResponder;
     this.watches = watches;
     this.origin = origin;
     this.delayTimer = delayTimer;
@@ -438,12 +441,13 @@ final class RequestAdmission {
   }
 
   private boolean tryDeferRead(LeaderSession session, long sequence, Operation operation) {
+    Runnable resume = () -> resumeOperation(session, sequence, operation);
     RunningRequest waiter =
         AcknowledgementWaiter.deferOperation(
-            log.state,
-            releaseWaiters,
-            (Operation.ChannelOperation) operation,
-            () -> resumeOperation(session, sequence, operation));
+            log.state, releaseWaiters, (Operation.ChannelOperation) operation, resume);
+    if (waiter == null && operation instanceof Operation.Poll poll) {
+      waiter = probeResponder.deferPoll(poll.channel(), resume);
+    }
     if (waiter != null) {
       deferRequest(session, sequence, waiter);
     }

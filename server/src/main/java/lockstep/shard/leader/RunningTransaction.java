@@ -68,7 +68,9 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
   int parkCount;
   boolean isRetry;
   boolean failsFast;
-  boolean canOverflow;
+
+  /** The channels on which it has waited for the earlier parked writes. Immutable. */
+  List<ObjectName> turnChannels = List.of();
 
   /** When the transaction was last forwarded or probed. */
   long lastCheckNanos;
@@ -104,6 +106,16 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
       dropUnneededNames();
     }
     footprint = createNeededFootprint().addNames(footprint).addNames(cause.discovered());
+  }
+
+  /** Returns the channels that the last run certainly put on. */
+  List<ObjectName> listNeededChannels() {
+    return needed == null ? List.of() : needed.putChannels();
+  }
+
+  /** One commit cannot meet a taker that takes from two unbuffered channels in turn. */
+  boolean canOverflow() {
+    return !turnChannels.isEmpty() && listNeededChannels().size() > 1;
   }
 
   /** Drops the names that are only predicted or guessed, and returns whether there may be any. */

@@ -87,6 +87,7 @@ final class TransactionLeader {
     for (long attemptId : log.state.legacyAttempts.copyAttemptIds()) {
       log.appendCommand(new Command.Legacy.Cancel(attemptId));
     }
+    probeResponder.resetWaiterCounts();
     participant.start();
     withheldResults.start();
   }
@@ -122,6 +123,8 @@ final class TransactionLeader {
       participant.handlePutQuery(source, query);
     } else if (message instanceof LinkMessage.Probe probe) {
       probeResponder.handleProbe(source, probe);
+    } else if (message instanceof LinkMessage.EndTurn end) {
+      probeResponder.handleEndTurn(source, end);
     } else if (message instanceof LinkMessage.ProbeReply reply) {
       origin.handleProbeReply(source, reply);
     } else if (message instanceof LinkMessage.Ping ping) {

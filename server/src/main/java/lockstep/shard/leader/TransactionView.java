@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.BundleId;
@@ -32,6 +35,9 @@ final class TransactionView implements TransactionInput {
   private final List<ObjectName> usedKeys = new ArrayList<>();
 
   private List<ObjectName> usedChannels = List.of();
+
+  /** The channels for which the run got {@link PutAccess#OPEN_FOR_REQUEUE}. */
+  private Set<ObjectName> requeueChannels = Set.of();
 
   /** What the run used up to its first miss, inclusive. From there on it only guesses. */
   private @Nullable Footprint neededNames;
@@ -145,6 +151,10 @@ final class TransactionView implements TransactionInput {
   @Override
   public PutAccess getPutAccess(ObjectName channel) {
     PutAccess access = findPutAccess(channel);
+    if (access == PutAccess.OPEN_FOR_REQUEUE) {
+      requeueChannels = requeueChannels.isEmpty() ? new HashSet<>() : requeueChannels;
+      requeueChannels.add(channel);
+    }
     if (attempt != null && !usedChannels.contains(channel)) {
       usedChannels = usedChannels.isEmpty() ? new ArrayList<>(1) : usedChannels;
       usedChannels.add(channel);
@@ -157,10 +167,27 @@ final class TransactionView implements TransactionInput {
     return access;
   }
 
+  /** Returns the full channels on which {@code completed} puts without an acknowledgement. */
+  List<ObjectName> listFullChannels(Evaluation.Completed completed) {
+    if (requeueChannels.isEmpty()) {
+      return List.of();
+    }
+    Set<ObjectName> fullChannels = new HashSet<>(requeueChannels);
+    completed
+        .acknowledgedDeliveries()
+        .forEach(index -> fullChannels.remove(deliveries.get(index).channel()));
+    return completed.puts().stream()
+        .map(Evaluation.Put::channel)
+        .filter(fullChannels::contains)
+        .distinct()
+        .toList();
+  }
+
   private PutAccess findPutAccess(ObjectName channel) {
     if (state.isLocal(channel)) {
       boolean canOverflow = attempt != null && attempt.job.canOverflow();
-      return state.channels.getPutAccess(channel, canOverflow, deliveries);
+      boolean hasTurn = attempt != null && attempt.job.turnChannels().contains(channel);
+      return state.channels.getPutAccess(channel, canOverflow, hasTurn, deliveries);
     }
     LinkMessage.GrantedValues values = findValues(channel);
     for (Reservation reservation :

@@ -12,6 +12,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.channel.WaiterCounts;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
@@ -186,6 +187,15 @@ public sealed interface Command {
     }
   }
 
+  /** States what waits for {@code channel} in the leader's memory. */
+  @Tag(101)
+  record SetWaiterCounts(ObjectName channel, WaiterCounts counts) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.setWaiterCounts(channel, counts);
+    }
+  }
+
   /** The {@link AdvanceClock} of format 2, whose limit was not logged. */
   @Tag(50)
   record LegacyAdvanceClock(long clockMillis) implements Command {
@@ -294,7 +304,16 @@ public sealed interface Command {
   record Grant(int coordinator, Proposal proposal) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.participant.grantClaim(coordinator, proposal);
+      state.participant.grantClaim(coordinator, proposal, List.of());
+    }
+  }
+
+  /** A {@link Grant} to an attempt that precedes the parked writes of {@code turnChannels}. */
+  @Tag(102)
+  record GrantInTurn(Grant grant, List<ObjectName> turnChannels) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.participant.grantClaim(grant.coordinator(), grant.proposal(), turnChannels);
     }
   }
 

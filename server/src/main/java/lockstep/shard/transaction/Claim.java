@@ -2,7 +2,6 @@ package lockstep.shard.transaction;
 
 import java.util.Comparator;
 import java.util.List;
-import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.collection.IdTable;
@@ -110,7 +109,7 @@ public final class Claim extends IdTable.Entry {
 
   @Nullable Reservation findOpenReservation(ObjectName channel) {
     for (Reservation reservation : reservations) {
-      if (reservation.access() == PutAccess.OPEN && reservation.channel().equals(channel)) {
+      if (reservation.access().isOpen() && reservation.channel().equals(channel)) {
         return reservation;
       }
     }

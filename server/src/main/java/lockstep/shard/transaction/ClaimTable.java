@@ -78,9 +78,9 @@ public final class ClaimTable {
   }
 
   /** Adds {@code claim}, and reserves room in its channels. */
-  void addClaim(Claim claim, boolean canOverflow) {
+  void addClaim(Claim claim, boolean canOverflow, List<ObjectName> turnChannels) {
     registerClaim(claim);
-    reserveRoom(claim, claim.footprint.putChannels(), canOverflow);
+    reserveRoom(claim, claim.footprint.putChannels(), canOverflow, turnChannels);
   }
 
   private void registerClaim(Claim claim) {
@@ -90,11 +90,20 @@ public final class ClaimTable {
     }
   }
 
-  void reserveRoom(Claim claim, List<ObjectName> putChannels, boolean canOverflow) {
+  void reserveRoom(
+      Claim claim,
+      List<ObjectName> putChannels,
+      boolean canOverflow,
+      List<ObjectName> turnChannels) {
     if (!putChannels.isEmpty()) {
       List<Reservation> reservations = new ArrayList<>(claim.reservations);
       for (ObjectName channel : putChannels) {
-        reservations.add(channels.reserveRoom(channel, canOverflow, claim.footprint.deliveries()));
+        reservations.add(
+            channels.reserveRoom(
+                channel,
+                canOverflow,
+                turnChannels.contains(channel),
+                claim.footprint.deliveries()));
       }
       claim.reservations = List.copyOf(reservations);
     }

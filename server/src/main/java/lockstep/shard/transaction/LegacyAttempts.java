@@ -101,7 +101,7 @@ public final class LegacyAttempts {
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(links.getShardCount());
     Claim claim =
         new Claim(shard, attemptId, timestamp, parts.getOrDefault(shard, Footprint.EMPTY));
-    claims.addClaim(claim, canOverflow);
+    claims.addClaim(claim, canOverflow, List.of());
     Attempt attempt = new Attempt(session, sequence, claim);
     for (Int2ObjectMap.Entry<Footprint> part : parts.int2ObjectEntrySet()) {
       if (part.getIntKey() != shard) {
@@ -174,11 +174,12 @@ public final class LegacyAttempts {
     if (command instanceof LinkCommand.Propose propose) {
       claims.addClaim(
           new Claim(source, attemptId, propose.timestamp(), propose.footprint()),
-          propose.canOverflow());
+          propose.canOverflow(),
+          List.of());
     } else if (command instanceof LinkCommand.Extend extend) {
       if (claim == null) {
         claims.addClaim(
-            new Claim(source, attemptId, extend.timestamp(), extend.footprint()), false);
+            new Claim(source, attemptId, extend.timestamp(), extend.footprint()), false, List.of());
       } else {
         extendClaim(claim, extend.footprint());
       }
@@ -194,7 +195,7 @@ public final class LegacyAttempts {
   private void extendClaim(Claim claim, Footprint addition) {
     claims.endGrant(claim);
     claim.footprint = claim.footprint.merge(addition);
-    claims.reserveRoom(claim, addition.putChannels(), false);
+    claims.reserveRoom(claim, addition.putChannels(), false, List.of());
   }
 
   private Attempt getAttempt(long attemptId) {

@@ -2,6 +2,7 @@ package lockstep.shard.transaction;
 
 import java.util.List;
 import lockstep.protocol.BundleId;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
@@ -35,7 +36,7 @@ public final class Participant {
   }
 
   /** Lets {@code coordinator} use the keys of {@code proposal}, and decide its request. */
-  public void grantClaim(int coordinator, Proposal proposal) {
+  public void grantClaim(int coordinator, Proposal proposal, List<ObjectName> turnChannels) {
     Claim claim =
         new Claim(
             coordinator,
@@ -44,7 +45,7 @@ public final class Participant {
             proposal.rank(),
             Math.max(proposal.rank(), claims.getHighestPosition() + 1),
             proposal.footprint());
-    claims.addClaim(claim, proposal.canOverflow());
+    claims.addClaim(claim, proposal.canOverflow(), turnChannels);
     claims.grantClaim(claim);
     RequestId request = proposal.request();
     if (request != null) {
@@ -130,7 +131,7 @@ public final class Participant {
             ended.getRank(),
             ended.getLowestPosition(),
             Footprint.EMPTY);
-    claims.addClaim(claim, false);
+    claims.addClaim(claim, false, List.of());
     claims.grantClaim(claim);
     claim.bindRequest(binding.session(), binding.sequence());
   }

@@ -1,0 +1,192 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ChannelBuffer.Kind;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A transaction puts only with room or a taker, and later puts do not starve it. Channels are on
+ * shard 0.
+ */
+class TransactionTurnTest {
+  private final ShardFixture fixture = new ShardFixture(2);
+  private final TestClient producer = fixture.connect(0);
+  private final TestClient worker = fixture.connect(0);
+  private final List<TestClient> origins = List.of(fixture.connect(0), fixture.connect(1));
+  private final ObjectName channel = fixture.createName("tasks", 0);
+
+  @AfterEach
+  void checkQuiescence() {
+    fixture.checkQuiescence();
+  }
+
+  private static void createFullChannel(TestClient client, ObjectName name, int size) {
+    Kind kind = size == 0 ? Kind.UNBUFFERED : Kind.FIXED;
+    client.call(new Operation.CreateChannel(name, new ChannelBuffer(kind, size)));
+    for (int count = 0; count < size; count++) {
+      client.put(name, "buffered");
+    }
+  }
+
+  private long startTransaction(int origin, List<DeliveryId> deliveries, ObjectName... channels) {
+    long sequence =
+        origins
+            .get(origin)
+            .transact(
+                List.of(),
+                deliveries,
+                List.of(channels),
+                run -> {
+                  List.of(channels).forEach(name -> run.put(name, "transaction"));
+                  return "committed";
+                });
+    fixture.advanceTime(Duration.ofSeconds(3));
+    return sequence;
+  }
+
+  private long startTransactionBeforePuts(int origin) {
+    long sequence = startTransaction(origin, List.of(), channel);
+    List.of("later", "last").forEach(value -> producer.put(channel, value));
+    fixture.settle();
+    fixture.checkReplicas();
+    return sequence;
+  }
+
+  private String pollValue() {
+    Result.Taken taken = (Result.Taken) worker.call(new Operation.Poll(channel));
+    return new String(taken.delivery().value(), StandardCharsets.UTF_8);
+  }
+
+  private long countBufferedValues(int shard) {
+    return fixture.shards.get(shard).getStatistics().bufferedValueCount();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "0,1", "0,3", "1,0", "1,1", "1,3"})
+  void takeMakesRoomForTheTransactionBeforeLaterPuts(int origin, int size) {
+    createFullChannel(producer, channel, size);
+    long transaction = startTransactionBeforePuts(origin);
+    assertThat(origins.get(origin).results).doesNotContainKey(transaction);
+    worker.demand(channel, 1);
+    assertThat(origins.get(origin).getReturned(transaction)).isEqualTo("committed");
+    assertThat(countBufferedValues(0)).isEqualTo(size);
+    worker.demand(channel, size + 2);
+    assertThat(worker.getDeliveredValues()).endsWith("transaction", "later", "last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void pollOfAnUnbufferedChannelGetsTheValueOfTheTransaction(int origin) {
+    createFullChannel(producer, channel, 0);
+    startTransactionBeforePuts(origin);
+    assertThat(pollValue()).isEqualTo("transaction");
+    assertThat(pollValue()).isEqualTo("later");
+    assertThat(countBufferedValues(0)).isZero();
+  }
+
+  @Test
+  void altsTakeThatLosesIsNoTaker() {
+    createFullChannel(producer, channel, 0);
+    worker.send(new Operation.AwaitNotice(channel, 1));
+    long transaction = startTransaction(1, List.of(), channel);
+    worker.call(new Operation.ReleaseNotices(channel));
+    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.Done());
+    assertThat(origins.get(1).results).doesNotContainKey(transaction);
+    assertThat(pollValue()).isEqualTo("transaction");
+  }
+
+  @Test
+  void predictionOfASecondChannelDoesNotReplaceTheTaker() {
+    createFullChannel(producer, channel, 0);
+    List<ObjectName> prediction = List.of(channel, fixture.createName("other", 0));
+    producer.transact(List.of(), List.of(), prediction, run -> "" + run.put(channel, "a"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(countBufferedValues(0)).isZero();
+    assertThat(pollValue()).isEqualTo("a");
+  }
+
+  @Test
+  void transactionOnTwoFullChannelsKeepsItsTurnOnTheFirst() {
+    ObjectName other = fixture.createName("other", 1);
+    TestClient otherClient = fixture.connect(1);
+    createFullChannel(producer, channel, 1);
+    createFullChannel(otherClient, other, 1);
+    long transaction = startTransaction(1, List.of(), channel, other);
+    for (int round = 0; round < 2; round++) {
+      producer.put(channel, "later");
+      otherClient.put(other, "later");
+    }
+    worker.demand(channel, 1);
+    fixture.advanceTime(Duration.ofSeconds(3));
+    worker.demand(channel, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "later");
+    otherClient.put(other, "last");
+    // It follows the two puts that parked there while it waited for the first channel.
+    for (int count = 0; count < 3; count++) {
+      otherClient.demand(other, 1);
+    }
+    assertThat(origins.get(1).getReturned(transaction)).isEqualTo("committed");
+    assertThat(List.of(countBufferedValues(0), countBufferedValues(1))).containsOnly(1L);
+  }
+
+  @Test
+  void abandonedTransactionEndsItsTurnAtOnce() {
+    createFullChannel(producer, channel, 0);
+    origins.get(1).abandon(startTransactionBeforePuts(1));
+    fixture.settle();
+    worker.demand(channel, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("later");
+  }
+
+  @Test
+  void transactionOfALostShardDelaysTakersOnlyBriefly() {
+    createFullChannel(producer, channel, 0);
+    startTransactionBeforePuts(1);
+    fixture.holdMessages(envelope -> true);
+    long poll = worker.send(new Operation.Poll(channel));
+    worker.demand(channel, 1);
+    fixture.advanceTime(Duration.ofSeconds(3));
+    assertThat(worker.results.get(poll)).isInstanceOf(Result.Taken.class);
+    assertThat(worker.getDeliveredValues()).hasSize(1);
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(countBufferedValues(0)).isZero();
+    assertThat(pollValue()).isEqualTo("transaction");
+  }
+
+  @Test
+  void newLeaderKeepsNoRoomForATransactionThatHasEnded() {
+    createFullChannel(producer, channel, 0);
+    long transaction = startTransactionBeforePuts(1);
+    fixture.failOver(0);
+    origins.get(1).abandon(transaction);
+    worker.reconnect();
+    worker.demand(channel, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deliveryThatIsNotAcknowledgedGivesNoRoom(int origin) {
+    createFullChannel(producer, channel, 1);
+    worker.demand(channel, 1);
+    producer.put(channel, "second");
+    long transaction = startTransaction(origin, List.of(worker.deliveries.get(0).id()), channel);
+    assertThat(countBufferedValues(0)).isOne();
+    worker.demand(channel, 1);
+    assertThat(origins.get(origin).getReturned(transaction)).isEqualTo("committed");
+  }
+}
