@@ -38,8 +38,8 @@ public sealed interface ClientMessage {
 
   /**
    * Binds a session to this connection until the connection or the leader's term ends, and opens
-   * the session if necessary. The other session messages carry no session id: they refer to the
-   * session bound on their connection and shard, and may follow without waiting for the answer.
+   * the session if necessary. The other session messages refer to the session bound on their
+   * connection and shard, and may follow without waiting for the answer.
    *
    * <p>The leader answers {@link ServerMessage.Attached} or {@link ServerMessage.SessionExpired}.
    * After {@code Attached} it sends again the deliveries numbered above {@code lastDeliveryNumber}
@@ -73,6 +73,8 @@ public sealed interface ClientMessage {
    * nothing if it is still running or was released. A request that cannot be admitted (a gap, no
    * bound session, a missing bundle) gets {@link ServerMessage.Detached}.
    *
+   * @param sessionId the request is dropped if another session is bound, which a delayed {@link
+   *     Attach} may have opened. 0 matches any, and suits only a request that is never resent.
    * @param releaseBelow releases the results of all lower sequence numbers
    * @param precedingPut the sequence number of a put that this request must not overtake, or 0. If
    *     the shard refused that put or no longer knows its result, the result is {@link
@@ -81,6 +83,7 @@ public sealed interface ClientMessage {
   @Tag(2)
   record Request(
       int shard,
+      long sessionId,
       long sequence,
       long releaseBelow,
       long precedingPut,
@@ -90,12 +93,18 @@ public sealed interface ClientMessage {
       Operation operation)
       implements ShardMessage, Timed {
     public Request(
-        int shard, long sequence, long releaseBelow, long precedingPut, Operation operation) {
-      this(shard, sequence, releaseBelow, precedingPut, 0, NO_DEADLINE, false, operation);
+        int shard,
+        long sessionId,
+        long sequence,
+        long releaseBelow,
+        long precedingPut,
+        Operation operation) {
+      this(
+          shard, sessionId, sequence, releaseBelow, precedingPut, 0, NO_DEADLINE, false, operation);
     }
 
     public Request(int shard, long sequence, long releaseBelow, Operation operation) {
-      this(shard, sequence, releaseBelow, 0, operation);
+      this(shard, 0, sequence, releaseBelow, 0, operation);
     }
   }
 

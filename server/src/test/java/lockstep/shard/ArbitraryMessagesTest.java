@@ -187,6 +187,7 @@ class ArbitraryMessagesTest {
             client.sendMessage(
                 new ClientMessage.Request(
                     shard,
+                    0,
                     sender.nextSequence++,
                     0,
                     random.nextInt(3) == 0 ? generateOldSequence(sender) : 0,

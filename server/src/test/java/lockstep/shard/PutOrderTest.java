@@ -32,7 +32,9 @@ class PutOrderTest {
 
   private Result putAfter(long sequence, long releaseBelow, long precedingPut, String value) {
     Operation put = new Operation.Put(channel, value.getBytes(UTF_8));
-    producer.sendMessage(new ClientMessage.Request(0, sequence, releaseBelow, precedingPut, put));
+    producer.sendMessage(
+        new ClientMessage.Request(
+            0, producer.sessionId, sequence, releaseBelow, precedingPut, put));
     fixture.settle();
     return producer.results.get(sequence);
   }

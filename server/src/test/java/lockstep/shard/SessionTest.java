@@ -116,6 +116,19 @@ class SessionTest {
   }
 
   @Test
+  void delayedRequestDoesNotRunInASessionThatADelayedAttachOpened() {
+    ClientMessage.ShardMessage request = client.unanswered.get(client.append("a", key));
+    fixture.settle();
+    client.sendMessage(new ClientMessage.CloseSession(0));
+
+    TestClient delayed = new TestClient(fixture, 0, client.nonce);
+    delayed.attach();
+    delayed.sendMessage(request);
+    fixture.settle();
+    assertThat(fixture.readValue(key)).isEqualTo("a");
+  }
+
+  @Test
   void delayedAttachDoesNotReplaceNewerBinding() {
     client.attach();
     TestClient delayed = new TestClient(fixture, 0, client.nonce);

@@ -184,7 +184,15 @@ final class TestClient {
   long send(Operation operation) {
     ClientMessage.Request request =
         new ClientMessage.Request(
-            shard, ++lastSequence, 0, 0, getSentMillis(), timeoutMillis, failsFast, operation);
+            shard,
+            sessionId,
+            ++lastSequence,
+            0,
+            0,
+            getSentMillis(),
+            timeoutMillis,
+            failsFast,
+            operation);
     unanswered.put(lastSequence, request);
     sendMessage(request);
     return lastSequence;

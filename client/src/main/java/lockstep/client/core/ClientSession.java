@@ -150,7 +150,7 @@ final class ClientSession {
       installBundle(transact.call().bundleId(), request.bundle, request.sequence);
     }
     shard.send(
-        request.createMessage(shard.index, request.isAbandoned ? 0 : window.releasePrefix()));
+        request.createMessage(shard.index, id, request.isAbandoned ? 0 : window.releasePrefix()));
   }
 
   private void installBundle(BundleId bundleId, byte[] bundle, long sequence) {

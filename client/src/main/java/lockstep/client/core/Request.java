@@ -156,16 +156,17 @@ final class Request extends ClientCommand implements Cancellable {
   /**
    * Only a transaction carries its deadline: refusing anything else costs as much as running it.
    */
-  ClientMessage createMessage(int shard, long releaseBelow) {
+  ClientMessage createMessage(int shard, long sessionId, long releaseBelow) {
     if (isAbandoned) {
       return new ClientMessage.Abandon(shard, sequence);
     } else if (!(operation instanceof Operation.Transact)) {
       return new ClientMessage.Request(
-          shard, sequence, releaseBelow, getPrecedingPutSequence(), operation);
+          shard, sessionId, sequence, releaseBelow, getPrecedingPutSequence(), operation);
     }
     long now = commands.scheduler.getTime();
     return new ClientMessage.Request(
         shard,
+        sessionId,
         sequence,
         releaseBelow,
         getPrecedingPutSequence(),

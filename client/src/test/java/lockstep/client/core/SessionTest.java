@@ -61,7 +61,8 @@ class SessionTest {
     assertThat(leader.drain()).isEmpty();
     assertThat(second.nonce()).isEqualTo(first.nonce());
     assertThat(second.attachId()).isGreaterThan(first.attachId());
-    assertThat(follower.drain()).containsExactly(new ClientMessage.Request(0, 1, 1, CLOSE));
+    assertThat(follower.drain())
+        .containsExactly(new ClientMessage.Request(0, SESSION_ID, 1, 1, 0, CLOSE));
   }
 
   @Test
@@ -77,8 +78,8 @@ class SessionTest {
     assertThat(follower.drain())
         .containsExactly(
             createRelease(2, 3),
-            new ClientMessage.Request(0, 1, 1, CLOSE),
-            new ClientMessage.Request(0, 3, 1, CLOSE));
+            new ClientMessage.Request(0, SESSION_ID, 1, 1, 0, CLOSE),
+            new ClientMessage.Request(0, SESSION_ID, 3, 1, 0, CLOSE));
     follower.reply(1, DONE);
     follower.reply(1, DONE);
     follower.reply(3, DONE);
@@ -93,7 +94,8 @@ class SessionTest {
     List<ClientMessage> messages = follower.drain();
     assertThat(messages.subList(1, messages.size()))
         .containsExactly(
-            new ClientMessage.Request(0, 1, 1, CLOSE), new ClientMessage.Request(0, 2, 1, CLOSE));
+            new ClientMessage.Request(0, SESSION_ID, 1, 1, 0, CLOSE),
+            new ClientMessage.Request(0, SESSION_ID, 2, 1, 0, CLOSE));
 
     long attachId = ((ClientMessage.Attach) messages.get(0)).attachId();
     submit(CLOSE, 1);
@@ -178,7 +180,8 @@ class SessionTest {
     ClientMessage.Attach second = follower.acceptAttach(SESSION_ID + 1, 1);
     assertThat(second.sessionId()).isZero();
     assertThat(second.nonce()).isNotEqualTo(first.nonce());
-    assertThat(follower.drain()).containsExactly(new ClientMessage.Request(0, 1, 1, ACK));
+    assertThat(follower.drain())
+        .containsExactly(new ClientMessage.Request(0, SESSION_ID + 1, 1, 1, 0, ACK));
   }
 
   @Test
@@ -212,7 +215,8 @@ class SessionTest {
     leader.reply(1, DONE);
     assertThat(leader.drain())
         .containsExactly(
-            new ClientMessage.Request(0, RequestWindow.MAX_UNANSWERED_COUNT + 1, 2, ACK));
+            new ClientMessage.Request(
+                0, SESSION_ID, RequestWindow.MAX_UNANSWERED_COUNT + 1, 2, 0, ACK));
   }
 
   @Test

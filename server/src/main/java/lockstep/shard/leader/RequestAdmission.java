@@ -74,6 +74,9 @@ final class RequestAdmission {
       return;
     }
     if (message instanceof ClientMessage.Request request) {
+      if (request.sessionId() != 0 && request.sessionId() != session.getId()) {
+        return;
+      }
       releaseBelow(session.session, request.releaseBelow());
       submitMessage(session, request);
     } else if (message instanceof ClientMessage.Release release) {
