@@ -7,9 +7,11 @@ It affected code that was direct-linked before `lockstep.async` loaded.
 
 **Fix.** The port recognizes the promise in the callback. For `<!!` it then waits itself. For `alts!!` it replaces the promise's latch with one that withdraws the clauses on an interrupt.
 
-An `alts!` that a later local port makes throw still stays pending. No code of ours runs between that port and the caller, and the handler gives no access to the other clauses.
-Redefining the class of `do-alts` would need an agent in processes that otherwise need none. `DirectLinkingTest` shows this case as expected to fail.
+An `alts!` that a later local port made throw stayed pending. We first thought that no code of ours could notice, but a model that wrote none of the code showed how.
+A direct-linked clause now parks only once its caller waits. For `alts!!` that is the start of the latch's `await`. For a go block, markers in its state show whether the state machine has left the call, and whether with an exception.
 
-**Test.** `DirectLinkingTest.interruptedTakesConsumeNothing`. Seen to fail without the fix.
+The test that such a clause still gets a value found a bug of the first fix: a promise accepts a value only while its atom holds its latch, so a direct-linked `alts!!` that had to wait never returned. The atom now gets the new latch too.
 
-**Cost.** Reflection on the callback of each `take!` and direct-linked take.
+**Test.** `DirectLinkingTest`: `interruptedTakesConsumeNothing`, `altsThatALocalPortMakesThrowConsumesNothing` and `waitingAltsTakesALaterValue`. Seen to fail without the fixes.
+
+**Cost.** Reflection on the callback of each `take!` and direct-linked take. A direct-linked `alts!` in a go block parks 0.2 ms later.

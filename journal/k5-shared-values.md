@@ -13,9 +13,15 @@ Off the thread of a handler, `ack!` and `held?` of such a value selected the old
   deliveries with the handler whose delivery was guessed (`GuessedDeliveries`). So n acknowledgements finish n deliveries.
 - While a revoked handler of an equal value still runs, an unidentified call throws. Answering "not held" was rejected: the rightful handler would skip its work and succeed.
 
-An unidentified call by a revoked taker that is no handler is the same call, on the same object, as one by the new holder, so no rule can answer both rightly.
-The first such call is refused, and the next stands for the redelivery.
+- A go block or a `take!` callback that gets a shared object binds its delivery, which the threads and blocks that it starts convey.
+- Once a delivery of a shared object was revoked outside a handler, an unidentified check of it always throws (`RevokedSharedValues`, which keeps the latest 16,384).
+  At first only one call was refused, and the next passed the fence. A model that wrote none of the code pointed out that no rule has to answer both callers.
 
-**Test.** `identity_test.clj`: `timed-out-handler-cannot-use-the-redelivery-on-any-thread` and `thread-acknowledges-the-keyword-that-it-took`. Seen to fail without the fix.
+An unidentified `ack!` or `nack!` is still refused only once for each revoked delivery, so the revoked holder can finish the redelivery (`OpenDeliveryIssuesTest`).
+A second call by the revoked holder and the first by the new one are the same call on the same object. Refusing both would stop a `pipeline` of keywords for good after one pause of its client.
+With the present rule each delivery is still finished once, with one effect.
+
+**Test.** `identity_test.clj`: `timed-out-handler-cannot-use-the-redelivery-on-any-thread` and `thread-acknowledges-the-keyword-that-it-took`. Also `unidentified-holder-of-a-revoked-keyword-never-passes-the-fence` and `go-blocks-and-callbacks-identify-the-keyword-that-they-took`. Seen to fail without the fixes.
 
 **Cost.** One binding for each run of a Clojure handler. While a timed-out handler hangs, unidentified acknowledgements of equal values on that client fail, and their tasks are retried.
+A program that passes a keyword to other threads and checks `held?` there fails from the first revocation until its client is replaced.

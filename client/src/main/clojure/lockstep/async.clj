@@ -6,11 +6,11 @@
   (:require [clojure.core.async :as a]
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
+            [lockstep.async.handler-results :as handler-results]
             [lockstep.async.waiting]
             [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
             [lockstep.core.printing])
   (:import [clojure.lang Var]
-           [java.util.concurrent CompletionStage ExecutionException Future]
            [java.util.function Consumer Function]
            [lockstep.client LockstepClient]
            [lockstep.client.channel CallerContext ChannelConsumer ConsumerOptions DeliveryHandler
@@ -168,16 +168,6 @@
   (check-channel channel)
   (.withAutoAck channel))
 
-(defn- find-completion-stage
-  "Returns the CompletionStage with which a handler ends, or nil if it has ended with result. Any
-  other future has no callback, so this waits for it, and throws its exception."
-  [result]
-  (condp instance? result
-    CompletionStage result
-    Future (recur (try (.get ^Future result)
-                       (catch ExecutionException e (throw (or (ex-cause e) e)))))
-    nil))
-
 (defn- wrap-handler
   "Returns a DeliveryHandler that calls f on the value, with the caller's dynamic bindings."
   ^DeliveryHandler [f]
@@ -185,8 +175,10 @@
     (reify DeliveryHandler
       (handle [_ delivery]
         (Var/resetThreadBindingFrame frame)
-        (find-completion-stage
-         (with-bindings* {CallerContext/CONVEYED_DELIVERY delivery} f (.getValue delivery)))))))
+        (let [result (with-bindings* {CallerContext/CONVEYED_DELIVERY delivery
+                                      CallerContext/TAKEN_DELIVERIES []}
+                       f (.getValue delivery))]
+          (handler-results/await-result delivery result))))))
 
 (defn- set-dead-letter [^ConsumerOptions options channel]
   (check-argument (satisfies? impl/WritePort channel) "a channel as :dead-letter" channel)
@@ -222,8 +214,8 @@
 (defn consume
   "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
   handler returns, unless handler did so. If handler throws, the value is given back with a delay
-  that doubles with each attempt, as by nack!. A handler that returns a future or a
-  CompletionStage ends when that does.
+  that doubles with each attempt, as by nack!. A handler that returns a future, a
+  CompletionStage, or the channel of a go block or a thread that it has started, ends when that does.
 
   Returns a Closeable. Closing stops taking and waits for the running handlers. The consumer also
   ends when the channel is closed and drained.

@@ -9,35 +9,43 @@
             [lockstep.async.local-clauses :as local-clauses])
   (:import [clojure.core.async.impl.buffers DroppingBuffer FixedBuffer PromiseBuffer SlidingBuffer]
            [java.util.concurrent.locks Lock]
-           [lockstep.client.channel ChannelPort ChannelPort$Completed PollGate PortCallback PortHandler
-            RemoteChannel]
+           [lockstep.client.channel CallerContext ChannelPort ChannelPort$Completed Delivery PollGate
+            PortCallback PortHandler RemoteChannel]
            [lockstep.client.runtime LocalTransaction UncaughtErrors]
            [lockstep.protocol ChannelBuffer ChannelBuffer$Kind]))
 
 (set! *warn-on-reflection* true)
 
+(defn- unwrap-delivery [result]
+  (if (instance? Delivery result) (.getValue ^Delivery result) result))
+
 (defn- wrap-callback
   "Returns a PortCallback that runs callback where core.async would: a go block resumes on the
   dispatch pool, and a callback marked :on-caller? runs on the completing thread. An error goes to
   on-error, or else to a waiting caller, or else to the uncaught exception handler."
-  ^PortCallback [callback on-error]
+  ^PortCallback [callback {::keys [on-error go-state]}]
   (let [metadata (meta callback)]
     (reify PortCallback
       (handleResult [_ result]
-        (dispatch/run (with-meta #(callback result) metadata)))
+        (let [resume #(callback (unwrap-delivery result))]
+          (dispatch/run
+           (with-meta (if (CallerContext/needsConveyance result)
+                        #(callers/call-as-taker result (or go-state (callers/find-go-state callback)) resume)
+                        resume)
+             metadata))))
       (handleError [_ error]
         (if-let [on-error (or on-error (callers/find-error-handler callback))]
           (dispatch/run (with-meta #(on-error error) metadata))
           (UncaughtErrors/reportError error))))))
 
 (defn- wrap-single-callback
-  "Wraps the callback of a take or a put, with the function under ::on-error in its metadata."
+  "Wraps the callback of a take or a put, with the ::on-error and ::go-state in its metadata."
   ^PortCallback [callback]
-  (wrap-callback callback (::on-error (meta callback))))
+  (wrap-callback callback (meta callback)))
 
 (defn- box-result [^ChannelPort$Completed completed]
   (when completed
-    (channels/box (.result completed))))
+    (channels/box (unwrap-delivery (.result completed)))))
 
 (defn- alts-clause? [handler]
   (not (zero? (long (impl/lock-id handler)))))
@@ -61,8 +69,8 @@
   "The handler of the last Lockstep clause that this thread's current alts! has left waiting."
   (ThreadLocal.))
 
-(def ^:private ^ThreadLocal alts-error-handler
-  "The ::on-error of this thread's current alts!. The do-alts of core.async 1.6 drops metadata."
+(def ^:private ^ThreadLocal alts-metadata
+  "The metadata of the callback of this thread's current alts!, which core.async 1.6 drops."
   (ThreadLocal.))
 
 (def ^:private ^ThreadLocal unordered-call?
@@ -73,38 +81,49 @@
   "The PollGate of this thread's current alts!."
   (ThreadLocal.))
 
+(defn- box-selection
+  "Like box-result, for a clause of handler that has won at once."
+  [^ChannelPort$Completed completed handler metadata]
+  (when (and (CallerContext/needsConveyance (some-> completed .result))
+             (or (::go-state metadata) (callers/find-go-state handler)))
+    (callers/bind-in-running-go-block! (.result completed)))
+  (box-result completed))
+
 (defn- start-clause
   "Calls start with the PortHandler for the clause handler of an alts! on channel."
   [channel handler start]
   (let [selected? (volatile! false)
-        on-error (.get alts-error-handler)
+        metadata (.get alts-metadata)
         gate (or (.get poll-gate) (PollGate.))]
     (.set parked-clause nil)
     (or (try
           (LocalTransaction/checkClusterAccess channel)
-          (box-result (start (reify PortHandler
-                               (getLock [_] handler)
-                               (getGate [_] gate)
-                               (getCallId [_] (long (impl/lock-id handler)))
-                               (isOrderSignificant [_] (not (.get unordered-call?)))
-                               (isActive [_] (boolean (impl/active? handler)))
-                               (commit [_]
-                                 (vreset! selected? true)
-                                 (wrap-callback (impl/commit handler) on-error)))))
+          (-> (start (reify PortHandler
+                       (getLock [_] handler)
+                       (getGate [_] gate)
+                       (getCallId [_] (long (impl/lock-id handler)))
+                       (isOrderSignificant [_] (not (.get unordered-call?)))
+                       (isActive [_] (boolean (impl/active? handler)))
+                       (runWhenWaiting [_ parking]
+                         (if metadata
+                           (.run parking)
+                           (callers/run-when-waiting handler parking #(withdraw-clauses! handler))))
+                       (commit [_]
+                         (vreset! selected? true)
+                         (wrap-callback (impl/commit handler) metadata))))
+              (box-selection handler metadata))
           (catch Throwable e
             (if @selected?
               (throw e)
               (abort-alts handler e))))
-        (do (when-let [pending (and (nil? on-error) (callers/find-awaited-promise handler))]
-              (callers/withdraw-on-interrupt! pending #(withdraw-clauses! handler)))
-            (.set parked-clause handler)))))
+        (.set parked-clause handler))))
 
 (defn start-alts
   "Like do-alts, but leaves no Lockstep clause active if any port throws. Returns its result and,
   for withdraw-clauses!, the handler of a waiting Lockstep clause."
   [callback clauses options]
   (.set parked-clause nil)
-  (.set alts-error-handler (::on-error (meta callback)))
+  (.set alts-metadata (meta callback))
   (.set unordered-call? (not (or (:priority options) (contains? options :default))))
   (try
     (let [gate (doto (PollGate.) (->> (.set poll-gate)))
@@ -118,7 +137,7 @@
         (throw e)))
     (finally
       (.set parked-clause nil)
-      (.set alts-error-handler nil)
+      (.set alts-metadata nil)
       (.set poll-gate nil)
       (.set unordered-call? nil))))
 

@@ -1,13 +1,15 @@
 (ns ^:no-doc lockstep.async.callers
   "Resumes a caller that waits in core.async, with a value or an exception."
   (:require [clojure.core.async.impl.ioc-macros :as ioc]
-            [clojure.core.async.impl.protocols :as impl])
-  (:import [clojure.lang IDeref]
+            [clojure.core.async.impl.protocols :as impl]
+            [lockstep.async.handler-results :as handler-results])
+  (:import [clojure.lang IDeref Var]
            [java.lang.reflect Field]
-           [java.util.concurrent CountDownLatch]
+           [java.util.concurrent CompletableFuture CountDownLatch Executor TimeUnit]
            [java.util.concurrent.atomic AtomicReferenceArray]
+           [java.util.concurrent.locks Lock]
            [java.util.function BooleanSupplier]
-           [lockstep.client.channel WithdrawingLatch]))
+           [lockstep.client.channel CallerContext WithdrawingLatch]))
 
 (set! *warn-on-reflection* true)
 
@@ -20,7 +22,8 @@
   [state error]
   (if-let [catch-block (first (ioc/aget-object state ioc/EXCEPTION-FRAMES))]
     (resume-go-block state catch-block error)
-    (do (impl/close! (ioc/aget-object state ioc/USER-START-IDX))
+    (do (handler-results/record-go-error! state error)
+        (impl/close! (ioc/aget-object state ioc/USER-START-IDX))
         (throw error))))
 
 (defn- find-field ^Field [object field-name]
@@ -54,20 +57,93 @@
   (find-captured-value callback "p" #(and (find-field % "v")
                                           (instance? CountDownLatch (get-captured-value % "d")))))
 
-(defn withdraw-on-interrupt!
-  "Makes an interrupt of the thread that awaits the promise call withdraw. If that returns false, the
-  thread still gets the promise's value."
-  [pending withdraw]
-  (.set (find-field pending "d")
-        pending
-        (WithdrawingLatch/wrapLatch (get-captured-value pending "d")
-                                    (reify BooleanSupplier (getAsBoolean [_] (withdraw))))))
+(defn find-go-state
+  "Returns the state of the go block that callback, or a clause's handler, resumes."
+  [callback]
+  (find-captured-value callback "state" #(instance? AtomicReferenceArray %)))
+
+(def ^:private ^Field previous-frame-field (find-field (Var/getThreadBindingFrame) "prev"))
+
+(defn- extend-frame!
+  "Replaces the thread's innermost binding frame with one that also has bindings, and returns that.
+  A pushed frame would be popped in place of the frame of an enclosing binding form."
+  [bindings]
+  (let [previous (.get previous-frame-field (Var/getThreadBindingFrame))]
+    (push-thread-bindings bindings)
+    (.set previous-frame-field (Var/getThreadBindingFrame) previous)
+    (Var/getThreadBindingFrame)))
+
+(defn- create-taker-bindings [delivery]
+  {CallerContext/TAKEN_DELIVERIES (CallerContext/prependTakenDelivery delivery)})
+
+(defn bind-in-running-go-block!
+  "Makes the go block that runs on this thread the taker of delivery. Returns its binding frame."
+  [delivery]
+  (extend-frame! (create-taker-bindings delivery)))
+
+(defn call-as-taker
+  "Calls f as the taker of delivery. state is that of the parked go block that f resumes, or nil."
+  [delivery state f]
+  (if state
+    (let [thread-frame (Var/getThreadBindingFrame)]
+      (Var/resetThreadBindingFrame (ioc/aget-object state ioc/BINDINGS-IDX))
+      (ioc/aset-object state ioc/BINDINGS-IDX (bind-in-running-go-block! delivery))
+      (Var/resetThreadBindingFrame thread-frame)
+      (f))
+    (with-bindings* (create-taker-bindings delivery) f)))
+
+(def ^:private ^Executor retry-executor
+  (CompletableFuture/delayedExecutor 200 TimeUnit/MICROSECONDS (reify Executor (execute [_ task] (.run task)))))
+
+(deftype AltsMarker [call-id frame])
+
+(defn- mark-go-state!
+  "Sets the current value and the binding frame in state to markers, once for each alts!. The state
+  machine overwrites the frame when it leaves that call, and after an exception first the value."
+  ^AltsMarker [state call-id]
+  (let [value (ioc/aget-object state ioc/VALUE-IDX)]
+    (if (and (instance? AltsMarker value) (= call-id (.call-id ^AltsMarker value)))
+      value
+      (let [thread-frame (Var/getThreadBindingFrame)
+            marker (AltsMarker. call-id (extend-frame! {}))]
+        (Var/resetThreadBindingFrame thread-frame)
+        (ioc/aset-all! state ioc/VALUE-IDX marker ioc/BINDINGS-IDX (.frame marker))
+        marker))))
+
+(defn- run-when-parked [state ^AltsMarker marker ^Runnable task]
+  (.execute retry-executor
+            #(cond
+               (identical? (.frame marker) (ioc/aget-object state ioc/BINDINGS-IDX)) (run-when-parked state marker task)
+               (identical? marker (ioc/aget-object state ioc/VALUE-IDX)) (.run task))))
+
+(defn- run-when-awaited [pending task withdraw]
+  (let [latch (WithdrawingLatch/wrapLatch (get-captured-value pending "d")
+                                          task
+                                          (reify BooleanSupplier (getAsBoolean [_] (withdraw))))]
+    (.set (find-field pending "d") pending latch)
+    ;; A promise accepts a value only while this atom holds its latch.
+    (reset! (get-captured-value pending "v") latch)))
+
+(defn run-when-waiting
+  "Runs task once the caller of the unwrapped alts! of handler waits, and never if that call throws.
+  An interrupt of a waiting thread calls withdraw. If that returns false, the thread gets its result."
+  [^Lock handler ^Runnable task withdraw]
+  (let [pending (find-awaited-promise handler)
+        state (find-go-state handler)]
+    (if (or pending state)
+      (try (.lock handler)
+           (when (impl/active? handler)
+             (if pending
+               (run-when-awaited pending task withdraw)
+               (run-when-parked state (mark-go-state! state (impl/lock-id handler)) task)))
+           (finally (.unlock handler)))
+      (.run task))))
 
 (defn find-error-handler
   "Returns a function that throws an error in the caller that waits for callback, or nil if
   callback is not that of a waiting operation of core.async."
   [callback]
-  (if-let [state (find-captured-value callback "state" #(instance? AtomicReferenceArray %))]
+  (if-let [state (find-go-state callback)]
     #(throw-in-go-block state %)
     (when-let [pending (find-awaited-promise callback)]
       (fn [error]

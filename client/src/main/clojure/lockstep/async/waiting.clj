@@ -67,7 +67,7 @@
   "Calls start with a callback that resumes the go block. start returns a box if it has a result."
   [state block start]
   (when-let [box (start (with-meta #(resume-go-block state block %)
-                          {::adapter/on-error #(throw-in-go-block state %)}))]
+                          {::adapter/on-error #(throw-in-go-block state %) ::adapter/go-state state}))]
     (ioc/aset-all! state ioc/VALUE-IDX @box ioc/STATE-IDX block)
     :recur))
 

@@ -146,7 +146,9 @@ final class TransactionClaims {
               : findOriginal(call, channel, use.get(1), encoder);
       boolean isClaimed =
           value != null
-              && (isCheck ? claimUnlessFinished(channel, value) : claimValue(channel, value));
+              && (isCheck
+                  ? claimUnlessFinished(channel, value)
+                  : claimValue(channel, value, /* isCheck= */ false));
       if (!isClaimed) {
         TransactionClients.requireNoOtherHolder(call, channel);
       }
@@ -189,11 +191,12 @@ final class TransactionClaims {
 
   /** Only an acknowledgement can use a value that was already settled for an equal one. */
   private boolean claimUnlessFinished(RemoteChannel<?> channel, Object value) {
-    return !heldDeliveries.isFinished(channel, value, caller) && claimValue(channel, value);
+    return !heldDeliveries.isFinished(channel, value, caller)
+        && claimValue(channel, value, /* isCheck= */ true);
   }
 
-  private boolean claimValue(RemoteChannel<?> channel, Object value) {
-    Delivery<?> delivery = heldDeliveries.claim(channel, value, caller, claimedDeliveries);
+  private boolean claimValue(RemoteChannel<?> channel, Object value, boolean isCheck) {
+    Delivery<?> delivery = heldDeliveries.claim(channel, value, caller, claimedDeliveries, isCheck);
     if (delivery != null) {
       deliveries.add(delivery);
       claimedDeliveries.add(delivery);

@@ -4,11 +4,13 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *other-client* await-value connect-client create-name
-                     run-with-cluster take-value wait-until]]
-            [lockstep.core :as ls])
+             :refer [*client* *cluster* *other-client* await-value connect-client create-name
+                     retry-on-timeout run-with-cluster take-value wait-until]]
+            [lockstep.core :as ls]
+            [lockstep.testing :as testing])
   (:import [java.util ArrayList]
-           [java.util.concurrent CompletableFuture]))
+           [java.util.concurrent CompletableFuture]
+           [lockstep.client.channel ChannelConsumer RemoteChannel]))
 
 (set! *warn-on-reflection* true)
 
@@ -116,3 +118,74 @@
     (deliver pending-consumer consumer)
     (await-value (.getCompletion consumer))
     (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel))))))
+
+(deftest handler-ends-with-the-go-block-or-thread-that-it-returns
+  (doseq [start [a/thread-call
+                 #(a/go (%))
+                 #(a/go (a/<! (a/timeout 1)) (%))
+                 #(a/go (a/thread (%)))
+                 #(future (a/go (%)))]]
+    (let [channel (open-closed-channel :task)
+          [failures checks] (repeatedly #(atom []))]
+      (consume-all channel
+                   (fn [task] (start #(if (empty? @failures)
+                                        (throw (ex-info "failed" {}))
+                                        (swap! checks conj (lsa/held? channel task)))))
+                   {:retry-delay-ms 1
+                    :on-failure (fn [_ error _] (swap! failures conj (ex-message error)))})
+      (is (= [["failed"] [true]] [@failures @checks])))))
+
+(deftest handler-does-not-await-an-unrelated-channel
+  (let [reply (doto (a/chan 1) (a/>!! :reply))
+        earlier-block (a/go (a/<! (a/chan)))]
+    (doseq [handler [(fn [_] (a/chan 1)) (constantly reply) (constantly earlier-block)]
+            :let [channel (open-closed-channel :task)]]
+      (consume-all channel handler {})
+      (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel)))))
+    (is (= :reply (a/poll! reply)))))
+
+(deftest close-from-a-thread-of-a-handler-awaits-the-running-handlers
+  (doseq [last-task [:slow :stop]]
+    (let [channel (doto (lsa/chan *client* (create-name) 2) (lsa/put! :slow) (lsa/put! :stop))
+          [consumer closing-thread slow-started proceed finished-at-close] (repeatedly promise)
+          finished (atom #{})]
+      (deliver consumer
+               (lsa/consume channel
+                            (fn [task]
+                              (if (= :stop task)
+                                (a/thread (await-value slow-started)
+                                          (let [^java.io.Closeable closeable @consumer]
+                                            (deliver closing-thread (Thread/currentThread))
+                                            (.close closeable))
+                                          (deliver finished-at-close @finished))
+                                (deliver slow-started true))
+                              (await-value (if (= last-task task) proceed closing-thread))
+                              (wait-until #(not= Thread$State/RUNNABLE (.getState ^Thread @closing-thread)))
+                              (swap! finished conj task))
+                            {:concurrency 2}))
+      (wait-until #(seq @finished))
+      (deliver proceed true)
+      (is (= #{:slow :stop} (await-value finished-at-close))))))
+
+(deftest handler-can-await-a-thread-that-closes-its-consumer
+  (with-open [^java.io.Closeable client (ls/connect (testing/servers *cluster*) {:timeout-ms 2000})]
+    (let [channel (doto (retry-on-timeout #(lsa/chan client (create-name) 1)) (lsa/put! :stop))
+          consumer (promise)]
+      (deliver consumer (lsa/consume channel (fn [_] @(future (.close ^ChannelConsumer @consumer)))))
+      (is (nil? (await-value (.getCompletion ^ChannelConsumer @consumer)))))))
+
+(deftest stage-of-a-handler-can-close-its-consumer
+  (doseq [add-stage [#(.thenRun ^CompletableFuture %1 ^Runnable %2)
+                     #(.thenRunAsync ^CompletableFuture %1 ^Runnable %2)]]
+    (let [channel (doto (lsa/chan *client* (create-name) 1) (lsa/put! :stop))
+          ^RemoteChannel output (lsa/chan *client* (create-name))
+          [consumer stage] (repeatedly promise)]
+      (deliver consumer
+               (lsa/consume channel
+                            (fn [task]
+                              @(deliver stage (add-stage (.putAsync output task)
+                                                         #(.close ^ChannelConsumer @consumer))))))
+      (await-value stage)
+      (take-value output)
+      (await-value (.getCompletion ^ChannelConsumer @consumer))
+      (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel)))))))

@@ -239,3 +239,63 @@
                                         (deliver results (use-job (create-job channel counter %)))))
                                  {:concurrency 2})]
         (is (= results-after-settlement (await-value results)))))))
+
+(deftest unidentified-check-survives-the-end-of-other-handlers
+  (let [channel (open-channel)
+        checks (atom [])]
+    (dotimes [_ 10000] (a/put! channel :tick))
+    (with-open [_ (lsa/consume channel
+                               (fn [task] (start-plain-thread #(swap! checks conj (lsa/held? channel task))))
+                               {:concurrency 8})]
+      (wait-until #(= 10000 (count @checks))))
+    (is (= {true 10000} (frequencies @checks)))))
+
+(defn- recreate-with-permit! [channel-name]
+  (lsa/delete! (lsa/chan *other-client* channel-name))
+  (doto (lsa/chan *client* channel-name 1) (lsa/put! :permit)))
+
+(defn- check-permit [channel]
+  (mapv #(try (%) (catch clojure.lang.ExceptionInfo e (:type (ex-data e))))
+        [#(lsa/held? channel :permit)
+         #(ls/dosync (lsa/held? channel :permit))
+         #(ls/dosync (or (lsa/held? channel :permit) (lsa/ack! channel :permit)))
+         #(lsa/held? channel :permit)]))
+
+(deftest unidentified-holder-of-a-revoked-keyword-never-passes-the-fence
+  (let [channel-name (create-name)
+        channel (doto (recreate-with-permit! channel-name) take-value)]
+    (take-value (recreate-with-permit! channel-name))
+    (is (= (repeat 4 :lockstep/delivery-revoked) (check-permit channel)))
+    (is (nil? (ls/dosync (lsa/ack! channel :permit))))
+    (is (zero? (:held (lsa/get-stats channel))))))
+
+(deftest go-blocks-and-callbacks-identify-the-keyword-that-they-took
+  (doseq [[label take-and-call] {"<!" (fn [channel f] (a/go (binding [*job* 1] (a/<! channel) (f))))
+                                 "alts!" (fn [channel f] (a/go (a/alts! [channel]) (a/<! (a/timeout 1)) (f)))
+                                 "thread" (fn [channel f] (a/go (a/<! channel) (a/thread (f))))
+                                 "take!" (fn [channel f] (a/take! channel (fn [_] (f))))}]
+    (testing label
+      (let [channel-name (create-name)
+            acquire #(let [channel (recreate-with-permit! channel-name)
+                           check (promise)]
+                       (take-and-call channel (fn [] (deliver check (bound-fn [] (check-permit channel)))))
+                       (await-value check))
+            check-revoked (acquire)
+            check-held (acquire)]
+        (is (= [true true true true] (check-held)))
+        (is (= [false false :lockstep/delivery-revoked false] (check-revoked)))
+        (is (= [true true true true] (check-held)))))))
+
+(deftest go-loop-continues-after-a-revoked-keyword
+  (let [channel-name (create-name)
+        channel (recreate-with-permit! channel-name)
+        use-permit! (fn [revoke?]
+                      (if revoke? (recreate-with-permit! channel-name) (lsa/put! channel :permit))
+                      [(lsa/held? channel :permit) (catch-type (lsa/ack! channel :permit))])
+        results (a/go-loop [results []]
+                  (if (= 40 (count results))
+                    results
+                    (do (a/<! channel)
+                        (recur (conj results (a/<! (a/thread (use-permit! (empty? results)))))))))]
+    (is (= (cons [false :lockstep/delivery-revoked] (repeat 39 [true :lockstep.async.fixtures/nothing-thrown]))
+           (take-value results)))))

@@ -91,19 +91,21 @@
     (is (= [false false false] (check-all)))))
 
 (deftest held-asks-the-shard
-  (doseq [check [lsa/held? (fn [channel value] (ls/dosync (lsa/held? channel value)))]]
+  (doseq [check [lsa/held? (fn [channel value] (ls/dosync (lsa/held? channel value)))]
+          [token take-from] [[:token a/<!!] [[:token] take-value]]]
     (let [channel-name (create-name)
-          acquire #(doto (lsa/chan *client* channel-name 1) (lsa/put! :token) take-value)
+          acquire #(doto (lsa/chan *client* channel-name 1) (lsa/put! token) take-from)
           channel (acquire)]
       (lsa/delete! (lsa/chan *other-client* channel-name))
-      (is (false? (check channel :token)))
-      (is (true? (check (acquire) :token))))))
+      (is (false? (check channel token)))
+      (is (true? (check (acquire) token))))))
 
 (deftest timed-out-handler-cannot-use-the-redelivery
-  (doseq [[task run] [[:shared-instance #(%)] [{:id 1} #(%)] [{:id 1} #(await-value (future (%)))]]]
+  (doseq [[task run] [[:shared-instance #(%)] [{:id 1} #(%)] [{:id 1} #(await-value (future (%)))]]
+          take-and-call [(fn [channel f] (f (a/<!! channel))) a/take!]]
     (let [channel (doto (open-channel) (lsa/put! task))
           counter (ls/atom *client* (create-name) 0)
-          [failure redelivered late-results] (repeatedly promise)
+          [failure redelivered late-results new-results] (repeatedly promise)
           use-value (fn [value]
                       [(lsa/held? channel value)
                        (ls/dosync (when (lsa/held? channel value) (swap! counter inc)))
@@ -115,20 +117,21 @@
                (lsa/consume channel
                             (fn [value]
                               (await-value redelivered)
-                              (deliver late-results (run #(use-value value))))
+                              (deliver late-results (run #(use-value value)))
+                              (await-value new-results))
                             {:timeout-ms 1
                              :retry-delay-ms 0
                              :on-failure (fn [value error attempt]
                                            (.close ^java.io.Closeable @consumer)
                                            (deliver failure [value (class error) attempt]))}))
       (is (= [task TimeoutException 1] (await-value failure)))
-      (deliver redelivered (take-value channel))
+      (take-and-call channel
+                     (fn [value]
+                       (deliver redelivered true)
+                       (await-value late-results)
+                       (deliver new-results [(lsa/delivery-count channel value) (lsa/held? channel value)])))
       (is (= (into [false nil] (repeat 3 :lockstep/delivery-revoked)) (await-value late-results)))
-      ;; A keyword does not tell its holder from the timed-out handler until that has returned.
-      (when (keyword? task)
-        (wait-until #(not= :lockstep/delivery-revoked (catch-type (lsa/held? channel task)))))
-      (is (= [0 2 true] [@counter (lsa/delivery-count channel @redelivered)
-                         (lsa/held? channel @redelivered)])))))
+      (is (= [[2 true] 0] [(await-value new-results) @counter])))))
 
 (deftest consumer-pauses-while-too-many-handlers-are-overdue
   (let [channel (open-channel)

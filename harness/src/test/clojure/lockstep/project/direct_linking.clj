@@ -1,6 +1,7 @@
 (ns lockstep.project.direct-linking
   "The script of DirectLinkingTest: prints how direct-linked operations end when they fail."
-  (:require [clojure.core.async :as a]))
+  (:require [clojure.core.async :as a]
+            [clojure.core.async.impl.protocols :as impl]))
 
 (set! *warn-on-reflection* true)
 
@@ -16,13 +17,33 @@
             (fn [_ sink] (a/<!! (a/go (catch-type (a/>! sink 1)))))
             (fn [source sink] (a/<!! (a/go (catch-type (a/alts! [source [sink 1]])))))])))
 
+(defn join-channel
+  "Like <!!, but ignores interrupts."
+  [channel]
+  (let [result (java.util.concurrent.CompletableFuture.)]
+    (a/take! channel #(.complete result %))
+    (.join result)))
+
 (def ^:private takes
   (binding [*compiler-options* {:direct-linking true}]
     (eval '{:take #(a/<!! %)
             :alts #(a/alts!! [(a/chan) %] :priority true)
-            :failing-alts #(a/alts!! [% nil] :priority true)})))
+            :failing-alts #(a/alts!! [% nil] :priority true)
+            :failing-go-alts #(join-channel (a/go (a/alts! [% nil] :priority true)))
+            :caught-go-alts #(let [caught (a/chan)]
+                               (a/go (try (a/alts! [% nil] :priority true)
+                                          (catch Exception _ (a/close! caught) (a/<! (a/chan)))))
+                               (join-channel caught))})))
 
-(require '[lockstep.async :as lsa] '[lockstep.async.fixtures :refer [await-value wait-until]]
+(def ^:private selections
+  (binding [*compiler-options* {:direct-linking true}]
+    (eval '[#(a/thread (a/alts!! % :priority true)) #(a/go (a/alts! % :priority true))])))
+
+(def ^:private start-failing-block
+  (binding [*compiler-options* {:direct-linking true}]
+    (eval '(fn [_] (a/go (throw (ex-info "failed" {})))))))
+
+(require '[lockstep.async :as lsa] '[lockstep.async.fixtures :refer [await-value take-value wait-until]]
          '[lockstep.core :as ls])
 
 (defn- start-blocked-thread [f]
@@ -43,7 +64,18 @@
       (println label "consumed"
                (count (filter nil? (repeatedly 200 #(do (a/>!! channel 1)
                                                         (lsa/get-stats channel)
-                                                        (a/poll! channel)))))))))
+                                                        (a/poll! channel))))))))
+  (doseq [select selections]
+    (let [channel (lsa/chan client "selected" 1)
+          polled (promise)
+          result (select [channel (reify impl/ReadPort (take! [_ _] (deliver polled true) nil))])]
+      (await-value polled)
+      (a/>!! channel :later)
+      (println "selected" (first (take-value result)))))
+  (let [channel (doto (lsa/chan client "handled" 1) (lsa/put! :task) a/close!)
+        dead-letters (a/chan 1)]
+    (await-value (.getCompletion (lsa/consume channel start-failing-block :max-attempts 1 :dead-letter dead-letters)))
+    (println "dead letter" (a/poll! dead-letters))))
 
 (let [outcomes (with-open [^java.io.Closeable client (ls/connect (first *command-line-args*))]
                  (let [source (lsa/chan client "source")

@@ -1,12 +1,19 @@
 package lockstep.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clojure.java.api.Clojure;
 import clojure.lang.IFn;
 import clojure.lang.Keyword;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import lockstep.client.LockstepClient;
+import lockstep.client.channel.ChannelConsumer;
+import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.handle.LockstepException;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -70,10 +77,32 @@ class OpenDeliveryIssuesTest {
   @Test
   @ExpectedToFail(
       value =
-          "a revoked holder of a keyword that is neither a handler nor the taking thread is refused"
-              + " once, and then stands for the client's next delivery of that keyword",
+          "closing a consumer hangs in a stage that its handler returns and another executor runs",
+      withExceptions = TimeoutException.class)
+  void stageOnAnotherExecutorCanCloseItsConsumer() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "stop");
+    CompletableFuture<ChannelConsumer> consumer = new CompletableFuture<>();
+    CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
+    consumer.complete(
+        channel.consume(
+            delivery ->
+                CompletableFuture.anyOf(consumer.thenAcceptAsync(ChannelConsumer::close), testEnd),
+            ConsumerOptions.DEFAULTS));
+    channel.put("stop");
+    try {
+      assertThat(consumer.join().getCompletion().get(2, TimeUnit.SECONDS)).isNull();
+    } finally {
+      testEnd.complete(true);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "after one refusal, the ack! of an unidentified holder of a revoked keyword finishes the"
+              + " client's next delivery of that keyword",
       withExceptions = AssertionError.class)
-  void unidentifiedHolderOfARevokedKeywordStaysRefused() {
+  void unidentifiedHolderOfARevokedKeywordCannotAcknowledge() {
     Keyword permit = Keyword.intern("permit");
     RemoteChannel<Object> channel = openChannel(client, "permits");
     channel.put(permit);
@@ -81,7 +110,7 @@ class OpenDeliveryIssuesTest {
     openChannel(otherClient, "permits").delete();
     openChannel(client, "permits").put(permit);
     channel.takeAsync().join();
-    assertThat(new boolean[] {channel.isHeld(revoked), channel.isHeld(revoked)})
-        .containsOnly(false);
+    assertThatThrownBy(() -> channel.acknowledge(revoked)).isInstanceOf(LockstepException.class);
+    assertThatThrownBy(() -> channel.acknowledge(revoked)).isInstanceOf(LockstepException.class);
   }
 }

@@ -38,12 +38,26 @@ class DirectLinkingTest {
   }
 
   @Test
+  void altsThatALocalPortMakesThrowConsumesNothing() {
+    assertThat(output.lines())
+        .contains(
+            ":failing-alts consumed 0",
+            ":failing-go-alts consumed 0",
+            ":caught-go-alts consumed 0");
+  }
+
+  @Test
+  void waitingAltsTakesALaterValue() {
+    assertThat(output.lines().filter("selected :later"::equals)).hasSize(2);
+  }
+
+  @Test
   @ExpectedToFail(
       value =
-          "an alts! that was direct-linked before lockstep.async loaded, and that a local port makes"
-              + " throw, still takes a later value",
+          "consume acknowledges at once if its handler returns a go block or a thread that was"
+              + " direct-linked before lockstep.async loaded",
       withExceptions = AssertionError.class)
-  void altsThatALocalPortMakesThrowConsumesNothing() {
-    assertThat(output.lines()).contains(":failing-alts consumed 0");
+  void handlerEndsWithItsGoBlock() {
+    assertThat(output.lines()).contains("dead letter :task");
   }
 }

@@ -1,6 +1,8 @@
 package lockstep.client.channel;
 
 import clojure.lang.Var;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class CallerContext {
   /** The delivery of a Clojure handler. Futures, go blocks and bound functions convey it. */
   public static final Var CONVEYED_DELIVERY = Var.create(null).setDynamic();
+
+  /** The latest deliveries of shared objects to a go block or a callback, newest first. */
+  public static final Var TAKEN_DELIVERIES = Var.create(List.of()).setDynamic();
+
+  private static final int MAX_TAKEN_COUNT = 16;
 
   private static final ThreadLocal<ThreadState> THREAD_STATE =
       ThreadLocal.withInitial(ThreadState::new);
@@ -28,6 +35,7 @@ public final class CallerContext {
 
   final ThreadState thread;
   final @Nullable Delivery<?> handledDelivery;
+  final List<Delivery<?>> takenDeliveries = getTakenDeliveries();
 
   private CallerContext(ThreadState thread, @Nullable Delivery<?> handledDelivery) {
     this.thread = thread;
@@ -40,6 +48,32 @@ public final class CallerContext {
     Delivery<?> handled = thread.handledDelivery;
     return new CallerContext(
         thread, handled != null ? handled : (Delivery<?>) CONVEYED_DELIVERY.deref());
+  }
+
+  @SuppressWarnings("unchecked")
+  private static List<Delivery<?>> getTakenDeliveries() {
+    return (List<Delivery<?>>) TAKEN_DELIVERIES.deref();
+  }
+
+  /** Returns whether {@code result} is a delivery that only its taker's context identifies. */
+  public static boolean needsConveyance(@Nullable Object result) {
+    return result instanceof Delivery<?> delivery
+        && !delivery.hasUniqueValue
+        && !delivery.getChannel().isAutoAck()
+        && !delivery.getId().isPromised();
+  }
+
+  /** Returns the value of {@link #TAKEN_DELIVERIES} after the caller has taken {@code delivery}. */
+  public static List<Delivery<?>> prependTakenDelivery(Delivery<?> delivery) {
+    return Stream.concat(
+            Stream.of(delivery), getTakenDeliveries().stream().filter(taken -> !taken.isFinished))
+        .limit(MAX_TAKEN_COUNT)
+        .toList();
+  }
+
+  /** Records that the handler of {@code delivery} has returned, and only its result is pending. */
+  public static void markAwaitingResult(Delivery<?> delivery) {
+    delivery.isAwaitingResult = true;
   }
 
   static ThreadState getThreadState() {

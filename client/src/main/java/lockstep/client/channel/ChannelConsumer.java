@@ -14,6 +14,7 @@ import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.ResultFuture;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.DeliveryId;
@@ -29,6 +30,9 @@ public final class ChannelConsumer implements Closeable {
   /** Further handlers that have timed out and still run count against the concurrency. */
   private static final int MAX_UNCOUNTED_OVERDUE_HANDLERS = 256;
 
+  /** How long {@link #close} waits for a handler's future, which probably is the caller. */
+  private static final long RESULT_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final RemoteChannel<?> channel;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
@@ -41,6 +45,9 @@ public final class ChannelConsumer implements Closeable {
 
   /** The values whose {@link Operation.StartAttempt} is in flight. They count as running. */
   private final Set<TakeOutcome.Taken> startingValues = new LinkedHashSet<>();
+
+  /** The deliveries whose handlers have started a thread or a stage that has called close. */
+  private final Set<Delivery<?>> closingDeliveries = new LinkedHashSet<>();
 
   private int runningCount;
   private int overdueCount;
@@ -72,16 +79,52 @@ public final class ChannelConsumer implements Closeable {
 
   /**
    * Stops taking, waits for the running handlers, and then for at most the client's timeout until
-   * the shard has settled their values. A handler that calls this does not wait.
+   * the shard has settled their values. A handler that calls this does not wait. A thread or a
+   * stage that a handler has started waits only for a limited time for that handler, which may
+   * await it.
    */
   @Override
   public void close() {
     stop();
+    if (executor.ownsCurrentThread()) {
+      return;
+    }
     Delivery<?> handled = CallerContext.captureContext().handledDelivery;
-    boolean isHandler = handled != null && processor.equals(handled.runningProcessor);
-    if (!isHandler && !executor.ownsCurrentThread()) {
+    if (handled == null && ResultFuture.OWNER.get() instanceof Delivery<?> owner) {
+      handled = owner;
+    }
+    if (handled == null || awaitHandlerEnd(handled)) {
       completion.join();
     }
+  }
+
+  /** Returns false if all other handlers have ended, and that of {@code handled} does not. */
+  private boolean awaitHandlerEnd(Delivery<?> handled) {
+    long startNanos = System.nanoTime();
+    while (isRunning(handled)) {
+      long timeoutNanos =
+          handled.isAwaitingResult
+              ? RESULT_GRACE_NANOS
+              : channel.channels.runtime.getTimeoutNanos();
+      if (!areAllHandlersClosing(handled)) {
+        startNanos = System.nanoTime();
+      } else if (System.nanoTime() - startNanos > timeoutNanos) {
+        return false;
+      }
+      new CompletableFuture<>().completeOnTimeout(true, 5, TimeUnit.MILLISECONDS).join();
+    }
+    return true;
+  }
+
+  private boolean isRunning(Delivery<?> handled) {
+    return processor.equals(handled.runningProcessor) && !handled.isTimedOut;
+  }
+
+  /** Counts the handler of {@code handled} as closing from now on. */
+  private synchronized boolean areAllHandlersClosing(Delivery<?> handled) {
+    closingDeliveries.add(handled);
+    closingDeliveries.removeIf(delivery -> !isRunning(delivery));
+    return runningCount <= closingDeliveries.size();
   }
 
   void handleClientClose() {
@@ -89,8 +132,8 @@ public final class ChannelConsumer implements Closeable {
     processor.handleClientClose(executor);
   }
 
-  /** Stops taking, and gives back the values that no handler is running on. */
-  synchronized void stop() {
+  /** Stops taking, and gives back the values that no handler is running on. Does not wait. */
+  public synchronized void stop() {
     if (!isStopping) {
       isStopping = true;
       // Prefetched values go back first, or another take could get a later one that is under way.

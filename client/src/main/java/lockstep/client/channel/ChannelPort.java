@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of a core.async port on a {@link RemoteChannel}. Called by lockstep.async. A
- * failure is thrown or passed to {@link PortCallback#handleError}; it never becomes a result.
+ * failure is thrown or passed to {@link PortCallback#handleError}; it never becomes a result. The
+ * result of a take with a callback or in an {@code alts!} is its {@link Delivery}.
  */
 public final class ChannelPort {
   /** The delay with which a value that cannot be decoded is given back. */
@@ -50,7 +51,7 @@ public final class ChannelPort {
     if (delivery == null) {
       startTake(channel, callback);
     } else {
-      callback.handleResult(delivery.getValue());
+      callback.handleResult(delivery);
     }
   }
 

@@ -61,6 +61,9 @@ public final class Delivery<T> {
   /** The consumer's processor, while a handler runs on it. */
   volatile @Nullable DeliveryProcessor<?> runningProcessor;
 
+  /** Whether its handler has returned a future, and ends with that. */
+  volatile boolean isAwaitingResult;
+
   /** Whether no other delivery has the same value object. Set before it is published. */
   boolean hasUniqueValue;
 

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import lockstep.client.runtime.ResultFuture;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
@@ -337,11 +338,13 @@ final class DeliveryProcessor<T> {
     delivery.runningProcessor = this;
     CallerContext.ThreadState thread = CallerContext.getThreadState();
     thread.handledDelivery = delivery;
+    ResultFuture.OWNER.set(delivery);
     try {
       stage = deliveryHandler.handle(delivery);
     } catch (Throwable e) {
       thrown = e;
     } finally {
+      ResultFuture.OWNER.set(null);
       thread.handledDelivery = null;
     }
     if (stage == null) {
@@ -349,6 +352,7 @@ final class DeliveryProcessor<T> {
       receiver.accept(unwrapError(thrown));
       return;
     }
+    delivery.isAwaitingResult = true;
     var unused =
         stage.whenComplete(
             (result, error) -> {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>the delivery of that very object;
- *   <li>an equal one that the calling thread took, or that the calling handler has;
+ *   <li>an equal one that the calling handler has, or that the calling thread, go block or callback
+ *       took;
  *   <li>the oldest equal one. This is a guess, which {@link GuessedDeliveries} can correct.
  * </ol>
  *
@@ -51,6 +52,8 @@ public final class HeldDeliveries {
 
   /** The revoked deliveries whose handlers are still running, and may yet acknowledge. */
   private final Set<Delivery<?>> revokedInHandlers = new LinkedHashSet<>();
+
+  private final RevokedSharedValues revokedSharedValues = new RevokedSharedValues();
 
   /** The latest values of handlers that have succeeded. */
   private final ArrayDeque<DeliveredValues.Origin> handledOrigins = new ArrayDeque<>();
@@ -245,13 +248,15 @@ public final class HeldDeliveries {
    * Claims the delivery that {@code value} stands for, other than those in {@code excluded}. The
    * caller must later call {@link #unclaim}.
    *
-   * @throws LockstepException if the caller may be a handler whose delivery was revoked
+   * @param isCheck whether the caller may use the delivery without settling it
+   * @throws LockstepException if the caller may be a holder whose delivery was revoked
    */
   public synchronized @Nullable Delivery<?> claim(
       RemoteChannel<?> channel,
       @Nullable Object value,
       CallerContext caller,
-      Set<Delivery<?>> excluded) {
+      Set<Delivery<?>> excluded,
+      boolean isCheck) {
     if (value == null) {
       return null;
     }
@@ -262,7 +267,7 @@ public final class HeldDeliveries {
             ? findEqual(channel, value, isEligible.and(other -> isAvailableTo(other, caller)))
             : findOwnDelivery(channel, value, caller, isEligible);
     Delivery<?> delivery =
-        own != null || isFinished ? own : guessDelivery(channel, value, isEligible);
+        own != null || isFinished ? own : guessDelivery(channel, value, isEligible, isCheck);
     if (delivery != null) {
       addClaim(delivery);
       delivery.isGuessed |= own == null;
@@ -277,7 +282,31 @@ public final class HeldDeliveries {
       return null;
     }
     Delivery<?> own = findOwnDelivery(channel, value, caller, any -> true);
-    return own != null ? own : guessDelivery(channel, value, any -> true);
+    return own != null ? own : guessDelivery(channel, value, any -> true, /* isCheck= */ false);
+  }
+
+  /** Asks the shard whether the delivery that {@code value} stands for is held. */
+  boolean isHeld(RemoteChannel<?> channel, Object value) {
+    CallerContext caller = CallerContext.captureContext();
+    while (true) {
+      Delivery<?> own;
+      Delivery<?> delivery;
+      synchronized (this) {
+        if (isFinished(channel, value, caller)) {
+          return false;
+        }
+        own = findOwnDelivery(channel, value, caller, any -> true);
+        delivery =
+            own != null ? own : guessDelivery(channel, value, any -> true, /* isCheck= */ true);
+      }
+      if (delivery == null || delivery.isHeld()) {
+        return delivery != null;
+      }
+      // A guess may be the delivery of another caller. Only a copy is refused for a revoked one.
+      if (own != null || (delivery.hasUniqueValue && !delivery.isFinished && !delivery.isHandled)) {
+        return false;
+      }
+    }
   }
 
   /** Returns a revoked delivery, for a value that the client does not hold. */
@@ -306,10 +335,17 @@ public final class HeldDeliveries {
       caller.thread.selectedDelivery = taken.hasScalarValue() ? taken : null;
       return taken;
     }
-    Delivery<?> selected = filterEqual(caller.thread.selectedDelivery, channel, value);
-    boolean hasEnded =
-        handled != null ? handled.isRevoked() : selected != null && selected.isRevoked();
-    return hasEnded ? createPlaceholder(channel, value) : null;
+    Delivery<?> latest = handled;
+    for (Delivery<?> conveyed : caller.takenDeliveries) {
+      if (filterEqual(conveyed, channel, value) != null) {
+        if (!conveyed.isSettled && isEligible.test(conveyed)) {
+          return conveyed;
+        }
+        latest = latest != null ? latest : conveyed;
+      }
+    }
+    latest = latest != null ? latest : filterEqual(caller.thread.selectedDelivery, channel, value);
+    return latest != null && latest.isRevoked() ? createPlaceholder(channel, value) : null;
   }
 
   private @Nullable Delivery<?> filterEqual(
@@ -322,7 +358,7 @@ public final class HeldDeliveries {
   }
 
   private @Nullable Delivery<?> guessDelivery(
-      RemoteChannel<?> channel, Object value, Predicate<Delivery<?>> isEligible) {
+      RemoteChannel<?> channel, Object value, Predicate<Delivery<?>> isEligible, boolean isCheck) {
     Delivery<?> oldest = findEqual(channel, value, isEligible);
     while (oldest != null && oldest.isHandlerRunning && oldest.isRevoked()) {
       markRevoked(oldest);
@@ -338,6 +374,19 @@ public final class HeldDeliveries {
               + " was revoked is still running, and may be the caller; pass the very object that"
               + " was taken, and for a keyword or another shared object call from the handler's"
               + " thread, a future, a go block or a bound-fn");
+    } else if (oldest != null
+        && isCheck
+        && !oldest.hasUniqueValue
+        && revokedSharedValues.containsValue(channel.getName(), oldest.getValue())) {
+      throw new LockstepException(
+          ErrorType.DELIVERY_REVOKED,
+          "an earlier delivery of "
+              + value
+              + " from "
+              + channel
+              + " was revoked, and its taker may be the caller; check a keyword or another shared"
+              + " object in the handler, thread, go block or callback that took it, or put it in"
+              + " a map or a vector");
     }
     return oldest;
   }
@@ -410,6 +459,14 @@ public final class HeldDeliveries {
         revokedInHandlers.add(delivery);
       }
       removeDelivery(delivery);
+    }
+    // A check also fails after an acknowledgement in flight, so the end of its claim decides.
+    if (delivery.isKnownRevoked
+        && delivery.claimCount == 0
+        && !delivery.isFinished
+        && !delivery.isHandled
+        && !delivery.hasUniqueValue) {
+      revokedSharedValues.addValue(delivery.getId().channel(), delivery.getValue());
     }
   }
 

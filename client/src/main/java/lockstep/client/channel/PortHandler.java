@@ -22,6 +22,12 @@ public interface PortHandler {
   /** Returns false once this or another clause has been committed. Needs no lock. */
   boolean isActive();
 
+  /**
+   * Runs {@code parking} at once if an exception of a later port would withdraw this clause.
+   * Otherwise it runs only after all ports have been tried without one.
+   */
+  void runWhenWaiting(Runnable parking);
+
   /** Selects this clause, under the lock, and returns the callback for its result. */
   PortCallback commit();
 }

@@ -41,7 +41,7 @@ final class PutClause {
       var unused = future.thenAccept(this::discard);
     }
     if (handler.isActive()) {
-      channels.parkedClauses.addPut(name, this);
+      handler.runWhenWaiting(() -> channels.parkedClauses.addPut(name, this));
     }
     return null;
   }

@@ -422,7 +422,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
       @Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
     LocalTransaction.checkClusterAccess(this);
     Delivery<?> delivery =
-        channels.getHeldDeliveries().claim(this, value, CallerContext.captureContext(), Set.of());
+        channels
+            .getHeldDeliveries()
+            .claim(this, value, CallerContext.captureContext(), Set.of(), /* isCheck= */ false);
     if (delivery != null && !delivery.isPlaceholder()) {
       return delivery.settle(operationFactory.apply(delivery.getId()));
     }
@@ -440,8 +442,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   @Override
   public boolean isHeld(@Nullable Object value) {
     LocalTransaction.checkClusterAccess(this);
-    Delivery<?> delivery = channels.getHeldDeliveries().find(this, value);
-    return delivery != null && delivery.isHeld();
+    return value != null && channels.getHeldDeliveries().isHeld(this, value);
   }
 
   /** Returns the delivery that {@link #acknowledge} would select. */

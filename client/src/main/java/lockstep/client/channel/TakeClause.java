@@ -51,7 +51,7 @@ final class TakeClause {
     Selection selection = attempts.isEmpty() ? null : attempts.get(0).selection;
     if (selection == null) {
       if (handler.isActive()) {
-        channels.parkedClauses.addTake(channel.getName(), this);
+        handler.runWhenWaiting(() -> channels.parkedClauses.addTake(channel.getName(), this));
       }
       return null;
     }
@@ -163,7 +163,7 @@ final class TakeClause {
         if (delivery == null) {
           return false;
         }
-        selection = new Selection(delivery::getValue, clause.handler.commit());
+        selection = new Selection(() -> delivery, clause.handler.commit());
       } else if (isReadyWithoutValue(outcome)) {
         selection =
             new Selection(

@@ -1,5 +1,7 @@
 package lockstep.client.channel;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 
@@ -8,9 +10,21 @@ public final class WithdrawingLatch extends CountDownLatch {
   private final CountDownLatch original;
   private final BooleanSupplier withdrawal;
 
-  /** An interrupt calls {@code withdrawal}, which returns false if a clause has already won. */
-  public static CountDownLatch wrapLatch(CountDownLatch latch, BooleanSupplier withdrawal) {
-    return latch instanceof WithdrawingLatch ? latch : new WithdrawingLatch(latch, withdrawal);
+  /** Only the thread that calls {@code alts!!} uses it. */
+  private final Queue<Runnable> parkings = new ArrayDeque<>();
+
+  /**
+   * The start of the wait runs {@code parking}. An interrupt calls {@code withdrawal}, which
+   * returns false if a clause has already won.
+   */
+  public static CountDownLatch wrapLatch(
+      CountDownLatch latch, Runnable parking, BooleanSupplier withdrawal) {
+    WithdrawingLatch wrapper =
+        latch instanceof WithdrawingLatch earlier
+            ? earlier
+            : new WithdrawingLatch(latch, withdrawal);
+    wrapper.parkings.add(parking);
+    return wrapper;
   }
 
   private WithdrawingLatch(CountDownLatch original, BooleanSupplier withdrawal) {
@@ -21,6 +35,9 @@ public final class WithdrawingLatch extends CountDownLatch {
 
   @Override
   public void await() throws InterruptedException {
+    while (!parkings.isEmpty()) {
+      parkings.remove().run();
+    }
     try {
       original.await();
     } catch (InterruptedException e) {

@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  * it itself, because every other callback thread may be waiting too.
  */
 public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+  /**
+   * Identifies the work for which this thread runs. The stages of an operation inherit it, unless
+   * they have their own executor.
+   */
+  public static final ThreadLocal<@Nullable Object> OWNER = new ThreadLocal<>();
+
+  private final @Nullable Object owner = OWNER.get();
+
   /** Gets the task that completes the operation's future. The task is idempotent. */
   private final CompletableFuture<Runnable> source;
 
@@ -36,6 +44,22 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
     return new ResultFuture<>(source, executor, memory);
   }
 
+  @Override
+  public Executor defaultExecutor() {
+    Executor delegate = super.defaultExecutor();
+    return owner == null ? delegate : task -> delegate.execute(() -> runAsOwner(task));
+  }
+
+  private void runAsOwner(Runnable task) {
+    Object previousOwner = OWNER.get();
+    OWNER.set(owner);
+    try {
+      task.run();
+    } finally {
+      OWNER.set(previousOwner);
+    }
+  }
+
   /**
    * Runs {@code completer}, which completes this future, once and on a callback thread. The {@code
    * payloadBytes} that it retains are charged to the budget until then.
@@ -50,7 +74,7 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
           if (claimed != null) {
             memory.addUsage(-byteCount);
             try {
-              claimed.run();
+              runAsOwner(claimed);
             } catch (Throwable e) {
               completeExceptionally(e);
             }
