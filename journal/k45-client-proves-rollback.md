@@ -25,3 +25,8 @@ replicas. `force` ends that.
 `LostWritesTest.clientExposesARollbackAfterTheLogHasRegrown` and `shardStaysStoppedWithoutTheClientAndThroughARollingRestart`. `ClientMemoryTest` sends forged receipts.
 
 Each reply and read has about 11 more bytes, and a leader hashes one SHA-256 block per log entry.
+
+## What remains
+
+`LostWritesTest.clientExposesARollbackAfterTheLogHasRegrownInTheSameTerm` restores one snapshot until a term repeats. Equal disks can differ only by chance or by a clock,
+and neither fits in a term: a jump of 32,768 already means that `force` ran, also in released data. The fix is a random id per term, in the log, the snapshot and the receipt. It was not built.

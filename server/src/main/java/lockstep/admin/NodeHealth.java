@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     rebuilt
  * @param shortages those of this node and of its live peers
  * @param spareDiskBytes space that data may still use before writes are refused
+ * @param replicaDiskBytes space that the placement of replicas may still use
  * @param stateHeapBytes estimated heap of its replicas
  * @param stuckKeys on the shards that it leads, at most {@link #MAX_STUCK_KEYS_PER_SHARD} of each
  */
@@ -29,6 +30,7 @@ public record NodeHealth(
     int rebuildingShardCount,
     List<Shortage> shortages,
     long spareDiskBytes,
+    long replicaDiskBytes,
     long stateHeapBytes,
     long maxStateBytes,
     int clientCount,

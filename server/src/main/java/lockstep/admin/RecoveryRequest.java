@@ -62,4 +62,8 @@ public sealed interface RecoveryRequest {
    */
   @Tag(7)
   record SkipAbsentVoters(List<Integer> shards, int epoch) implements RecoveryRequest {}
+
+  /** Refused if restored replicas of {@code heapBytes} in total do not fit on the node. */
+  @Tag(150)
+  record CheckCapacity(long heapBytes) implements RecoveryRequest {}
 }

@@ -1,9 +1,14 @@
 package lockstep.cluster;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import lockstep.cluster.NodeCapacity.ReplicaSize;
+import lockstep.raft.Member;
 
 /**
  * Decides which replicas fit on a node. Every member counts with the size of its shard's largest
@@ -13,10 +18,19 @@ public final class CapacityTracker {
   /** A node needs disk for this many snapshots besides the current one of each replica. */
   public static final int MAX_CONCURRENT_CHECKPOINTS = 2;
 
+  /** A shortage of heap ends below this share of the limit. */
+  public static final double RESUME_FILL_RATIO = 15.0 / 16;
+
   /** A move for balance alone must not bring a node close to a shortage. */
   private static final double BALANCING_FILL_RATIO = 0.875;
 
   private static final double OVERCOMMITTED_FILL_RATIO = 1.125;
+
+  /** A server cannot have run at this share of its limit, so it cannot be just reloading it. */
+  private static final double UNLOADABLE_FILL_RATIO = 1.5;
+
+  /** Replicas that together lack less than this share of a node's limit count as current. */
+  private static final double MAX_LAG_RATIO = 1.0 / 16;
 
   /** What a set of replicas needs. */
   private record Usage(long heapBytes, long snapshotBytes, long maxSnapshotBytes) {
@@ -64,7 +78,9 @@ public final class CapacityTracker {
     plannedUsageByNode.put(nodeId, getUsageWith(nodeId, shard));
   }
 
-  /** Returns whether {@code nodeId} can take a replica of {@code shard} without a shortage. */
+  /**
+   * Returns whether {@code nodeId} can take a replica of {@code shard} without a lasting shortage.
+   */
   boolean hasRoom(int nodeId, int shard, boolean isRepair) {
     NodeCapacity capacity = capacitiesByNode.getOrDefault(nodeId, NodeCapacity.UNKNOWN);
     long diskBytes =
@@ -72,7 +88,7 @@ public final class CapacityTracker {
             + reportedUsageByNode.getOrDefault(nodeId, Usage.ZERO).getDiskBytes();
     double fillRatio = isRepair ? 1 : BALANCING_FILL_RATIO;
     Usage usage = getUsageWith(nodeId, shard);
-    return usage.heapBytes() < fillRatio * capacity.maxStateBytes()
+    return usage.heapBytes() < Math.min(fillRatio, RESUME_FILL_RATIO) * capacity.maxStateBytes()
         && usage.getDiskBytes() < fillRatio * diskBytes;
   }
 
@@ -82,6 +98,44 @@ public final class CapacityTracker {
     return capacity != null
         && plannedUsageByNode.getOrDefault(nodeId, Usage.ZERO).heapBytes()
             > OVERCOMMITTED_FILL_RATIO * capacity.maxStateBytes();
+  }
+
+  /**
+   * Returns the shards of {@code routes} that {@code nodeId} must give up, because catching up on
+   * them would overcommit its heap. Those of which it lacks the most go first.
+   */
+  List<Route> findOutgrownShards(int nodeId, List<Route> routes) {
+    NodeCapacity capacity = capacitiesByNode.getOrDefault(nodeId, NodeCapacity.UNKNOWN);
+    long plannedBytes = plannedUsageByNode.getOrDefault(nodeId, Usage.ZERO).heapBytes();
+    Map<Integer, Long> loadedBytesByShard =
+        capacity.replicas().stream()
+            .collect(Collectors.toMap(ReplicaSize::shard, ReplicaSize::heapBytes));
+    ToLongFunction<Route> getMissingBytes =
+        route -> getHeapBytes(route.shard()) - loadedBytesByShard.getOrDefault(route.shard(), 0L);
+    List<Route> candidates = new ArrayList<>();
+    for (Route route : routes) {
+      Member member = route.membership().findMemberOnNode(nodeId);
+      if (member != null
+          && (!member.isVoter()
+              || loadedBytesByShard.containsKey(route.shard())
+              || plannedBytes > UNLOADABLE_FILL_RATIO * capacity.maxStateBytes())) {
+        candidates.add(route);
+      }
+    }
+    candidates.sort(Comparator.comparingLong(getMissingBytes).reversed());
+    long missingBytes = candidates.stream().mapToLong(getMissingBytes).sum();
+    int count = 0;
+    while (plannedBytes > OVERCOMMITTED_FILL_RATIO * capacity.maxStateBytes()
+        && missingBytes > MAX_LAG_RATIO * capacity.maxStateBytes()) {
+      Route route = candidates.get(count++);
+      plannedBytes -= getHeapBytes(route.shard());
+      missingBytes -= getMissingBytes.applyAsLong(route);
+    }
+    return candidates.subList(0, count);
+  }
+
+  private long getHeapBytes(int shard) {
+    return usageByShard.getOrDefault(shard, Usage.ZERO).heapBytes();
   }
 
   private Usage getUsageWith(int nodeId, int shard) {

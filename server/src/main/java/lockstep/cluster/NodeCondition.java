@@ -12,7 +12,10 @@ public record NodeCondition(int nodeId, String zone, Health health, boolean hasS
      */
     UNSTABLE,
 
-    /** Down for the settling time. It keeps its replicas; leaders are balanced without it. */
+    /**
+     * Down or degraded for the settling time. It keeps its replicas; leaders are balanced without
+     * it.
+     */
     DOWN,
 
     /** Draining, or down for so long that its replicas are rebuilt elsewhere. */

@@ -60,9 +60,13 @@ public final class ReplicaPlanner {
     ReplicaPlanner planner =
         new ReplicaPlanner(replicaCount, nodes, new CapacityTracker(capacitiesByNode, routes));
     routes.forEach(route -> getNodeIds(route).forEach(nodeId -> planner.addToCount(nodeId, 1)));
+    List<Route> available = new ArrayList<>(routes);
+    available.removeIf(route -> route.leader() == null);
+    nodes.forEach(
+        node -> available.removeAll(planner.removeOutgrownReplicas(node.nodeId(), available)));
     List<Route> settled = new ArrayList<>();
-    for (Route route : routes) {
-      if (route.leader() != null && !planner.continueMove(route)) {
+    for (Route route : available) {
+      if (!planner.continueMove(route)) {
         settled.add(route);
       }
     }
@@ -75,6 +79,30 @@ public final class ReplicaPlanner {
       healthy.forEach(planner::startMove);
     }
     return planner.changes;
+  }
+
+  /**
+   * Removes the replicas whose shards grew beyond the heap of {@code nodeId} while it was down, and
+   * returns their routes. Each shard keeps a majority of its replicas.
+   */
+  private List<Route> removeOutgrownReplicas(int nodeId, List<Route> routes) {
+    if (!capacity.isOvercommitted(nodeId)) {
+      return List.of();
+    }
+    List<Route> removable =
+        routes.stream()
+            .filter(route -> !route.isLedBy(nodeId))
+            .filter(
+                route ->
+                    route.membership().getVoters().stream()
+                            .filter(voter -> voter.nodeId() != nodeId)
+                            .count()
+                        > replicaCount / 2)
+            .toList();
+    List<Route> outgrown = capacity.findOutgrownShards(nodeId, removable);
+    outgrown.forEach(route -> addChange(route, Kind.REMOVE_REPLICA, nodeId));
+    addToCount(nodeId, -outgrown.size());
+    return outgrown;
   }
 
   /**
@@ -104,14 +132,15 @@ public final class ReplicaPlanner {
   }
 
   /**
-   * A learner that is down or stalled must not hold up a repair that another node could make. A
+   * A learner that stays down or stalled must not hold up a repair that another node could make. A
    * healthy one can lose its room to shards that grow, or to a move that was not yet known.
    */
   private boolean isWorthReplacing(int learnerNodeId, Route route) {
     List<Integer> nodeIds = getNodeIds(route);
     return switch (getHealth(learnerNodeId)) {
-      case HEALTHY -> nodeIds.size() > replicaCount && capacity.isOvercommitted(learnerNodeId);
-      case UNSTABLE, DOWN -> needsRepair(route) && findBestMove(route) != null;
+      case HEALTHY, UNSTABLE ->
+          nodeIds.size() > replicaCount && capacity.isOvercommitted(learnerNodeId);
+      case DOWN -> needsRepair(route) && findBestMove(route) != null;
       case LEAVING -> nodeIds.size() > replicaCount || findBestMove(route) != null;
     };
   }

@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -46,6 +47,9 @@ final class Balancer {
   private final LoadMonitor monitor;
   private final MoveBudget budget = new MoveBudget();
 
+  /** Since when each node has been down or degraded without interruption. */
+  private final Map<Integer, Long> unhealthySinceNanosByNode = new HashMap<>();
+
   private long lastRoundNanos;
 
   /** When this node started, or resumed after a pause that its peers took for a failure. */
@@ -54,7 +58,7 @@ final class Balancer {
   private boolean isPlanning;
   private long roundCount;
 
-  /** The nodes and routes for which the replica planner last found nothing to do. */
+  /** The input for which the replica planner last found nothing to do. */
   private List<Object> settledInput = List.of();
 
   Balancer(
@@ -85,6 +89,10 @@ final class Balancer {
   void handleTick(long syncDelayNanos, boolean isRoundDue) {
     monitor.handleTick(loop.nanoTime(), syncDelayNanos, isRoundDue);
     int ownNodeId = directory.getOwnNodeId();
+    recordHealth(ownNodeId, !directory.isDegraded());
+    for (Peer peer : directory.getPeers()) {
+      recordHealth(peer.getNodeId(), peer.isHealthyFor(0, loop.nanoTime()));
+    }
     if ((directory.isDegraded() || directory.isSlow())
         && services.routes().getRoutes().stream().anyMatch(route -> route.isLedBy(ownNodeId))) {
       createLeaderPlanner(assessNodes())
@@ -93,6 +101,14 @@ final class Balancer {
     }
     if (isRoundDue) {
       runRound();
+    }
+  }
+
+  private void recordHealth(int nodeId, boolean isHealthy) {
+    if (isHealthy) {
+      unhealthySinceNanosByNode.remove(nodeId);
+    } else {
+      unhealthySinceNanosByNode.putIfAbsent(nodeId, loop.nanoTime());
     }
   }
 
@@ -146,7 +162,10 @@ final class Balancer {
       Map<Integer, NodeCapacity> capacities,
       LeaderPlanner leaderPlanner) {
     List<Double> utilizations = loads.stream().map(ShardLoad::utilization).toList();
-    List<Object> input = List.of(nodes, routes);
+    // A returning node must be checked as soon as it reports its replicas, before it catches up.
+    List<Integer> replicaCounts =
+        capacities.values().stream().map(capacity -> capacity.replicas().size()).toList();
+    List<Object> input = List.of(nodes, routes, replicaCounts);
     if (++roundCount % REPLANNING_ROUND_COUNT == 0 || !input.equals(settledInput)) {
       List<PlacementChange> changes =
           ReplicaPlanner.planChanges(
@@ -213,7 +232,8 @@ final class Balancer {
     if (node.state() == NodeState.DRAINING
         || (peer != null && peer.isDownFor(replacementDelayNanos, nowNanos))) {
       health = Health.LEAVING;
-    } else if (peer != null && peer.isDownFor(settlingNanos, nowNanos)) {
+    } else if (nowNanos - unhealthySinceNanosByNode.getOrDefault(node.nodeId(), nowNanos)
+        >= settlingNanos) {
       health = Health.DOWN;
     } else if (peer != null) {
       health = peer.isHealthyFor(settlingNanos, nowNanos) ? Health.HEALTHY : Health.UNSTABLE;

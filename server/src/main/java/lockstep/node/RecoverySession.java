@@ -91,6 +91,8 @@ final class RecoverySession {
       return restore.beginRestore(begin.descriptor());
     } else if (request instanceof RecoveryRequest.Upload upload) {
       return restore.writeChunk(upload);
+    } else if (request instanceof RecoveryRequest.CheckCapacity check) {
+      return restore.checkCapacity(check.heapBytes());
     } else if (cluster == null) {
       return refuse(node.describeMissingCluster());
     }

@@ -49,6 +49,9 @@ final class ResourceGuard {
   /** A stalled disk may hold back this fraction of the state's memory in unsynced records. */
   private static final int UNSYNCED_DIVISOR = 32;
 
+  /** Compaction never frees the current segment, or the one that is kept for reuse. */
+  private static final long MIN_WAL_SEGMENT_COUNT = 2;
+
   private final NodeOptions options;
   private final NodeEnvironment environment;
   private final ShardLoops loops;
@@ -87,9 +90,19 @@ final class ResourceGuard {
         sizes.add(new ReplicaSize(host.getShard(), usage.stateHeapBytes(), usage.stateBytes()));
       }
     }
+    return new NodeCapacity(options.limits().maxStateBytes(), getReplicaDiskBytes(), sizes);
+  }
+
+  /** Returns the space that further replicas may use without a lasting shortage. Thread-safe. */
+  long getReplicaDiskBytes() {
     long walBytes = services.wal().getEndPosition() - services.wal().getStartPosition();
-    return new NodeCapacity(
-        options.limits().maxStateBytes(), diskSpace.spareBytes() + walBytes, sizes);
+    long reclaimableBytes =
+        Math.max(0, walBytes - MIN_WAL_SEGMENT_COUNT * options.walSegmentBytes());
+    return diskSpace.spareBytes() + reclaimableBytes - getDiskMarginBytes();
+  }
+
+  private long getDiskMarginBytes() {
+    return options.limits().diskReserveBytes() / 8;
   }
 
   /** Thread-safe. */
@@ -168,16 +181,13 @@ final class ResourceGuard {
     long spareBytes = freeBytes - limits.diskReserveBytes() - workingBytes;
     // A shortage ends only with a margin, so that it does not start again with the next write.
     // Deletions can free no more than the state.
-    isDiskShort =
-        spareBytes < (isDiskShort ? Math.min(limits.diskReserveBytes() / 8, stateBytes) : 0);
+    isDiskShort = spareBytes < (isDiskShort ? Math.min(getDiskMarginBytes(), stateBytes) : 0);
     isHeapShort =
-        heapBytes > limits.maxStateBytes() - (isHeapShort ? limits.maxStateBytes() / 16 : 0);
+        heapBytes > (isHeapShort ? CapacityTracker.RESUME_FILL_RATIO : 1) * limits.maxStateBytes();
     diskSpace =
         new DiskSpace(
             freeBytes, environment.fileSystemFreeBytes().getAsLong(), spareBytes, isDiskShort);
-    isCritical =
-        spareBytes < -limits.diskReserveBytes() / 2
-            || heapBytes - limits.maxStateBytes() > limits.maxStateBytes() / 4;
+    isCritical = spareBytes < -limits.diskReserveBytes() / 2 || limits.isStateCritical(heapBytes);
     state.setBytes(heapBytes);
     positionLimit =
         services.wal().getEndPosition()

@@ -28,6 +28,11 @@ public record ResourceLimits(
         512L << 20, heapBytes, usableBytes / 100 * STATE_HEAP_PERCENT, 16_384, 4096);
   }
 
+  /** Returns whether {@code stateHeapBytes} also exceeds the slack above {@link #maxStateBytes}. */
+  boolean isStateCritical(long stateHeapBytes) {
+    return stateHeapBytes - maxStateBytes > maxStateBytes / 4;
+  }
+
   public MemoryBudget createMemoryBudget() {
     return new MemoryBudget(heapBytes, maxStateBytes);
   }

@@ -22,6 +22,18 @@ final class RestoreTarget {
     this.node = node;
   }
 
+  /** Allows a shortage, since the backup may come from equal servers that had one. */
+  CompletableFuture<AdminReply> checkCapacity(long heapBytes) {
+    ResourceLimits limits = node.getOptions().limits();
+    if (limits.isStateCritical(heapBytes)) {
+      return RecoverySession.refuse(
+          "the replicas of node %d would take %d MiB, and its max-state-size is %d MiB: give it a larger heap, or restore to another number of servers"
+              .formatted(
+                  node.getOptions().nodeId(), heapBytes >> 20, limits.maxStateBytes() >> 20));
+    }
+    return CompletableFuture.completedFuture(new AdminReply.Done());
+  }
+
   /** Runs on the control loop, like {@link Node#joinCluster}, which it must not overlap. */
   CompletableFuture<AdminReply> beginRestore(ClusterDescriptor planned) {
     if (node.getCluster() != null) {

@@ -100,6 +100,7 @@ final class StatusCollector {
                 .count(),
         directory.findShortages(),
         Math.max(0, resources.getDiskSpace().spareBytes()),
+        resources.getReplicaDiskBytes(),
         resources.getStateHeapBytes(),
         node.getOptions().limits().maxStateBytes(),
         cluster.getNetworkLoop().getConnectionLimits().getCount(),

@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -14,6 +16,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import lockstep.protocol.Limits;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.FormatVersion;
@@ -25,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * A backup whose content has been verified: a ZIP archive of {@value #MANIFEST_ENTRY} and one
  * snapshot per shard.
  */
-public record BackupFile(Path path, int shardCount, BackupDecisions decisions) {
+public record BackupFile(
+    Path path, int shardCount, BackupDecisions decisions, List<Long> heapBytesByShard) {
   static final String MANIFEST_ENTRY = "backup.properties";
   static final String VERSION_KEY = "format-version";
   static final String SHARD_COUNT_KEY = "shard-count";
@@ -47,10 +51,12 @@ public record BackupFile(Path path, int shardCount, BackupDecisions decisions) {
               manifest.load(input);
               return parseShardCount(manifest);
             });
-    BackupFile file = new BackupFile(path, shardCount, new BackupDecisions());
+    BackupFile file = new BackupFile(path, shardCount, new BackupDecisions(), new ArrayList<>());
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
-      file.decisions.addOutboxes(file.readState(shard));
+      ShardState state = file.readState(shard);
+      file.decisions.addOutboxes(state);
+      file.heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
       progress.countShard();
     }
     LOGGER.info(

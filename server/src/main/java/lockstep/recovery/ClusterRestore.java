@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.client.AdminConnection;
@@ -38,10 +39,14 @@ public final class ClusterRestore {
         admin.planNewCluster(new ClusterLayout(backup.shardCount(), layout.replicaCount()));
     Map<Integer, AdminConnection> connections = new TreeMap<>();
     try {
-      // In the order of node ids, like a creation, which the first server therefore refuses.
       for (ClusterDescriptor.NodeDescriptor node : descriptor.nodes()) {
         AdminConnection connection = admin.connect(node.address());
         connections.put(node.nodeId(), connection);
+        long heapBytes = sumHeapBytes(backup, descriptor, node.nodeId());
+        connection.startStep(new RecoveryRequest.CheckCapacity(heapBytes), STEP_TIMEOUT).await();
+      }
+      // In the order of node ids, like a creation, which the first server therefore refuses.
+      for (AdminConnection connection : connections.values()) {
         connection.startStep(new RecoveryRequest.BeginRestore(descriptor), STEP_TIMEOUT).await();
       }
       Progress progress = new Progress("Restored", backup.shardCount());
@@ -61,6 +66,15 @@ public final class ClusterRestore {
       admin.sendRequest(node.address(), new AdminRequest.CreateCluster(descriptor));
     }
     return descriptor;
+  }
+
+  private static long sumHeapBytes(BackupFile backup, ClusterDescriptor descriptor, int nodeId) {
+    return IntStream.range(0, backup.shardCount())
+        .filter(
+            shard ->
+                Placement.getInitialMembership(descriptor, shard).findMemberOnNode(nodeId) != null)
+        .mapToLong(backup.heapBytesByShard()::get)
+        .sum();
   }
 
   private static void uploadState(

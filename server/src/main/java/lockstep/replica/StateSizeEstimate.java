@@ -25,6 +25,7 @@ final class StateSizeEstimate {
     return stateBytes;
   }
 
+  /** Returns 0 only if no state is loaded. */
   long getHeapBytes() {
     return heapBytes;
   }
@@ -41,11 +42,12 @@ final class StateSizeEstimate {
   /** {@code logBytes} is the size of the entries applied since its last snapshot. */
   void handleTick(@Nullable Replica replica, long logBytes) {
     if (tickCount++ % TICKS_PER_ESTIMATE == 0
+        || (heapBytes == 0 && replica != null && replica.isLoaded())
         || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
       StateMachine machine = replica == null ? null : replica.acquireMachine();
       ShardStatistics statistics = machine == null ? null : machine.getStatistics();
       stateBytes = statistics == null ? 0 : statistics.stateBytes();
-      heapBytes = statistics == null ? 0 : statistics.estimateHeapBytes();
+      heapBytes = statistics == null ? 0 : Math.max(1, statistics.estimateHeapBytes());
       logBytesAtEstimate = logBytes;
     }
     boolean isCheckpointing = replica != null && replica.getCheckpointer().isBusy();

@@ -104,6 +104,26 @@ class BackupCommandTest {
   }
 
   @Test
+  void restoreRefusesServersWhoseHeapIsTooSmallAndChangesNothing() throws Exception {
+    Path file = directory.resolve("large.backup");
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<String> tasks =
+          client.getChannels().openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 2));
+      tasks.put("x".repeat(3 << 20));
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", file).requireOutput();
+    }
+    try (TestCluster cluster =
+        TestCluster.start(
+            options -> options.setNodeCount(1).setProperty("max-state-size", "2MiB"))) {
+      emptyServers(cluster);
+      runCommand("init", "--servers", cluster.getServerList(), "--restore", file)
+          .assertFailure(1, "max-state-size is 2 MiB");
+      runCommand("init", "--servers", cluster.getServerList()).requireOutput();
+    }
+  }
+
+  @Test
   void localRestoreThatFailedBeforeItsUploadIsNotAnEmptyCluster() throws IOException {
     BackupFile backup = BackupFile.verify(writeSampleBackup());
     Supplier<LocalClusterOptions> options =

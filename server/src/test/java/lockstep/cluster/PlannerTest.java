@@ -350,7 +350,7 @@ class PlannerTest {
     addNode("zone-0");
     setMembership(0, routes.get(0).membership().withLearner(3, 1));
     setHealth(2, Health.LEAVING);
-    setHealth(3, Health.UNSTABLE);
+    setHealth(3, Health.DOWN);
 
     assertThat(planChanges())
         .contains(
@@ -361,7 +361,7 @@ class PlannerTest {
   @Test
   void rebuildsOnlyAsManyReplicasAsFitInTheHeap() {
     createCluster(4, 1);
-    maxStateBytes = 50 * SHARD_BYTES + 1;
+    maxStateBytes = 54 * SHARD_BYTES;
     setHealth(3, Health.LEAVING);
     runUntilSettled();
     assertThat(countReplicas()).isEqualTo(Map.of(0, 50L, 1, 50L, 2, 50L, 3, 42L));

@@ -5,7 +5,9 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply.ReplicaRole;
@@ -316,22 +318,29 @@ class LostWritesTest {
     nodes.cluster.compareReplicas(nodes.awaitHealthy());
   }
 
-  /** Restores a cold snapshot on all servers. Returns a client that has seen the lost writes. */
-  private Client rollBackAllDisks(Consumer<Client> beforeRestart) {
-    Client client = nodes.connectClient();
-    nodes.awaitResult(client.increment(0));
-    servers.forEach(server -> server.startOutage(false));
-    List<SimulatedDisk.Image> images =
-        servers.stream().map(server -> server.getDisk().captureImage()).toList();
-    servers.forEach(SimulatedServer::endOutage);
-    for (int count = 0; count < WRITE_COUNT; count++) {
-      nodes.awaitResult(client.increment(0));
-    }
+  private List<SimulatedDisk.Image> captureAllDisks() {
+    return servers.stream().map(server -> server.getDisk().captureImage()).toList();
+  }
+
+  private void restoreAllDisks(List<SimulatedDisk.Image> images) {
     servers.forEach(server -> server.startOutage(false));
     for (int index = 0; index < servers.size(); index++) {
       servers.get(index).getDisk().restoreImage(images.get(index), /* isInPlace= */ true);
     }
     nodes.cluster.forgetCommittedLogs();
+  }
+
+  /** Restores a cold snapshot on all servers. Returns a client that has seen the lost writes. */
+  private Client rollBackAllDisks(Consumer<Client> beforeRestart) {
+    Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0));
+    servers.forEach(server -> server.startOutage(false));
+    List<SimulatedDisk.Image> images = captureAllDisks();
+    servers.forEach(SimulatedServer::endOutage);
+    for (int count = 0; count < WRITE_COUNT; count++) {
+      nodes.awaitResult(client.increment(0));
+    }
+    restoreAllDisks(images);
     beforeRestart.accept(client);
     servers.forEach(SimulatedServer::endOutage);
     return client;
@@ -350,6 +359,35 @@ class LostWritesTest {
     nodes.assertUnanswered(read);
     assertThat(servers).noneMatch(server -> server.isLeading(0));
     assertThat(nodes.awaitResult(client.increment(1))).isEqualTo(1);
+  }
+
+  /** Restores one cold snapshot until the shard repeats a term in which a client has written. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "a running client misses a rollback of all disks if the regrown log repeats its term, once in 1,024 times",
+      withExceptions = AssertionError.class)
+  void clientExposesARollbackAfterTheLogHasRegrownInTheSameTerm() {
+    servers.forEach(server -> server.startOutage(false));
+    List<SimulatedDisk.Image> images = captureAllDisks();
+    servers.forEach(SimulatedServer::endOutage);
+    Map<Long, Client> clientsByTerm = new HashMap<>();
+    Map<Long, Runnable> reconnectionsByTerm = new HashMap<>();
+    for (int count = 0; count < 300; count++) {
+      restoreAllDisks(images);
+      servers.forEach(SimulatedServer::endOutage);
+      Client client = nodes.connectClient();
+      nodes.awaitResult(client.increment(0));
+      long term = nodes.getReplicaStatus(nodes.getLeader(0), 0).term();
+      Client earlierClient = clientsByTerm.put(term, client);
+      if (earlierClient != null) {
+        nodes.writeIncrements(0, WRITE_COUNT);
+        reconnectionsByTerm.get(term).run();
+        nodes.assertUnanswered(earlierClient.readCount(0));
+        return;
+      }
+      reconnectionsByTerm.put(term, nodes.separate(client.host, servers));
+    }
   }
 
   @Test

@@ -1,22 +1,72 @@
 package lockstep.simulation.workload;
 
+import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildCapacityTest {
   private static final int SHARD_COUNT = 16;
   private static final int LOST_NODE_ID = 3;
 
   @Test
+  void rebuildLeavesTheDiskSpaceThatEndsAShortage() {
+    ScriptedNodes nodes = new ScriptedNodes(4, 3, 1, Duration.ofSeconds(5));
+    nodes.awaitResult(nodes.connectClient().increment(0, 1_000_000));
+    SimulatedServer target = nodes.cluster.getServers().get(3);
+    long reserveBytes = target.getOptions().limits().diskReserveBytes();
+    target.setFreeDiskBytes(reserveBytes + 3_300_000);
+    nodes.cluster.getServers().get(2).startOutage(/* isPowerLoss= */ false);
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(nodes.getStatus(target).replicas()).isEmpty();
+
+    target.setFreeDiskBytes(reserveBytes + reserveBytes / 8 + 3_300_000);
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(nodes.getStatus(target).replicas()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningServerGivesUpAReplicaThatHasOutgrownItsHeap(boolean isEmptied) {
+    ScriptedNodes nodes = new ScriptedNodes(5, 3, 5, Duration.ofHours(1), 48L << 20);
+    SimulatedServer returning = nodes.cluster.getServers().get(2);
+    long maxStateBytes = returning.getOptions().limits().maxStateBytes();
+    nodes.scheduler.runFor(SECOND);
+    returning.startOutage(/* isPowerLoss= */ false);
+    ScriptedNodes.Client client = nodes.connectClient();
+    // Node 2 is the only one that has both shards.
+    for (int shard : List.of(0, 2)) {
+      nodes.awaitResult(client.increment(shard, (int) (0.7 * maxStateBytes)));
+    }
+    nodes.scheduler.runFor(3 * SECOND);
+    if (isEmptied) {
+      returning.recordDamage();
+      returning.getDisk().erase();
+    }
+    returning.endOutage();
+    nodes.scheduler.runFor(20 * SECOND);
+
+    assertThat(nodes.getStatus(returning).health().stateHeapBytes())
+        .isBetween(maxStateBytes / 2, maxStateBytes);
+    for (int shard : List.of(0, 2)) {
+      assertThat(nodes.awaitResult(client.increment(shard, 0))).isEqualTo(2);
+    }
+    nodes.awaitHealthy();
+  }
+
+  @Test
   void rebuildWaitsUntilTheRemainingServersHaveRoom() {
-    // Each server has 12 replicas of 1 MB, and a max-state-size of 13.4 MB.
+    // Each server has 12 replicas of 0.94 MB. A shortage starts at 13.4 MB, and ends at 12.6 MB.
     ScriptedNodes nodes = new ScriptedNodes(4, 3, SHARD_COUNT, Duration.ofSeconds(5), 128L << 20);
     ScriptedNodes.Client client = nodes.connectClient();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      nodes.awaitResult(client.increment(shard, 1_000_000));
+      nodes.awaitResult(client.increment(shard, 940_000));
       nodes.scheduler.runFor(Duration.ofSeconds(1).toNanos());
     }
 

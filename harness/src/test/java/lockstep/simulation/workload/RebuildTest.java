@@ -72,6 +72,45 @@ class RebuildTest {
     }
   }
 
+  /** Loses node 2, and returns the learner that replaces it, which never finishes its load. */
+  private static SimulatedServer startSlowRebuild(ScriptedNodes nodes) {
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    servers.subList(3, 5).forEach(SimulatedServer::holdBackgroundTasks);
+    servers.get(2).startOutage(true);
+    nodes.scheduler.runFor(12 * SECOND);
+    return servers.get(findLearnerNodeIds(nodes).get(0));
+  }
+
+  private static List<Integer> findLearnerNodeIds(ScriptedNodes nodes) {
+    return nodes.getReplicaStatus(nodes.getLeader(0), 0).members().stream()
+        .filter(member -> !member.isVoter())
+        .map(MemberStatus::nodeId)
+        .toList();
+  }
+
+  @Test
+  void learnerSurvivesAShortPause() {
+    ScriptedNodes nodes = new ScriptedNodes(5, 3, 1, Duration.ofSeconds(10));
+    SimulatedServer learner = startSlowRebuild(nodes);
+    learner.getProcess().pause();
+    nodes.scheduler.runFor(400 * MILLISECOND);
+    learner.getProcess().resume();
+    nodes.scheduler.runFor(10 * SECOND);
+
+    assertThat(findLearnerNodeIds(nodes)).containsExactly(learner.getOptions().nodeId());
+  }
+
+  @Test
+  void learnerWhoseDiskStaysStalledIsReplaced() {
+    ScriptedNodes nodes = new ScriptedNodes(5, 3, 1, Duration.ofSeconds(10));
+    SimulatedServer learner = startSlowRebuild(nodes);
+    learner.getDisk().setExtraDelay(3600 * SECOND);
+    nodes.writeIncrements(0, 1);
+    nodes.scheduler.runFor(10 * SECOND);
+
+    assertThat(findLearnerNodeIds(nodes)).hasSize(1).doesNotContain(learner.getOptions().nodeId());
+  }
+
   @Test
   void serverThatIsShortOfDiskDoesNotBlockARebuildElsewhere() {
     ScriptedNodes nodes = new ScriptedNodes(5, 3, 1, Duration.ofSeconds(10));

@@ -192,8 +192,7 @@ public record ClusterStatus(
                 replica.shard(), statistics.estimateHeapBytes(), statistics.stateBytes()));
       }
     }
-    return new NodeCapacity(
-        health.maxStateBytes(), health.spareDiskBytes() + status.walBytes(), sizes);
+    return new NodeCapacity(health.maxStateBytes(), health.replicaDiskBytes(), sizes);
   }
 
   private NodeCondition getCondition(ClusterDescriptor.NodeDescriptor node) {

@@ -67,6 +67,10 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
 
   @Override
   public ShardStatistics getStatistics() {
+    return computeStatistics(state);
+  }
+
+  static ShardStatistics computeStatistics(ShardState state) {
     List<Link> links = state.links.findUsedLinks();
     long stateBytes =
         state.objects.getByteCount()

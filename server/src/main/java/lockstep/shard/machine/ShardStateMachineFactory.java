@@ -22,4 +22,9 @@ public record ShardStateMachineFactory(ShardOptions options, Evaluator evaluator
     state.restoreSnapshot(snapshot);
     return new ShardStateMachine(state, options, evaluator);
   }
+
+  /** Returns the heap that a replica with {@code state} counts toward {@code max-state-size}. */
+  public static long estimateHeapBytes(ShardState state) {
+    return ShardStateMachine.computeStatistics(state).estimateHeapBytes();
+  }
 }

@@ -109,6 +109,7 @@ class StatusReportTest {
             1,
             1,
             1,
+            1,
             0,
             stuckKeys,
             ActivityCounters.Totals.ZERO),
