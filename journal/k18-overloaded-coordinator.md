@@ -1,9 +1,26 @@
 # The rate fell under overload on 30 servers
 
-**Found by** the scaling benchmark: 158,000 tasks a second fell to 50,000, with the loop of the busy keys saturated. **Open**, and not reproduced on one machine.
+**Found by** the scaling benchmark: 158,000 tasks a second fell to 50,000, with the loop of the busy keys saturated.
 
-Reading the code showed no stall. It showed a likely cause: every waiting attempt is repeated by timers, with a vote every 200 ms and a proposal and a grant every 250 ms.
-So a saturated coordinator's work grows with its backlog, and transactions that acknowledge a task bypass the admission window.
-`TransactionBacklogTest.waitingTransactionsCostTheirCoordinatorNoFurtherMessages` shows that growth, as an expected failure. It does not show the fall of the rate.
+**Cause.** Timers took a message that waited in a queue for a lost one. Every waiting attempt caused a vote every 200 ms, and a proposal and a grant every 250 ms.
+A vote that arrived after its attempt had ended made the coordinator log an abort, and a forwarded call became a further attempt every second.
+So a saturated coordinator's work grew with its backlog.
 
-A backoff per attempt is the next thing to try. A coordinator now runs only transactions of which it owns a key, which takes work off that loop; the effect on 30 servers is not measured.
+**Fix.** Those timers repeat a message only after the other leader has answered a later ping (`LinkRoundTrips`). Links deliver in order, so the message has then been
+handled or lost. A backoff per attempt would still repeat queued messages, and would slow the recovery from a loss.
+
+**Tests.** `TransactionBacklogTest.waitingTransactionsCostTheirCoordinatorNoFurtherMessages` and `messageIsRepeatedIfItIsLostAndNotWhileItIsQueued` failed without the fix.
+
+The fall also shows on one machine, with three servers and the clients on 4 cores of a loaded host. The runs alternated, and every audit passed. The run on 30 servers was not repeated.
+
+```sh
+bin/lockstep bench dispatch --mode async --in-flight 40000 --scale 0.02 --shards 16 --worker-processes 1 --clients 8 --warmup-s 10 --duration-s 20 \
+  --server-jvm-option=-Xmx3g --server-jvm-option=-XX:ActiveProcessorCount=2
+```
+
+| | Tasks a second | Redeliveries |
+|---|---|---|
+| Before | 246; 766; 214 | 23,377; 5,614; 13,551 |
+| After | 3,249; 3,331; 3,572 | 0; 0; 0 |
+
+**Cost.** A message that is lost without a change of leader or connection is repeated 50 to 250 ms later than before.
