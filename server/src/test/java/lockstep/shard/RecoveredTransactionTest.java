@@ -19,7 +19,6 @@ import lockstep.shard.transaction.AttemptIds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions that are in flight at a backup or at a forced recovery. */
 class RecoveredTransactionTest {
@@ -185,10 +184,6 @@ class RecoveredTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "choosing a diverged history after `force` leaves a cross-shard transaction half applied",
-      withExceptions = AssertionError.class)
   void choosingADivergedHistoryKeepsItsTransactionAtomic() {
     TestShard shard = fixture.shards.get(0);
     StateMachine olderState = shard.copyCommittedState();

@@ -46,5 +46,7 @@ public final class BackupDecisions {
       state.coordinator.revealResult(result.attemptId());
     }
     state.links.clearLinks();
+    state.droppedClaims.clearClaims();
+    state.retainedReplays.clearReplays();
   }
 }

@@ -367,7 +367,7 @@ public sealed interface Command {
   record RestartLink(int shard, int epoch) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.links.getLink(shard).restart(epoch);
+      StateRecovery.restartLink(state, shard, epoch);
     }
   }
 

@@ -1,5 +1,6 @@
 package lockstep.shard.state;
 
+import lockstep.shard.link.RetainedReplays;
 import java.io.IOException;
 import java.io.InputStream;
 import lockstep.protocol.ObjectName;
@@ -43,6 +44,8 @@ public final class ShardState {
   public final Participant participant;
   public final LegacyAttempts legacyAttempts;
   final ChannelRequests channelRequests = new ChannelRequests(channels);
+  final DroppedClaims droppedClaims = new DroppedClaims(this);
+  final RetainedReplays retainedReplays = new RetainedReplays();
 
   public ShardState(int shard, int shardCount) {
     this.shard = shard;
@@ -83,6 +86,8 @@ public final class ShardState {
     heldPuts.capture(snapshot);
     objects.expiries.capture(snapshot);
     channels.expiries.capture(snapshot);
+    droppedClaims.capture(snapshot);
+    retainedReplays.capture(snapshot);
     return snapshot;
   }
 
@@ -107,5 +112,9 @@ public final class ShardState {
     heldPuts.restore(snapshot);
     objects.expiries.restore(snapshot);
     channels.expiries.restore(snapshot);
+    if (snapshot.getFormatVersion() > 2) {
+      droppedClaims.restore(snapshot);
+      retainedReplays.restore(snapshot);
+    }
   }
 }

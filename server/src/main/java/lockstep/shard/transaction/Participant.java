@@ -71,14 +71,18 @@ public final class Participant {
     if (apply.effects().isEmpty()) {
       return true;
     }
+    Claim claim = claims.findClaim(coordinator, apply.attemptId());
+    return claim != null && claim.isGranted && canApplyWrites(apply);
+  }
+
+  public boolean canApplyWrites(LinkCommand.Apply apply) {
     List<ObjectWrite> writes = apply.effects().writes();
     for (int index = 0; index < writes.size(); index++) {
       if (!canApply(writes.get(index), apply.bundle())) {
         return false;
       }
     }
-    Claim claim = claims.findClaim(coordinator, apply.attemptId());
-    return claim != null && claim.isGranted;
+    return true;
   }
 
   private boolean canApply(ObjectWrite write, LinkCommand.@Nullable Bundle bundle) {
@@ -100,10 +104,7 @@ public final class Participant {
         throw new IllegalStateException(
             "shard " + coordinator + " executed ungranted attempt " + apply.attemptId());
       }
-      LinkCommand.Bundle bundle = apply.bundle();
-      if (bundle != null) {
-        bundles.installBundle(bundle.id(), bundle.content());
-      }
+      installBundle(apply.bundle());
       applier.applyClaimed(apply.effects(), claim, decision.position());
     }
     claims.recordPosition(decision.position());
@@ -113,6 +114,19 @@ public final class Participant {
     claims.removeClaim(claim);
     if (decision instanceof LinkCommand.Complete complete && claim.binding != null) {
       completeRequest(claim.binding, complete.result());
+    }
+  }
+
+  /** Installs the effects of an attempt whose claim a forced recovery has dropped. */
+  public void applyUnclaimedDecision(LinkCommand.Decision decision) {
+    installBundle(decision.apply().bundle());
+    applier.applyUnordered(decision.apply().effects(), null);
+    claims.recordPosition(decision.position());
+  }
+
+  private void installBundle(LinkCommand.@Nullable Bundle bundle) {
+    if (bundle != null) {
+      bundles.installBundle(bundle.id(), bundle.content());
     }
   }
 
