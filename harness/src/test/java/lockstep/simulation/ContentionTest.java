@@ -1,5 +1,8 @@
 package lockstep.simulation;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
@@ -14,23 +17,28 @@ class ContentionTest {
   @ParameterizedTest
   @ValueSource(strings = {"HUB", "PAIR", "ZIPF"})
   void hotKeyTakesManyTransactionsPerRoundTrip(String pattern) {
+    assertThat(measureP99Millis("--check-logs --rates 2000,2000,2000 --pattern " + pattern)).isLessThan(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfers among many busy keys wait while those keys change their coordinator",
+      withExceptions = AssertionError.class)
+  void skewedTransfersTakeUnderTenCommits() {
+    assertThat(measureP99Millis("--commit-ms 15 --rates 2000,6000,6000,6000 --pattern ZIPF")).isLessThan(10 * 15);
+  }
+
+  /** Returns the latency in the last second of a run with {@code options}. */
+  private static double measureP99Millis(String options) {
     StringWriter output = new StringWriter();
     int exitCode =
         new CommandLine(new ContentionCommand())
             .setOut(new PrintWriter(output, true))
-            .execute(
-                "--check-logs",
-                "--pattern",
-                pattern,
-                "--rates",
-                "2000,2000,2000",
-                "--shards",
-                "16",
-                "--clients",
-                "50");
+            .execute(("--shards 16 --clients 50 " + options).split(" ", -1));
     assertThat(exitCode).isZero();
-    String[] lastSecond = output.toString().lines().toList().get(3).trim().split(" +", -1);
+    List<String> lines = output.toString().lines().toList();
+    String[] lastSecond = lines.get(lines.size() - 1).trim().split(" +", -1);
     assertThat(lastSecond[3]).as("unfinished transactions in %s", output).isEqualTo("0");
-    assertThat(Double.parseDouble(lastSecond[5])).as("p99 in %s", output).isLessThan(50);
+    return Double.parseDouble(lastSecond[5]);
   }
 }

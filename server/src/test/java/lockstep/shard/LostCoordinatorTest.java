@@ -1,5 +1,9 @@
 package lockstep.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import lockstep.protocol.Result;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -13,7 +17,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 loses its majority while its transaction has a claim on shard 1. */
 class LostCoordinatorTest {
-  private final ShardFixture fixture = new ShardFixture(2);
+  private final ShardFixture fixture = new ShardFixture(3);
+  private final TestClient lostClient = fixture.connect(0);
   private final TestClient client = fixture.connect(1);
   private final ObjectName key = fixture.createName("key", 1);
   private final ObjectName channel = fixture.createName("tasks", 1);
@@ -23,8 +28,7 @@ class LostCoordinatorTest {
     client.call(
         new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10)));
     fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
-    fixture
-        .connect(0)
+    lostClient
         .transact(
             List.of(fixture.createName("lost", 0), key),
             List.of(),
@@ -49,14 +53,92 @@ class LostCoordinatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "transactions that put on a channel wait for a lost coordinator that may have put on it",
-      withExceptions = AssertionError.class)
   void laterTransactionPutsOnChannelOfHealthyShard() {
     long sequence =
         client.transact(List.of(), List.of(), List.of(channel), run -> "" + run.put(channel, "b"));
     fixture.advanceTime(Duration.ofSeconds(30));
     assertThat(client.results).containsKey(sequence);
+  }
+
+  /** Returns the client of a transaction that writes a free key of {@code shard}, and puts. */
+  private TestClient writeAndPut(int shard, boolean failsFast, List<ObjectName> predictedChannels) {
+    TestClient writer = fixture.connect(shard);
+    ObjectName freeKey = fixture.createName("free", shard);
+    writer.failsFast = failsFast;
+    writer.transact(
+        List.of(freeKey),
+        List.of(),
+        predictedChannels,
+        run -> run.append(freeKey, "c") + run.put(channel, "c"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    return writer;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void waitingTransactionsLeaveTheRoomToPlainPuts(int shard) {
+    fixture.advanceTime(Duration.ofSeconds(1));
+    List<TestClient> writers =
+        IntStream.range(0, 12)
+            .mapToObj(index -> writeAndPut(shard, false, index % 2 == 0 ? List.of(channel) : List.of()))
+            .toList();
+    assertThat(client.call(new Operation.Put(channel, new byte[] {'p'}))).isEqualTo(new Result.Done());
+    assertThat(fixture.readValue(fixture.createName("free", shard))).isEmpty();
+
+    client.demand(channel, 20);
+    fixture.failOver(0);
+    lostClient.reconnect();
+    fixture.checkQuiescence();
+    assertThat(writers).allMatch(writer -> writer.getReturned(1).endsWith("true"));
+    assertThat(client.deliveries).hasSize(14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void failFastTransactionOnTheChannelIsRefused(int shard) {
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(writeAndPut(shard, true, List.of(channel)).results.values())
+        .containsExactly(new Result.ShardUnreachable(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void transactionThatOnlyPredictsTheChannelCommits(int shard) {
+    fixture.advanceTime(Duration.ofSeconds(1));
+    TestClient writer = fixture.connect(shard);
+    ObjectName freeKey = fixture.createName("free", shard);
+    long sequence =
+        writer.transact(List.of(freeKey), List.of(), List.of(channel), run -> run.append(freeKey, "c"));
+    fixture.settle();
+    assertThat(writer.getReturned(sequence)).isEqualTo("c");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction with a key and a put waits for a lost coordinator that may have put",
+      withExceptions = AssertionError.class)
+  void laterTransactionWithAKeyPutsOnChannelOfHealthyShard() {
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(writeAndPut(1, false, List.of(channel)).unanswered).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "close! waits for a lost coordinator that may have put on the channel",
+      withExceptions = AssertionError.class)
+  void channelOfHealthyShardCloses() {
+    client.send(new Operation.CloseChannel(channel));
+    fixture.advanceTime(Duration.ofSeconds(30));
+    assertThat(client.unanswered).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the room that a lost coordinator reserved stays unavailable to puts",
+      withExceptions = AssertionError.class)
+  void putsUseTheWholeBuffer() {
+    IntStream.range(0, 10).forEach(index -> client.put(channel, "p"));
+    fixture.advanceTime(Duration.ofSeconds(30));
+    assertThat(client.unanswered).isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.RequestFailure.Kind.SHARD_UNREACHABLE;
@@ -156,5 +157,24 @@ class RefusalTest {
     assertThat(leader.drainOperations())
         .extracting(operation -> ((Operation.Transact) operation).keys().size())
         .containsExactly(0, 2, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction that was sent to a shard before its loss waits, whichever keys it uses",
+      withExceptions = AssertionError.class)
+  void sentTransactionLeavesAShardWithAnOutage() {
+    ObjectName otherName = findName(1);
+    submit(new Operation.Put(otherName, new byte[1]), false);
+    leader.acceptAttach();
+    leader.drain();
+    Call call = new Call(null, new byte[1]);
+    submit(new Operation.Transact(call, List.of(NAME, otherName), List.of(), List.of()), false);
+    leader.acceptAttach();
+    leader.drain();
+    loseLeader();
+    reportUnreachable(0);
+    cluster.advanceMillis(500);
+    assertThat(leader.drainOperations()).as("requests after the outage").hasSize(1);
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs calls, and commits their outcomes. */
 final class CallRunner {
   private final LeaderLog log;
+  private final StuckPuts stuckPuts;
   private final ShardState state;
   private final Evaluator evaluator;
   private final KeyScheduler scheduler;
@@ -30,12 +31,13 @@ final class CallRunner {
   private final DiscoveryCache discoveries = new DiscoveryCache();
 
   CallRunner(
-      LeaderLog log,
+      LeaderLog log, StuckPuts stuckPuts,
       Evaluator evaluator,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
       WithheldResults withheldResults) {
     this.log = log;
+    this.stuckPuts = stuckPuts;
     this.evaluator = evaluator;
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
@@ -104,12 +106,26 @@ final class CallRunner {
       log.appendCommand(Outcomes.createCommit(sessionId, sequence, outcome));
       return null;
     }
+    long position = findPosition(0);
+    ObjectName channel = completed.puts().get(0).channel();
+    if (view.getUsedKeys().isEmpty() && completed.writes().isEmpty()
+        && footprint.deliveries().isEmpty()
+        && completed.puts().stream().allMatch(put -> put.channel().equals(channel))) {
+      // It depends on no other transaction, so it may precede the claims, as a plain put does.
+      position = Math.min(position, state.heldPuts.findLowestClaimedPosition(channel));
+    } else if (hasStuckPut(completed)) {
+      return Footprint.EMPTY;
+    }
     RequestId request = new RequestId(state.shard, sessionId, sequence);
     executeTransaction(
-        new Command.Execute(log.takeAttemptId(), findPosition(0), request, List.of(), outcome),
+        new Command.Execute(log.takeAttemptId(), position, request, List.of(), outcome),
         completed,
         view);
     return null;
+  }
+
+  boolean hasStuckPut(Evaluation.Completed completed) {
+    return stuckPuts.hasStuckChannel(completed);
   }
 
   private boolean isLocalAndFree(Footprint footprint) {

@@ -85,11 +85,13 @@ final class ChannelChanges {
   }
 
   private final LeaderLog log;
+  private final StuckPuts stuckPuts;
   private final ShardState state;
   private final Map<ObjectName, PendingChange> changes = new LinkedHashMap<>();
 
-  ChannelChanges(LeaderLog log) {
+  ChannelChanges(LeaderLog log, StuckPuts stuckPuts) {
     this.log = log;
+    this.stuckPuts = stuckPuts;
     state = log.state;
   }
 
@@ -183,10 +185,10 @@ final class ChannelChanges {
     return change;
   }
 
-  /** Returns whether a claim on {@code footprint} would delay a change that is waiting. */
+  /** Returns whether a claim on {@code footprint} would delay a waiting change, or have a stuck put. */
   boolean hasConflict(Footprint footprint) {
-    return !changes.isEmpty()
-        && changes.values().stream().anyMatch(change -> change.conflictsWith(footprint));
+    return stuckPuts.hasStuckChannel(footprint) || (!changes.isEmpty()
+        && changes.values().stream().anyMatch(change -> change.conflictsWith(footprint)));
   }
 
   /** Resumes the changes whose claims have ended, and forgets those that were abandoned. */

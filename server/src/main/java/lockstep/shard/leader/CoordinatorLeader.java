@@ -274,6 +274,11 @@ final class CoordinatorLeader {
 
   private void executeAttempt(
       Attempt attempt, Evaluation.Completed completed, TransactionView view) {
+    if (runner.hasStuckPut(completed)) {
+      attempt.needed = view.listNeededNames();
+      abortAttempt(attempt, null);
+      return;
+    }
     Outcome outcome = Outcomes.createOutcome(completed, view);
     BundleId validatorBundle = outcome.validatorBundle();
     if (validatorBundle != null && attempt.bundle != null) {

@@ -54,7 +54,7 @@ final class StuckChannels {
         : findStuckClaims(log, footprint -> footprint.deliveries().stream().anyMatch(blocksPoll));
   }
 
-  private static List<Claim> findStuckClaims(LeaderLog log, Predicate<Footprint> filter) {
+  static List<Claim> findStuckClaims(LeaderLog log, Predicate<Footprint> filter) {
     return log.state.claims.findClaims(filter).stream()
         .filter(claim -> !log.context.isShardReachable(claim.getCoordinator()))
         .toList();

@@ -25,6 +25,7 @@ final class TransactionLeader {
 
   private final LinkTransport transport;
   private final LinkRoundTrips roundTrips;
+  private final StuckPuts stuckPuts;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
   private final CoordinatorSelector selector;
@@ -44,12 +45,13 @@ final class TransactionLeader {
     roundTrips = new LinkRoundTrips(log);
     remoteObjects = new RemoteObjects(state, log.memory.grantedValues);
     releaseWaiters = new ReleaseWaiters(log, scheduler);
-    channelChanges = new ChannelChanges(log);
+    stuckPuts = new StuckPuts(log);
+    channelChanges = new ChannelChanges(log, stuckPuts);
     probeResponder = new ProbeResponder(log, scheduler, channelChanges, this::sendProbeReply);
     withheldResults = new WithheldResults(log, roundTrips, gateway);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
-    CallRunner runner = new CallRunner(log, evaluator, scheduler, remoteObjects, withheldResults);
+    CallRunner runner = new CallRunner(log, stuckPuts, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
             log,
@@ -150,6 +152,7 @@ final class TransactionLeader {
 
   void handleTick() {
     transport.handleTick();
+    stuckPuts.handleTick();
     remoteObjects.forgetAcknowledgedWrites(transport);
     selector.handleTick();
     participant.handleTick();

@@ -76,6 +76,12 @@ public final class HeldPuts {
     return orders.containsKey(channel);
   }
 
+  /** Returns the highest position at which a put on {@code channel} is appended at once. */
+  public long findLowestClaimedPosition(ObjectName channel) {
+    ChannelOrder order = orders.get(channel);
+    return order == null || order.claimCounts.isEmpty() ? Long.MAX_VALUE : order.claimCounts.firstKey();
+  }
+
   /** Makes the puts above the lowest position of {@code claim} wait for its end. */
   void addClaim(Claim claim) {
     List<ObjectName> names = claim.footprint.putChannels();
@@ -110,7 +116,7 @@ public final class HeldPuts {
   /** Appends the puts that no claim on {@code channel} can precede. */
   void appendPuts(ObjectName channel) {
     ChannelOrder order = getOrder(channel);
-    long limit = order.claimCounts.isEmpty() ? Long.MAX_VALUE : order.claimCounts.firstKey();
+    long limit = findLowestClaimedPosition(channel);
     while (!order.putsByPosition.isEmpty() && order.putsByPosition.firstKey() <= limit) {
       Puts puts = order.putsByPosition.pollFirstEntry().getValue();
       for (byte[] value : puts.values()) {
