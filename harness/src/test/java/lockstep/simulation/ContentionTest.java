@@ -1,15 +1,15 @@
 package lockstep.simulation;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import lockstep.simulation.contention.ContentionCommand;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Latencies here are in virtual time, so they do not depend on the machine. */
@@ -17,7 +17,8 @@ class ContentionTest {
   @ParameterizedTest
   @ValueSource(strings = {"HUB", "PAIR", "ZIPF"})
   void hotKeyTakesManyTransactionsPerRoundTrip(String pattern) {
-    assertThat(measureP99Millis("--check-logs --rates 2000,2000,2000 --pattern " + pattern)).isLessThan(50);
+    assertThat(measureP99Millis("--check-logs --rates 2000,2000,2000 --pattern " + pattern))
+        .isLessThan(50);
   }
 
   @Test
@@ -25,7 +26,8 @@ class ContentionTest {
       value = "transfers among many busy keys wait while those keys change their coordinator",
       withExceptions = AssertionError.class)
   void skewedTransfersTakeUnderTenCommits() {
-    assertThat(measureP99Millis("--commit-ms 15 --rates 2000,6000,6000,6000 --pattern ZIPF")).isLessThan(10 * 15);
+    assertThat(measureP99Millis("--commit-ms 15 --rates 2000,6000,6000,6000 --pattern ZIPF"))
+        .isLessThan(10 * 15);
   }
 
   /** Returns the latency in the last second of a run with {@code options}. */

@@ -1,18 +1,18 @@
 package lockstep.shard;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import lockstep.protocol.Result;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 loses its majority while its transaction has a claim on shard 1. */
@@ -28,12 +28,11 @@ class LostCoordinatorTest {
     client.call(
         new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10)));
     fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
-    lostClient
-        .transact(
-            List.of(fixture.createName("lost", 0), key),
-            List.of(),
-            List.of(channel),
-            run -> run.append(key, "a") + run.put(channel, "a"));
+    lostClient.transact(
+        List.of(fixture.createName("lost", 0), key),
+        List.of(),
+        List.of(channel),
+        run -> run.append(key, "a") + run.put(channel, "a"));
     fixture.settle();
     fixture.takeHeldMessages();
     // This raises the position of the next transactions above that of the claim.
@@ -80,9 +79,11 @@ class LostCoordinatorTest {
     fixture.advanceTime(Duration.ofSeconds(1));
     List<TestClient> writers =
         IntStream.range(0, 12)
-            .mapToObj(index -> writeAndPut(shard, false, index % 2 == 0 ? List.of(channel) : List.of()))
+            .mapToObj(
+                index -> writeAndPut(shard, false, index % 2 == 0 ? List.of(channel) : List.of()))
             .toList();
-    assertThat(client.call(new Operation.Put(channel, new byte[] {'p'}))).isEqualTo(new Result.Done());
+    assertThat(client.call(new Operation.Put(channel, new byte[] {'p'})))
+        .isEqualTo(new Result.Done());
     assertThat(fixture.readValue(fixture.createName("free", shard))).isEmpty();
 
     client.demand(channel, 20);
@@ -108,7 +109,8 @@ class LostCoordinatorTest {
     TestClient writer = fixture.connect(shard);
     ObjectName freeKey = fixture.createName("free", shard);
     long sequence =
-        writer.transact(List.of(freeKey), List.of(), List.of(channel), run -> run.append(freeKey, "c"));
+        writer.transact(
+            List.of(freeKey), List.of(), List.of(channel), run -> run.append(freeKey, "c"));
     fixture.settle();
     assertThat(writer.getReturned(sequence)).isEqualTo("c");
   }

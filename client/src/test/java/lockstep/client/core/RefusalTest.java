@@ -1,6 +1,5 @@
 package lockstep.client.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.RequestFailure.Kind.SHARD_UNREACHABLE;
@@ -19,6 +18,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardRoute;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines and fail-fast operations on shard 0 of two. */
 class RefusalTest {
@@ -161,7 +161,8 @@ class RefusalTest {
 
   @Test
   @ExpectedToFail(
-      value = "a transaction that was sent to a shard before its loss waits, whichever keys it uses",
+      value =
+          "a transaction that was sent to a shard before its loss waits, whichever keys it uses",
       withExceptions = AssertionError.class)
   void sentTransactionLeavesAShardWithAnOutage() {
     ObjectName otherName = findName(1);

@@ -31,7 +31,8 @@ final class CallRunner {
   private final DiscoveryCache discoveries = new DiscoveryCache();
 
   CallRunner(
-      LeaderLog log, StuckPuts stuckPuts,
+      LeaderLog log,
+      StuckPuts stuckPuts,
       Evaluator evaluator,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
@@ -108,7 +109,8 @@ final class CallRunner {
     }
     long position = findPosition(0);
     ObjectName channel = completed.puts().get(0).channel();
-    if (view.getUsedKeys().isEmpty() && completed.writes().isEmpty()
+    if (view.getUsedKeys().isEmpty()
+        && completed.writes().isEmpty()
         && footprint.deliveries().isEmpty()
         && completed.puts().stream().allMatch(put -> put.channel().equals(channel))) {
       // It depends on no other transaction, so it may precede the claims, as a plain put does.

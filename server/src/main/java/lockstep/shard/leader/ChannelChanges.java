@@ -185,10 +185,13 @@ final class ChannelChanges {
     return change;
   }
 
-  /** Returns whether a claim on {@code footprint} would delay a waiting change, or have a stuck put. */
+  /**
+   * Returns whether a claim on {@code footprint} would delay a waiting change, or have a stuck put.
+   */
   boolean hasConflict(Footprint footprint) {
-    return stuckPuts.hasStuckChannel(footprint) || (!changes.isEmpty()
-        && changes.values().stream().anyMatch(change -> change.conflictsWith(footprint)));
+    return stuckPuts.hasStuckChannel(footprint)
+        || (!changes.isEmpty()
+            && changes.values().stream().anyMatch(change -> change.conflictsWith(footprint)));
   }
 
   /** Resumes the changes whose claims have ended, and forgets those that were abandoned. */

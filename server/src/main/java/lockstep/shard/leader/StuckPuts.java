@@ -1,7 +1,6 @@
 package lockstep.shard.leader;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.ObjectName;

@@ -51,7 +51,8 @@ final class TransactionLeader {
     withheldResults = new WithheldResults(log, roundTrips, gateway);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
-    CallRunner runner = new CallRunner(log, stuckPuts, evaluator, scheduler, remoteObjects, withheldResults);
+    CallRunner runner =
+        new CallRunner(log, stuckPuts, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
             log,

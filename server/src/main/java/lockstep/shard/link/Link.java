@@ -108,8 +108,8 @@ public final class Link {
 
   /**
    * Renumbers both directions from the start of {@code epoch}, because one side has forgotten some
-   * of their commands. No attempt of this shard may still involve the other. The {@code replays} are
-   * sent again, and then the other shard drops whatever else it holds for this one.
+   * of their commands. No attempt of this shard may still involve the other. The {@code replays}
+   * are sent again, and then the other shard drops whatever else it holds for this one.
    */
   void restart(int epoch, List<LinkCommand.Replay> replays) {
     trimOutbox(getSentCount());

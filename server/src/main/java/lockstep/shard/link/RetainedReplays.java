@@ -1,8 +1,8 @@
 package lockstep.shard.link;
 
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -72,7 +72,10 @@ final class DroppedClaims {
     List<ObjectName> keys = effects.listWrittenKeys();
     if (group == null
         || !keys.stream().allMatch(name -> hashKey(name).equals(group.keys.get(name)))
-        || !state.claims.findClaims(names -> keys.stream().anyMatch(names.keys()::contains)).isEmpty()
+        || !state
+            .claims
+            .findClaims(names -> keys.stream().anyMatch(names.keys()::contains))
+            .isEmpty()
         || !effects.acknowledgements().stream().allMatch(this::canAcknowledge)
         || !effects.puts().stream().allMatch(put -> isOpen(put.channel()))
         || !state.participant.canApplyWrites(decision.apply())) {

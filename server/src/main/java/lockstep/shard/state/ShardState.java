@@ -1,6 +1,5 @@
 package lockstep.shard.state;
 
-import lockstep.shard.link.RetainedReplays;
 import java.io.IOException;
 import java.io.InputStream;
 import lockstep.protocol.ObjectName;
@@ -9,6 +8,7 @@ import lockstep.shard.channel.ChannelRequests;
 import lockstep.shard.channel.ChannelSnapshots;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.link.LinkTable;
+import lockstep.shard.link.RetainedReplays;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.WatchTable;

@@ -45,7 +45,8 @@ public final class StateRecovery {
   }
 
   static void restartLink(ShardState state, int shard, int epoch) {
-    state.retainedReplays.restartLink(state.links.getLink(shard), epoch, state.channels.getLogFormatVersion());
+    state.retainedReplays.restartLink(
+        state.links.getLink(shard), epoch, state.channels.getLogFormatVersion());
   }
 
   /** Applies a command that {@link #restartLink} put in the outbox of {@code source}. */
@@ -55,7 +56,9 @@ public final class StateRecovery {
       return;
     }
     List<Claim> claims =
-        state.claims.copyClaims().stream().filter(claim -> claim.getCoordinator() == source).toList();
+        state.claims.copyClaims().stream()
+            .filter(claim -> claim.getCoordinator() == source)
+            .toList();
     state.droppedClaims.recordClaims(source, claims);
     claims.forEach(claim -> state.participant.withdrawClaim(source, claim.getId()));
   }
@@ -65,7 +68,8 @@ public final class StateRecovery {
     boolean isClaimed = isClaimed(state, source, decision);
     if (isClaimed && state.participant.canApply(source, decision.apply())) {
       state.participant.applyDecision(source, decision);
-    } else if (isClaimed || (wasDropped && !state.droppedClaims.tryApplyDecision(source, decision))) {
+    } else if (isClaimed
+        || (wasDropped && !state.droppedClaims.tryApplyDecision(source, decision))) {
       LOGGER.error(
           "shard {}: dropping its part of a transaction that shard {} committed, because the writes"
               + " to {} do not match the stored values, or its deliveries or channels have ended",

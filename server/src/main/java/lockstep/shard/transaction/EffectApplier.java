@@ -71,7 +71,10 @@ public final class EffectApplier {
     return heldPuts.hasPuts(coordinator, attemptId);
   }
 
-  /** Installs {@code effects} that have no position. Only format 1 and a forced recovery have puts among them. */
+  /**
+   * Installs {@code effects} that have no position. Only format 1 and a forced recovery have puts
+   * among them.
+   */
   void applyUnordered(Effects effects, @Nullable Claim claim) {
     applyWrites(effects);
     for (int index = 0; index < effects.puts().size(); index++) {

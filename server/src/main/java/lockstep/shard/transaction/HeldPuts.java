@@ -79,7 +79,9 @@ public final class HeldPuts {
   /** Returns the highest position at which a put on {@code channel} is appended at once. */
   public long findLowestClaimedPosition(ObjectName channel) {
     ChannelOrder order = orders.get(channel);
-    return order == null || order.claimCounts.isEmpty() ? Long.MAX_VALUE : order.claimCounts.firstKey();
+    return order == null || order.claimCounts.isEmpty()
+        ? Long.MAX_VALUE
+        : order.claimCounts.firstKey();
   }
 
   /** Makes the puts above the lowest position of {@code claim} wait for its end. */
