@@ -136,6 +136,20 @@ final class Calls {
         : Tuple.create(runtime.decodeValue(parts.oldValue()), value);
   }
 
+  /**
+   * Returns this thread's bindings for {@link #callWithBindings}. Unless {@code isBlocking}, they
+   * are a copy, because the caller can {@code set!} its own before the call ends.
+   */
+  static Object captureBindingFrame(boolean isBlocking) {
+    if (isBlocking) {
+      return Var.getThreadBindingFrame();
+    }
+    Var.pushThreadBindings(Var.getThreadBindings());
+    Object frame = Var.getThreadBindingFrame();
+    Var.popThreadBindings();
+    return frame;
+  }
+
   /** Calls {@code action} with the dynamic bindings that an earlier caller had. */
   static <T> T callWithBindings(Object bindingFrame, Supplier<T> action) {
     Object currentFrame = Var.getThreadBindingFrame();

@@ -1,7 +1,6 @@
 package lockstep.client;
 
 import clojure.lang.Util;
-import clojure.lang.Var;
 import java.util.List;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
@@ -31,7 +30,7 @@ final class ObjectCall implements ResultHandler {
   private final @Nullable Object[] arguments;
   private final boolean isBlocking;
   private final boolean failsFast;
-  private final Object bindingFrame = Var.getThreadBindingFrame();
+  private final Object bindingFrame;
   private CapturedCall captured;
   private @Nullable CallSequence sequence;
   private long sequenceIndex;
@@ -57,6 +56,7 @@ final class ObjectCall implements ResultHandler {
     this.arguments = arguments;
     this.isBlocking = isBlocking;
     this.failsFast = failsFast;
+    this.bindingFrame = Calls.captureBindingFrame(isBlocking);
     this.pending = runtime.createPendingResult();
     this.captured = encode();
   }

@@ -1,7 +1,6 @@
 package lockstep.client;
 
 import clojure.lang.LockingTransaction;
-import clojure.lang.Var;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -115,7 +114,12 @@ final class TransactionRequest implements ResultHandler {
       Prediction prediction,
       boolean isBlocking) {
     Body body =
-        new Body(function, isBlocking, CallSeeds.createSeed(), Var.getThreadBindingFrame(), null);
+        new Body(
+            function,
+            isBlocking,
+            CallSeeds.createSeed(),
+            Calls.captureBindingFrame(isBlocking),
+            null);
     List<?> acknowledgements = prediction.acknowledgements();
     LockstepClient client = givenClient != null ? givenClient : findChannelClient(acknowledgements);
     CapturedCall captured = null;

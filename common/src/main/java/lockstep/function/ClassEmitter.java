@@ -119,6 +119,9 @@ final class ClassEmitter {
     }
     if (node.outerClass != null) {
       visitor.visitOuterClass(node.outerClass, null, null);
+    } else if (type.isLocalClass() || type.isAnonymousClass()) {
+      // A class file from the agent lacks the EnclosingMethod attribute.
+      visitor.visitOuterClass(Type.getInternalName(type.getEnclosingClass()), null, null);
     }
     for (InnerClassNode inner : node.innerClasses) {
       if (inner.name.equals(node.name)

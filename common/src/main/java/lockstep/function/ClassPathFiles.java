@@ -12,8 +12,12 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a jar or a class file may have been replaced since this JVM loaded classes from it.
@@ -34,12 +38,40 @@ final class ClassPathFiles {
   static synchronized void recordFileKeys() {
     for (String entry : System.getProperty("java.class.path", "").split(File.pathSeparator, -1)) {
       try {
-        Path file = Path.of(entry).toRealPath();
-        Object fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
-        FILE_KEYS.putIfAbsent(file, fileKey);
+        recordFileKey(Path.of(entry).toRealPath());
       } catch (IOException | InvalidPathException e) {
         // The JVM ignores an absent entry too.
       }
+    }
+  }
+
+  /** Records {@code file}, and the entries in the {@code Class-Path} of its manifest. */
+  private static void recordFileKey(Path file) throws IOException {
+    if (FILE_KEYS.containsKey(file)) {
+      return;
+    }
+    BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    FILE_KEYS.put(file, attributes.fileKey());
+    String classPath = attributes.isRegularFile() ? readManifestClassPath(file) : null;
+    for (String entry : classPath == null ? new String[0] : classPath.strip().split("\\s+", -1)) {
+      try {
+        // The JVM does not resolve the symbolic links of these entries.
+        URI location = file.toUri().resolve(entry);
+        if ("file".equalsIgnoreCase(location.getScheme())) {
+          recordFileKey(Path.of(location));
+        }
+      } catch (IOException | IllegalArgumentException e) {
+        // The JVM ignores an absent or malformed entry too.
+      }
+    }
+  }
+
+  private static @Nullable String readManifestClassPath(Path file) throws IOException {
+    try (JarFile jar = new JarFile(file.toFile(), /* verify= */ false)) {
+      Manifest manifest = jar.getManifest();
+      return manifest == null
+          ? null
+          : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
     }
   }
 

@@ -4,8 +4,10 @@ import clojure.lang.Var;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which built-in code a bundle or a call may name. A method refuses by throwing an
@@ -32,6 +34,16 @@ public interface LinkPolicy {
 
   /** Receives the {@link SharedData} of a bundle whose code is about to run. */
   default void protectData(Predicate<Object> isShared, Set<Object> accessOrderedMaps) {}
+
+  /** See {@link lockstep.value.CodeResolver#findStoredVersions}. */
+  default @Nullable Map<Object, Object> findStoredVersions() {
+    return null;
+  }
+
+  /** See {@link lockstep.value.CodeResolver#countClockAndRandomReads}. */
+  default long countClockAndRandomReads() {
+    return 0;
+  }
 
   /** Returns the error with which running code is refused. */
   default Error refuseCall(String message) {

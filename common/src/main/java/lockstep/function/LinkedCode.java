@@ -241,6 +241,16 @@ final class LinkedCode implements CodeResolver {
   }
 
   @Override
+  public @Nullable Map<Object, Object> findStoredVersions() {
+    return policy.findStoredVersions();
+  }
+
+  @Override
+  public long countClockAndRandomReads() {
+    return policy.countClockAndRandomReads();
+  }
+
+  @Override
   public Object allocateRecord(Class<?> type, Field[] fields, @Nullable Object[] values)
       throws ReflectiveOperationException {
     return RecordAllocator.allocateRecord(type, fields, values);

@@ -2,6 +2,7 @@ package lockstep.value;
 
 import java.lang.reflect.Field;
 import java.util.Comparator;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the application code that values refer to: record classes and comparators. */
@@ -27,6 +28,19 @@ public interface CodeResolver {
   /** Returns a constant of the application enum {@code typeName}, or null if it is absent. */
   default @Nullable Object findEnumConstant(String typeName, String name) {
     return JavaValues.findEnum(findClass(typeName), name);
+  }
+
+  /**
+   * Returns the identity map in which this thread's run keeps each {@link StoredVersion}, or null
+   * outside a sandbox.
+   */
+  default @Nullable Map<Object, Object> findStoredVersions() {
+    return null;
+  }
+
+  /** Returns a count that grows whenever this thread's run uses the clock or random numbers. */
+  default long countClockAndRandomReads() {
+    return 0;
   }
 
   /** Creates the Java record {@code type} without a constructor, and assigns its {@code fields}. */

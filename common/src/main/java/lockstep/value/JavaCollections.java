@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import clojure.lang.RT;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.ArrayDeque;
@@ -252,8 +253,10 @@ public final class JavaCollections {
       if (deferral != null && (kind.isMap() || kind == Kind.SET)) {
         return createDeferredTable(kind, values, deferral);
       }
-      return reader.requireAllKeys(
-          createCollection(kind, values), values.size() / (kind.isMap() ? 2 : 1));
+      return isSorted
+          ? createNaturallyOrdered(kind, content)
+          : reader.buildWithAllKeys(
+              content, kind.isMap(), elements -> createCollection(kind, Arrays.asList(elements)));
     } catch (RuntimeException e) {
       throw new MalformedDataException("invalid element in a Java collection of kind " + kind, e);
     }
@@ -275,6 +278,19 @@ public final class JavaCollections {
         },
         () -> keys.size() == keyCount && keys.stream().allMatch(keys::contains));
     return table;
+  }
+
+  /** Keeps the keys that only the {@code compareTo} of another version tells apart. */
+  @SuppressWarnings("unchecked")
+  private static Object createNaturallyOrdered(Kind kind, @Nullable Object[] content) {
+    Object collection = createCollection(kind, Arrays.asList(content));
+    if (RT.count(collection) == content.length / (kind.isMap() ? 2 : 1)) {
+      return collection;
+    }
+    Comparator<Object> order = (left, right) -> ((Comparable<Object>) left).compareTo(right);
+    List<Object> sorted =
+        Arrays.asList(SortedCollectionBuilder.sortEntries(order, content, kind.isMap()));
+    return kind.isMap() ? buildTreeMap(null, sorted) : buildTreeSet(null, sorted);
   }
 
   private static Object createCollection(Kind kind, List<Object> values) {

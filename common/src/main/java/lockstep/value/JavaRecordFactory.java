@@ -135,7 +135,7 @@ final class JavaRecordFactory {
     return value != null && ValueKind.of(value.getClass()) == ValueKind.JAVA_COLLECTION;
   }
 
-  private @Nullable Object[] getFieldValues(Object record) {
+  @Nullable Object[] getFieldValues(Object record) {
     @Nullable Object[] values = new Object[fields.length];
     for (int index = 0; index < fields.length; index++) {
       values[index] = Reflection.getValue(fields[index], record);

@@ -7,6 +7,7 @@ import clojure.lang.RT;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,50 @@ public final class RecordLayout {
       isSame = entries[2 * index] == keys[index];
     }
     return isSame;
+  }
+
+  /** As {@link #hasSameKeys}, and the value of each primitive field has the type of that field. */
+  boolean hasSameKeysAndTypes(@Nullable Object[] entries) {
+    boolean isSame = hasSameKeys(entries);
+    for (int index = 0; isSame && index < keys.length; index++) {
+      isSame = !needsConversion(index, entries[2 * index + 1]);
+    }
+    return isSame;
+  }
+
+  private boolean needsConversion(int index, @Nullable Object value) {
+    Object zero = defaultValues[index];
+    return zero != null && !zero.getClass().isInstance(value);
+  }
+
+  /**
+   * Narrows each of {@code fieldValues} whose primitive type is wider in the version {@code
+   * source}, if that preserves the number.
+   */
+  void narrowFields(RecordDescriptor source, @Nullable Object[] fieldValues) {
+    for (int index = 0; index < keys.length; index++) {
+      if (fieldValues[index] instanceof Number number
+          && needsConversion(index, number)
+          && source.typedKeys().contains(keys[index])) {
+        fieldValues[index] = narrowNumber(number, getUnboxedType(defaultValues[index]));
+      }
+    }
+  }
+
+  /** Returns {@code number} itself unless {@code type} is narrower and represents it exactly. */
+  private static Number narrowNumber(Number number, Class<?> type) {
+    return Stream.<Number>of(
+            number.byteValue(),
+            number.shortValue(),
+            number.intValue(),
+            number.longValue(),
+            number.floatValue())
+        .takeWhile(narrowed -> narrowed.getClass() != number.getClass())
+        .filter(narrowed -> getUnboxedType(narrowed) == type)
+        .filter(
+            narrowed -> number.equals(Reflection.convertValue(getUnboxedType(number), narrowed)))
+        .findFirst()
+        .orElse(number);
   }
 
   /**

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -143,8 +144,7 @@ final class RecordType {
 
   static void writeRecord(ValueWriter writer, Object record) {
     writer.writeMetadata(RT.meta(record));
-    if (record instanceof GenericRecord converted) {
-      GenericRecord generic = converted.getStoredVersion();
+    if (writer.selectVersion(record) instanceof GenericRecord generic) {
       writeHeader(writer, generic.getDescriptor());
       writer.output.writeVarLong(generic.getFields().count());
       generic.forEachField(writer::writeEntry);
@@ -243,7 +243,9 @@ final class RecordType {
     IPersistentMap extensions = reader.readOptional(IPersistentMap.class);
     RecordType type = resolved.type();
     Object record =
-        type == null ? null : type.createRecord(reader, resolved.descriptor(), entries, extensions);
+        type == null
+            ? null
+            : type.convertRecord(reader, resolved.descriptor(), entries, extensions);
     if (record != null) {
       return record;
     }
@@ -262,7 +264,7 @@ final class RecordType {
     GenericRecord prototype = resolved.prototype();
     if (prototype != null
         && layout != null
-        && !(layout.descriptor.equals(stored) && layout.hasSameKeys(entries))) {
+        && !(layout.descriptor.equals(stored) && layout.hasSameKeysAndTypes(entries))) {
       RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
       IPersistentMap fields = layout.createFields(content.fieldValues());
       if (fields != null) {
@@ -283,6 +285,44 @@ final class RecordType {
     return prototype.createCopy(stored, new PersistentArrayMap(entries), extensions, null);
   }
 
+  /** As {@link #createRecord}, and registers the stored version if the result differs from it. */
+  private @Nullable Object convertRecord(
+      ValueReader reader,
+      RecordDescriptor stored,
+      @Nullable Object[] entries,
+      @Nullable IPersistentMap extensions) {
+    CodeResolver resolver = reader.codeResolver;
+    long previousReadCount = isJavaRecord ? resolver.countClockAndRandomReads() : 0;
+    Object record = createRecord(reader, stored, entries, extensions);
+    if (record == null || hasStoredFields(record, entries)) {
+      return record;
+    }
+    Supplier<GenericRecord> storedVersion =
+        () ->
+            GenericRecordClasses.getPrototype(stored, reader)
+                .createCopy(stored, new PersistentArrayMap(entries), extensions, null);
+    reader.addConvertedRecord(record, storedVersion);
+    // A default value that depends on the clock or on random numbers must be stored.
+    if (record instanceof Record javaRecord
+        && !reader.holdsCode()
+        && !reader.isInSortedKey
+        && resolver.countClockAndRandomReads() == previousReadCount) {
+      StoredVersion.retainVersion(resolver, javaRecord, entries, storedVersion);
+    }
+    return record;
+  }
+
+  /**
+   * Returns false if a field of {@code record} was added, omitted, filled or given another type.
+   */
+  private boolean hasStoredFields(Object record, @Nullable Object[] entries) {
+    boolean isSame = layout.hasSameKeysAndTypes(entries);
+    for (int index = 0; isJavaRecord && isSame && index < keys.length; index++) {
+      isSame = entries[2 * index + 1] != null || Reflection.getValue(fields[index], record) == null;
+    }
+    return isSame;
+  }
+
   /** Returns null if this version of the class cannot hold the entries. */
   private @Nullable Object createRecord(
       ValueReader reader,
@@ -297,7 +337,6 @@ final class RecordType {
       }
     } else {
       RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
-      reader.convertedRecordCount++;
       System.arraycopy(content.fieldValues(), 0, arguments, 0, keys.length);
       extensions = content.extensions();
     }
@@ -305,6 +344,8 @@ final class RecordType {
       arguments[keys.length + 1] = extensions;
     } else if (extensions != null) {
       return null;
+    } else {
+      layout.narrowFields(stored, arguments);
     }
     try {
       return javaFactory == null

@@ -80,9 +80,7 @@ final class SortedCollectionBuilder {
     return true;
   }
 
-  /**
-   * Returns {@code values} in ascending order of keys, or unchanged if {@code comparator} fails.
-   */
+  /** Returns {@code values} in ascending order of keys. Keys that compare as equal are all kept. */
   static @Nullable Object[] sortEntries(
       Comparator<Object> comparator, @Nullable Object[] values, boolean isMap) {
     int valuesPerEntry = isMap ? 2 : 1;
@@ -90,12 +88,7 @@ final class SortedCollectionBuilder {
     for (int index = 0; index < values.length; index += valuesPerEntry) {
       entries.add(Arrays.asList(values).subList(index, index + valuesPerEntry));
     }
-    try {
-      entries.sort((left, right) -> comparator.compare(left.get(0), right.get(0)));
-    } catch (RuntimeException e) {
-      // The collection stays readable, and a lookup reports the failure.
-      return values;
-    }
+    entries.sort((left, right) -> comparator.compare(left.get(0), right.get(0)));
     return entries.stream().flatMap(List::stream).toArray();
   }
 

@@ -13,8 +13,6 @@ import clojure.lang.MapEntry;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.PersistentList;
 import clojure.lang.PersistentQueue;
-import clojure.lang.PersistentTreeMap;
-import clojure.lang.PersistentTreeSet;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import java.util.ArrayList;
@@ -22,9 +20,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -59,6 +60,7 @@ public class ValueReader {
   boolean isInSortedKey;
 
   private Map<String, RecordLayout> genericLayouts = Map.of();
+  private @Nullable IdentityHashMap<Object, Supplier<GenericRecord>> storedVersions;
   private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordType.ResolvedType> recordTypes;
   private @Nullable List<StackTraceElement> frames;
@@ -212,14 +214,41 @@ public class ValueReader {
   }
 
   /**
-   * Returns {@code collection}, unless it has fewer than {@code storedCount} keys because only the
-   * {@code equals} of an absent class tells them apart.
+   * Returns the collection that {@code factory} creates from {@code values}, with any {@link
+   * CollidingKeys} separated.
+   *
+   * @throws MissingClassError if only the {@code equals} of an absent class tells two keys apart
    */
-  final Object requireAllKeys(Object collection, int storedCount) {
-    if (genericJavaRecordName != null && RT.count(collection) < storedCount) {
+  final Object buildWithAllKeys(
+      @Nullable Object[] values, boolean isMap, Function<@Nullable Object[], Object> factory) {
+    int valuesPerKey = isMap ? 2 : 1;
+    Object collection = factory.apply(values);
+    if (recordTypes == null || RT.count(collection) == values.length / valuesPerKey) {
+      return collection;
+    }
+    @Nullable Object[] separated =
+        new CollidingKeys(this)
+            .separateKeys(values, isMap, collection instanceof IPersistentCollection);
+    collection = factory.apply(separated);
+    if (genericJavaRecordName != null && RT.count(collection) < separated.length / valuesPerKey) {
       throw new MissingClassError(genericJavaRecordName, "comparing the keys of a set or a map");
     }
     return collection;
+  }
+
+  /** Receives an instance of a record class that was converted from {@code storedVersion}. */
+  final void addConvertedRecord(Object record, Supplier<GenericRecord> storedVersion) {
+    convertedRecordCount++;
+    if (storedVersions == null) {
+      storedVersions = new IdentityHashMap<>(2);
+    }
+    storedVersions.put(record, storedVersion);
+  }
+
+  /** Returns what {@link #addConvertedRecord} received for {@code record}, or else the record. */
+  final Object getStoredVersion(Object record) {
+    Supplier<GenericRecord> version = storedVersions == null ? null : storedVersions.get(record);
+    return version == null ? record : version.get();
   }
 
   @Nullable RecordLayout findRecordLayout(String name) {
@@ -286,7 +315,7 @@ public class ValueReader {
       shippedValueCount++;
     }
     return switch (tag) {
-      case Tags.ARRAY_MAP -> new PersistentArrayMap(readValues(readCount(2)));
+      case Tags.ARRAY_MAP -> readArrayMap();
       case Tags.HASH_MAP -> readHashMap();
       case Tags.VECTOR -> LazilyPersistentVector.createOwning(readElements());
       case Tags.HANDLE -> readHandle();
@@ -453,24 +482,47 @@ public class ValueReader {
    */
   final @Nullable DeferredTables findDeferral(
       @Nullable Object[] values, boolean isMap, int previousCount) {
-    if (deferredTables != null && shippedValueCount != previousCount) {
-      for (int index = 0; index < values.length; index += isMap ? 2 : 1) {
-        Object key = values[index];
-        if (!(key instanceof Keyword || key instanceof String || key instanceof Number)) {
-          return deferredTables;
-        }
+    return deferredTables != null
+            && shippedValueCount != previousCount
+            && hasCompositeKey(values, isMap)
+        ? deferredTables
+        : null;
+  }
+
+  private static boolean hasCompositeKey(@Nullable Object[] values, boolean isMap) {
+    for (int index = 0; index < values.length; index += isMap ? 2 : 1) {
+      Object key = values[index];
+      if (!(key instanceof Keyword || key instanceof String || key instanceof Number)) {
+        return true;
       }
     }
-    return null;
+    return false;
+  }
+
+  private Object readArrayMap() {
+    int previousCount = convertedRecordCount;
+    @Nullable Object[] entries = readValues(readCount(2));
+    boolean mayCollide =
+        convertedRecordCount != previousCount
+            && deferredTables == null
+            && hasCompositeKey(entries, /* isMap= */ true);
+    return new PersistentArrayMap(
+        mayCollide
+            ? new CollidingKeys(this)
+                .separateKeys(entries, /* isMap= */ true, /* usesEquiv= */ true)
+            : entries);
   }
 
   private Object readHashMap() {
     int previousCount = shippedValueCount;
     @Nullable Object[] entries = readValues(readCount(2));
     try {
-      return requireAllKeys(
-          HashMapBuilder.buildMap(entries, findDeferral(entries, /* isMap= */ true, previousCount)),
-          entries.length / 2);
+      return buildWithAllKeys(
+          entries,
+          /* isMap= */ true,
+          values ->
+              HashMapBuilder.buildMap(
+                  values, findDeferral(values, /* isMap= */ true, previousCount)));
     } catch (ArithmeticException | ClassCastException e) {
       throw new MalformedDataException("a map key cannot be hashed", e);
     }
@@ -480,10 +532,12 @@ public class ValueReader {
     int previousCount = shippedValueCount;
     @Nullable Object[] elements = readElements();
     try {
-      return requireAllKeys(
-          HashMapBuilder.buildSet(
-              elements, findDeferral(elements, /* isMap= */ false, previousCount)),
-          elements.length);
+      return buildWithAllKeys(
+          elements,
+          /* isMap= */ false,
+          values ->
+              HashMapBuilder.buildSet(
+                  values, findDeferral(values, /* isMap= */ false, previousCount)));
     } catch (ArithmeticException | ClassCastException e) {
       throw new MalformedDataException("a set element cannot be hashed", e);
     }
@@ -503,10 +557,8 @@ public class ValueReader {
       if (isOrderTrusted || SortedCollectionBuilder.isAscending(comparator, values, isMap)) {
         return SortedCollectionBuilder.buildCollection(comparator, values, isMap);
       }
-      ISeq unordered = ArraySeq.create(values);
-      return isMap
-          ? PersistentTreeMap.create(comparator, unordered)
-          : PersistentTreeSet.create(comparator, unordered);
+      return SortedCollectionBuilder.buildCollection(
+          comparator, SortedCollectionBuilder.sortEntries(comparator, values, isMap), isMap);
     } catch (RuntimeException e) {
       throw new MalformedDataException("the keys of a sorted collection are not comparable", e);
     }
@@ -532,9 +584,14 @@ public class ValueReader {
       hasConvertedKey |= isKey && convertedRecordCount != previousCount;
     }
     isInSortedKey = wasInSortedKey;
-    return hasConvertedKey && deferredTables == null
-        ? SortedCollectionBuilder.sortEntries(comparator, values, isMap)
-        : values;
+    try {
+      return hasConvertedKey && deferredTables == null
+          ? SortedCollectionBuilder.sortEntries(comparator, values, isMap)
+          : values;
+    } catch (RuntimeException e) {
+      // The collection stays readable, and a lookup reports the failure.
+      return values;
+    }
   }
 
   /** Returns null for the default order. */

@@ -172,6 +172,16 @@ public class ValueWriter {
     writeValue(part);
   }
 
+  /**
+   * Returns the record whose content is written for {@code record}: its stored version, or itself.
+   */
+  Object selectVersion(Object record) {
+    if (record instanceof Record javaRecord) {
+      return StoredVersion.selectVersion(codeResolver, javaRecord);
+    }
+    return record instanceof GenericRecord generic ? generic.getStoredVersion() : record;
+  }
+
   /** Writes a cause or a suppressed exception. */
   void writeNestedException(@Nullable Throwable exception) {
     writeValue(exception);

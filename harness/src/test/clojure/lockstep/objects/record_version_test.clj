@@ -108,3 +108,15 @@
       (is (every? @queue @queue))
       (swap! queue vary-meta assoc :field-count (count fields)))
     (is (= (range 10) (sort (remove-all-in-order queue))))))
+
+(deftest keys-that-conversion-makes-equal-keep-their-values
+  (doseq [initial-counts [{} (zipmap (range 9) (repeat 0))]
+          create-key [identity vector]
+          [old-fields new-fields] '[[[id] [id ^long shelf]] [[^long id] [^double id]]]]
+    (let [counts (create-atom initial-counts)]
+      (doseq [[fields quantity] [[new-fields 1000] [old-fields 100] [new-fields 10] [new-fields 1]]
+              :let [parcel ((define-parcel fields) (into {} (for [field fields]
+                                                              [(keyword field) (if (= 'double (:tag (meta field))) 0.0 0)])))]]
+        (swap! counts update (create-key parcel) (fnil + 0) quantity)
+        (is (compare-and-set! counts @counts @counts)))
+      (is (= [100 1011] (sort (filter pos? (vals @counts))))))))

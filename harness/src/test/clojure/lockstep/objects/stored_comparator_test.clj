@@ -97,3 +97,17 @@
     (is (contains? (read-set #(compare (force (:id %1)) (force (:id %2))) {:id 1}) {:id (delay 1)}))
     (is (= :lockstep/function-rejected
            (catch-error-type (conj (read-set #(compare (str (:id %1)) (str (:id %2))) {:id 1}) {:id (atom 2)}))))))
+
+(deftest a-type-test-of-a-local-object-is-right-or-refused
+  (let [run-count (atom 0)
+        create-comparator (fn [predicate] #(compare [(predicate (:object %1)) (:id %1)] [(predicate (:object %2)) (:id %2)]))]
+    (doseq [predicate [fn? ifn? seq? sequential? coll? delay? #(instance? String %) #(instance? clojure.lang.IDeref %)
+                       #(instance? Stop %)]
+            :let [local-set (sorted-set-by (create-comparator predicate) {:id 1} {:id 3})
+                  stored-set @(create-atom local-set)]
+            object [#(swap! run-count inc) run-count (promise) (range) (delay @run-count)]
+            :let [element {:id 2 :object object}]]
+      (is (= (map :id (conj local-set element)) (map :id (conj stored-set element)))))
+    (is (= :lockstep/function-rejected
+           (catch-error-type (conj (read-set (create-comparator #(instance? clojure.lang.Atom %)) {:id 1})
+                                   {:id 2 :object run-count}))))))

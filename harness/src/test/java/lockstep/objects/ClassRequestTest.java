@@ -78,6 +78,35 @@ class ClassRequestTest {
   }
 
   @Test
+  void callsKeepTheValuesOfTheirBindings() {
+    Var unit = RT.var("lockstep.objects.class-request", "*unit*", "g").setDynamic();
+    IFn evaluate = Clojure.var("clojure.core/load-string");
+    Object weight =
+        evaluate.invoke(
+            """
+            (ns lockstep.objects.class-request)
+            (defrecord Weight [amount] Object (toString [_] (str amount *unit*)))
+            (->Weight 1)
+            """);
+    AtomHandle<Object> first = client.atom("first-weight");
+    AtomHandle<Object> second = client.atom("second-weight");
+    first.create(weight);
+    second.create(weight);
+    List<Supplier<CompletableFuture<?>>> calls =
+        List.of(
+            () -> first.updateAsync(value -> value.toString()),
+            () -> client.transactAsync(() -> second.update(value -> value.toString())));
+    for (Supplier<CompletableFuture<?>> call : calls) {
+      Var.pushThreadBindings(RT.map(unit, "kg"));
+      try {
+        assertThat(changeAfterCall(call, () -> unit.set("lb"))).isEqualTo("1kg");
+      } finally {
+        Var.popThreadBindings();
+      }
+    }
+  }
+
+  @Test
   void updateKeepsTheRootsOfItsVars() {
     AtomHandle<Object> atom = createAtom("var");
     Var variable = RT.var("lockstep.objects.class-request", "rate", 1L);

@@ -3,8 +3,14 @@ package lockstep.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import lockstep.client.LockstepClient;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.LockstepException;
@@ -13,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes that share values, although they have other versions of the classes, or none. */
 class JavaVersionsTest {
@@ -106,6 +113,178 @@ class JavaVersionsTest {
         .isEqualTo("[Parcel[id=2, note=null, weight=0], Parcel[id=3, note=fragile, weight=0]]");
   }
 
+  /** Compiles {@code statements}, which use the atom {@code state}, once per {@code members}. */
+  private List<JavaProgram> compileVersions(String statements, String... members) throws Exception {
+    String declaration =
+        "AtomHandle<Map<Object, Object>> state = client.atom(\"" + UUID.randomUUID() + "\");";
+    List<JavaProgram> programs = new ArrayList<>();
+    for (String version : members) {
+      programs.add(
+          JavaProgram.compileProgram(
+              directory.resolve("version-" + programs.size()), version, declaration + statements));
+    }
+    return programs;
+  }
+
+  private static List<String> runVersions(List<JavaProgram> programs, int... indexes)
+      throws Exception {
+    List<String> outputs = new ArrayList<>();
+    for (int index : indexes) {
+      outputs.add(programs.get(index).runClasses(cluster.getServerList()));
+    }
+    return outputs;
+  }
+
+  private List<JavaProgram> compileCounters(String... keyDeclarations) throws Exception {
+    return compileVersions(
+        """
+        state.create(Map.of());
+        state.updateVoid(map -> { map.put(new Key(), (int) map.getOrDefault(new Key(), 0) + 1); return map; });
+        System.out.println(state.getValue().values());
+        """,
+        keyDeclarations);
+  }
+
+  @Test
+  void versionsShareAKeyWhoseFieldWasWidened() throws Exception {
+    List<JavaProgram> programs =
+        compileCounters(
+            "record Key(int id) { Key() { this(7); } }",
+            "record Key(long id) { Key() { this(7); } }");
+    assertThat(runVersions(programs, 1, 0, 1)).containsExactly("[1]", "[2]", "[3]");
+  }
+
+  private List<JavaProgram> compileCountersWithAddedDefault() throws Exception {
+    return compileCounters(
+        "record Key(int id) { Key() { this(7); } }",
+        """
+            record Key(int id, String zone) {
+              Key { zone = zone == null ? "main" : zone; }
+              Key() { this(7, null); }
+            }
+            """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an older version adds a second entry for a key whose added field has a default",
+      withExceptions = AssertionError.class)
+  void olderVersionFindsAKeyWhoseAddedFieldHasItsDefault() throws Exception {
+    assertThat(runVersions(compileCountersWithAddedDefault(), 1, 0)).containsExactly("[1]", "[2]");
+  }
+
+  @Test
+  void keysThatConversionMakesEqualKeepTheirValues() throws Exception {
+    assertThat(runVersions(compileCountersWithAddedDefault(), 1, 0, 1, 0))
+        .containsExactly("[1]", "[1, 1]", "[2, 1]", "[2, 2]");
+  }
+
+  @Test
+  void versionWithACoarserEqualityKeepsAllElements() throws Exception {
+    List<JavaProgram> programs =
+        compileVersions(
+            """
+            List<Stop> stops = List.of(new Stop(1, 1), new Stop(2, 1));
+            state.create(Map.of(
+                "hashed", new HashSet<>(stops),
+                "sorted", new TreeSet<>(stops),
+                "persistent", clojure.lang.PersistentTreeSet.create(clojure.lang.RT.seq(stops))));
+            state.update(map -> new HashMap<>(map)).values()
+                .forEach(set -> System.out.print(((Set<?>) set).size()));
+            """,
+            """
+            record Stop(int id, int rank) implements Comparable<Stop> {
+              public int compareTo(Stop other) { return rank - other.rank; }
+              public boolean equals(Object other) { return other instanceof Stop stop && rank == stop.rank; }
+              public int hashCode() { return rank; }
+            }
+            """,
+            """
+            record Stop(int id, int rank) implements Comparable<Stop> {
+              public int compareTo(Stop other) { return rank != other.rank ? rank - other.rank : id - other.id; }
+            }
+            """);
+    assertThat(runVersions(programs, 1, 0, 1)).containsOnly("222");
+  }
+
+  private List<JavaProgram> compileDrivers(String addedField, String defaultValue, String change)
+      throws Exception {
+    return compileVersions(
+        """
+        state.create(Map.of("driver", new Driver()));
+        state.updateVoid(map -> { ((Driver) map.get("driver")).applyChange(); return new HashMap<>(map); });
+        System.out.println(state.getValue().get("driver"));
+        """,
+        "record Driver(int id) { Driver() { this(7); } void applyChange() {} }",
+        """
+        record Driver(int id, %s added) {
+          Driver { added = added == null ? %s : added; }
+          Driver() { this(7, null); }
+          void applyChange() { %s }
+        }
+        """
+            .formatted(addedField, defaultValue, change));
+  }
+
+  @Test
+  void updateDoesNotConvertTheRecordsThatItLeavesUnchanged() throws Exception {
+    assertThat(runVersions(compileDrivers("List<Long>", "new ArrayList<>()", ""), 0, 1, 0))
+        .containsExactly("Driver[id=7]", "Driver[id=7, added=[]]", "Driver[id=7]");
+  }
+
+  @Test
+  void updateStoresAChangeInsideADefaultValue() throws Exception {
+    assertThat(
+            runVersions(compileDrivers("List<Long>", "new ArrayList<>()", "added.add(1L);"), 0, 1))
+        .endsWith("Driver[id=7, added=[1]]");
+  }
+
+  @Test
+  void updateStoresADefaultValueThatIsNotRepeatable() throws Exception {
+    for (String defaultValue : List.of("UUID.randomUUID()", "java.time.Instant.now()")) {
+      List<String> outputs = runVersions(compileDrivers("Object", defaultValue, ""), 0, 1, 1);
+      assertThat(outputs.get(2)).isEqualTo(outputs.get(1));
+    }
+  }
+
+  @Test
+  void localRecordKeepsItsNameAfterItsClassFileChanges() throws Exception {
+    JavaProgram program =
+        JavaProgram.compileProgram(
+            directory,
+            "",
+            """
+            record Label(int id) {}
+            Path.of(arguments[1], Label.class.getName() + ".class").toFile().setLastModified(0);
+            AtomHandle<String> label = client.atom("label");
+            label.create("");
+            System.out.println(label.update(unused -> new Label(1).toString()));
+            """);
+    assertThat(program.runClasses(cluster.getServerList(), program.classDirectory().toString()))
+        .isEqualTo("Label[id=1]");
+  }
+
+  @Test
+  void processShipsTheCodeThatItRunsAfterAJarOfItsManifestIsReplaced() throws Exception {
+    Path olderDirectory = createPricingJar(100).resolveSibling("");
+    Path newerDirectory = createPricingJar(10_000).resolveSibling("");
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest
+        .getMainAttributes()
+        .put(Attributes.Name.CLASS_PATH, "absent.jar main.jar per-100/app.jar");
+    Path mainJar = directory.resolve("main.jar");
+    new JarOutputStream(Files.newOutputStream(mainJar), manifest).close();
+    assertThat(
+            JavaProgram.runJava(
+                mainJar,
+                "App",
+                cluster.getServerList(),
+                newerDirectory.toString(),
+                olderDirectory.toString()))
+        .isEqualTo("1200");
+  }
+
   @Test
   void programThatRunsFromItsSourceFileGetsItsOwnRecords() throws Exception {
     JavaProgram program =
@@ -147,8 +326,11 @@ class JavaVersionsTest {
             """
                 .formatted(denominator / 5, denominator),
             """
-            AtomHandle<Long> price = client.atom("price");
+            AtomHandle<Long> price = client.atom(UUID.randomUUID().toString());
             price.create(1000 + Pricing.addTax(0));
+            if (Files.isDirectory(Path.of(arguments[2]))) {
+              Files.move(Path.of(arguments[2]), Path.of(arguments[2] + ".old"));
+            }
             Files.move(Path.of(arguments[1]), Path.of(arguments[2]), StandardCopyOption.ATOMIC_MOVE);
             System.out.println(price.update(Pricing::addTax));
             """)

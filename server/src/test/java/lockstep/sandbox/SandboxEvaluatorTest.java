@@ -194,6 +194,25 @@ class SandboxEvaluatorTest {
   }
 
   @Test
+  void multimethodPrefersAnExactMatchAfterManyOtherValues() {
+    Object function =
+        compile(
+            """
+        (def categories
+          (reduce (fn [hierarchy [child parent]] (derive hierarchy child parent))
+                  (make-hierarchy)
+                  (for [child [:fish :eggs :milk :wine] parent [:cold :fragile :heavy :urgent]] [child parent])))
+        (defmulti compute-fee identity :hierarchy #'categories)
+        (doseq [parent (keys (:descendants categories))] (defmethod compute-fee parent [_] 100))
+        (doseq [child (keys (:parents categories))] (defmethod compute-fee child [_] 1))
+        (defmethod compute-fee :default [_] 0)
+        #(transduce (map compute-fee) + (concat (range 1100) [:fish :eggs :milk :wine]))
+        """);
+    SandboxFixture limited = new SandboxFixture(new SandboxLimits(20_000_000, 60_000, 1L << 32, 4));
+    assertThat(getResult(limited.run(function))).isEqualTo(4L);
+  }
+
+  @Test
   void callsShareOnlyTheHeapThatTheStateLeaves() {
     Object allocateForever = compile("(fn [] (loop [] (count (str (rand))) (recur)))");
     MemoryBudget memory = new MemoryBudget(1L << 30, 0);

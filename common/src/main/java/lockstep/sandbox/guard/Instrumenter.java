@@ -241,6 +241,8 @@ public final class Instrumenter extends ClassVisitor {
     if (className.equals("clojure/lang/MultiFn")
         && method.name.equals("findAndCacheBestMethod")
         && call.name.equals("assoc")) {
+      method.instructions.insertBefore(call, new VarInsnNode(Opcodes.ALOAD, 0));
+      call.desc = call.desc.replace(")", "L" + className + ";)");
       redirectCall(call, MULTIMETHOD_CACHES, getOperands(call));
       return;
     }

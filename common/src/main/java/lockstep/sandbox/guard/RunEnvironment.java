@@ -35,6 +35,8 @@ public final class RunEnvironment {
   private @Nullable SeededRandom numbers;
   private @Nullable SeededRandom identityHashes;
   private long clockReadingCount;
+  private long randomReadCount;
+  private @Nullable IdentityHashMap<Object, Object> storedVersions;
   private @Nullable String unrepeatableOperation;
   private @Nullable Set<Object> localVars;
 
@@ -55,6 +57,7 @@ public final class RunEnvironment {
     callState = null;
     clockReadingCount = 0;
     unrepeatableOperation = null;
+    storedVersions = null;
     localVars = null;
     sharedData.clear();
     sharedAccessOrderedMaps.clear();
@@ -124,12 +127,25 @@ public final class RunEnvironment {
     return localVars != null && localVars.contains(object);
   }
 
+  /** Returns the stored version of each Java record that this run has converted. */
+  public IdentityHashMap<Object, Object> getStoredVersions() {
+    if (storedVersions == null) {
+      storedVersions = new IdentityHashMap<>(2);
+    }
+    return storedVersions;
+  }
+
+  public long countClockAndRandomReads() {
+    return clockReadingCount + randomReadCount;
+  }
+
   /** Returns nanoseconds since the epoch. */
   long readClock() {
     return getCallState().clock().getReading(clockReadingCount++);
   }
 
   SeededRandom getRandom() {
+    randomReadCount++;
     if (numbers == null) {
       numbers = createStream(NUMBER_STREAM_INDEX);
     }

@@ -16,8 +16,13 @@ final class BundleClassLoader extends ClassLoader {
   private final ValueGuardInserter guardInserter;
 
   BundleClassLoader(Bundle bundle) {
+    this(bundle, /* hasPlaceholders= */ false);
+  }
+
+  /** With {@code hasPlaceholders}, the code may receive a {@link LocalObjectPlaceholder}. */
+  BundleClassLoader(Bundle bundle, boolean hasPlaceholders) {
     super(NAME, BundleClassLoader.class.getClassLoader());
-    guardInserter = new ValueGuardInserter(bundle);
+    guardInserter = new ValueGuardInserter(bundle, hasPlaceholders);
     for (Bundle.ShippedClass shippedClass : bundle.classes()) {
       undefinedClasses.put(shippedClass.name(), shippedClass);
     }

@@ -62,7 +62,12 @@ final class ComparatorLinker extends SandboxLinkPolicy implements HandleResolver
     if (linked == null || linked.isDataModified()) {
       Bundle bundle = Bundle.CODEC.decode(encodedBundle);
       new BundleVerifier().verifyBundle(bundle);
-      linked = LinkedBundle.link(encodedBundle, new BundleClassLoader(bundle), this, this);
+      linked =
+          LinkedBundle.link(
+              encodedBundle,
+              new BundleClassLoader(bundle, /* hasPlaceholders= */ true),
+              this,
+              this);
       if (bundles.size() >= MAX_LINKED_BUNDLE_COUNT) {
         bundles.clear();
         clojure.clearDispatchCaches();
@@ -82,8 +87,8 @@ final class ComparatorLinker extends SandboxLinkPolicy implements HandleResolver
       case ATOM -> new AtomHandle<>(store, name);
       case REF -> new RefHandle<>(store, name);
       case CHANNEL ->
-          name.equals(PartialValue.PLACEHOLDER_NAME)
-              ? new LocalObjectPlaceholder()
+          PartialValue.isPlaceholder(name)
+              ? LocalObjectPlaceholder.createPlaceholder(name)
               : new ChannelName(kind, name);
     };
   }

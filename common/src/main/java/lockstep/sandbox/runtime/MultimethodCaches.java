@@ -2,7 +2,7 @@ package lockstep.sandbox.runtime;
 
 import clojure.lang.IPersistentMap;
 import clojure.lang.Keyword;
-import clojure.lang.PersistentHashMap;
+import clojure.lang.MultiFn;
 import clojure.lang.PersistentVector;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
@@ -17,9 +17,12 @@ public final class MultimethodCaches {
 
   private MultimethodCaches() {}
 
-  /** Replaces the {@code assoc} with which {@code MultiFn} adds to its cache. */
+  /**
+   * Replaces the {@code assoc} with which {@code MultiFn} adds to its cache. The cache must hold
+   * the method table, because only that makes an exact match win.
+   */
   public static IPersistentMap assoc(
-      IPersistentMap cache, @Nullable Object dispatchValue, Object method) {
+      IPersistentMap cache, @Nullable Object dispatchValue, Object method, MultiFn multimethod) {
     boolean isSmall =
         (dispatchValue instanceof PersistentVector vector && vector.meta() == null)
             ? vector.count() <= MAX_ELEMENT_COUNT && hasOnlySmallScalars(vector.toArray())
@@ -27,7 +30,8 @@ public final class MultimethodCaches {
     if (!isSmall) {
       return cache;
     }
-    return (cache.count() < MAX_ENTRY_COUNT ? cache : PersistentHashMap.EMPTY)
+    IPersistentMap methodTable = multimethod.getMethodTable();
+    return (cache.count() - methodTable.count() < MAX_ENTRY_COUNT ? cache : methodTable)
         .assoc(dispatchValue, method);
   }
 

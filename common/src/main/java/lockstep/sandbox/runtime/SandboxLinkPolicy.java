@@ -3,6 +3,7 @@ package lockstep.sandbox.runtime;
 import clojure.lang.Var;
 import java.time.Clock;
 import java.time.ZoneId;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import lockstep.function.LinkPolicy;
@@ -38,6 +39,16 @@ abstract class SandboxLinkPolicy implements LinkPolicy {
   @Override
   public Clock createSystemClock(ZoneId zone) {
     return RepeatableTime.createClock(zone);
+  }
+
+  @Override
+  public Map<Object, Object> findStoredVersions() {
+    return RunEnvironment.getCurrent().getStoredVersions();
+  }
+
+  @Override
+  public long countClockAndRandomReads() {
+    return RunEnvironment.getCurrent().countClockAndRandomReads();
   }
 
   @Override

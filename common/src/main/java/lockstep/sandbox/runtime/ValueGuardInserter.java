@@ -28,7 +28,10 @@ final class ValueGuardInserter {
 
   private final Set<String> enumNames = new HashSet<>();
 
-  ValueGuardInserter(Bundle bundle) {
+  private final boolean hasPlaceholders;
+
+  ValueGuardInserter(Bundle bundle, boolean hasPlaceholders) {
+    this.hasPlaceholders = hasPlaceholders;
     for (Bundle.ShippedClass shipped : bundle.classes()) {
       ClassReader reader = new ClassReader(shipped.bytes());
       if ("java/lang/Record".equals(reader.getSuperName())) {
@@ -75,6 +78,14 @@ final class ValueGuardInserter {
         super.visitLdcInsn(type.replace('/', '.'));
         callGuard(
             ValueGuards.class, "checkRecordVersion", "(Ljava/lang/Object;Ljava/lang/String;)V");
+      }
+      if (opcode == Opcodes.INSTANCEOF && hasPlaceholders) {
+        super.visitInsn(Opcodes.DUP);
+        super.visitTypeInsn(opcode, type);
+        super.visitLdcInsn(type.replace('/', '.'));
+        callGuard(
+            ValueGuards.class, "checkInstanceTest", "(Ljava/lang/Object;ZLjava/lang/String;)Z");
+        return;
       }
       super.visitTypeInsn(opcode, type);
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import lockstep.sandbox.guard.Guard;
 import lockstep.value.GenericRecord;
 import lockstep.value.MissingClassError;
+import lockstep.value.PartialValue;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that {@link ValueGuardInserter} adds to shipped code. */
@@ -22,6 +23,16 @@ public final class ValueGuards {
               + className
               + " is refused because the caller's version of that class cannot hold its fields. Use the version that stored it.");
     }
+  }
+
+  /** Returns {@code result}, unless {@code value} is a placeholder whose original gives another. */
+  public static boolean checkInstanceTest(
+      @Nullable Object value, boolean result, String className) {
+    if (value instanceof LocalObjectPlaceholder placeholder
+        && result != PartialValue.isOriginalInstance(placeholder.getName(), className)) {
+      throw LocalObjectPlaceholder.refuseUse();
+    }
+    return result;
   }
 
   public static @Nullable Object invokeInstanceMethod(
