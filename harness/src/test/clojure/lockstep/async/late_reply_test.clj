@@ -1,12 +1,14 @@
 (ns lockstep.async.late-reply-test
   "Operations whose reply arrives after the client's timeout, or after an interrupt."
-  (:require [clojure.test :refer [deftest is use-fixtures]]
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
              :refer [*client* await-value create-name take-value wait-until]]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
            [lockstep.async ReplyGate]
+           [lockstep.client.channel RemoteChannel]
            [lockstep.objects SampleTypes$Priority]))
 
 (set! *warn-on-reflection* true)
@@ -63,6 +65,26 @@
     (is (= channel (resolve-late-reply #(lsa/chan *short-timeout-client* channel-name 1))))
     (is (= (lsa/get-stats channel) (resolve-late-reply #(lsa/get-stats channel))))
     (is (nil? (resolve-late-reply #(lsa/delete! channel))))))
+
+(deftest put-is-sent-although-the-check-for-a-closed-channel-times-out
+  (let [channel-name (create-name)
+        channel (doto (lsa/chan *short-timeout-client* channel-name 1) lsa/delete! (a/>!! :refused))
+        result (promise)]
+    (lsa/chan *client* channel-name 1)
+    (.holdReplies *gate*)
+    (try (a/put! channel :sent #(deliver result %))
+         (finally (.releaseReplies *gate*)))
+    (is (true? (await-value result)))
+    (is (= :sent (take-value channel)))))
+
+(deftest resolved-offer-and-close-return-their-usual-results
+  (let [^RemoteChannel channel (open-channel 1 2 3 4)]
+    (is (nil? (resolve-late-reply #(a/offer! channel 5))))
+    (is (false? (resolve-late-reply #(.offer channel 5))))
+    (is (false? (resolve-late-reply #(.isClosed channel))))
+    (is (nil? (resolve-late-reply #(a/close! channel))))
+    (lsa/delete! channel)
+    (is (false? (resolve-late-reply #(a/offer! channel 5))))))
 
 (deftest interrupt-does-not-fail-an-operation-that-is-answered
   (let [counter (doto (ls/atom *client* (create-name) 0) (swap! inc))

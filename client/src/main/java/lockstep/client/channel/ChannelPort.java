@@ -106,7 +106,7 @@ public final class ChannelPort {
       boolean isCallerParked) {
     ChannelWriter.requireValue(value);
     ChannelWriter writer = channel.writer;
-    if (writer.wasClosed() && writer.probeClosed()) {
+    if (writer.isKnownClosed()) {
       return new Completed(false);
     }
     writer.put(
@@ -147,7 +147,7 @@ public final class ChannelPort {
 
   /** Puts without waiting for room; returns null if there is none. */
   public static @Nullable Completed offer(RemoteChannel<?> channel, Object value) {
-    Boolean isAccepted = channel.writer.offer(value);
+    Boolean isAccepted = channel.writer.offer(value, /* resultIfFull= */ null);
     return isAccepted == null ? null : new Completed(isAccepted);
   }
 

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import java.util.function.Function;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -67,8 +68,15 @@ final class ChannelWriter {
     return new ChannelWriter(channels, name, transducer);
   }
 
-  boolean wasClosed() {
-    return wasClosed;
+  /** Returns whether this handle has seen the channel closed, and the shard confirms that. */
+  boolean isKnownClosed() {
+    try {
+      return wasClosed && probeClosed();
+    } catch (LockstepException e) {
+      // The probe has no value, so its outcome must not be reported as that of a put.
+      wasClosed = false;
+      return false;
+    }
   }
 
   String describePut() {
@@ -327,7 +335,7 @@ final class ChannelWriter {
       public void handleFailure(RequestFailure failure) {
         listener.handleOutcome(
             () -> {
-              throw runtime.createException(failure, describePut(), ChannelWriter.this::isAccepted);
+              throw createException(failure, describePut(), ChannelWriter.this::isAccepted);
             });
       }
     };
@@ -341,16 +349,14 @@ final class ChannelWriter {
     return runtime.requireSuccess(result) instanceof Result.Done;
   }
 
-  /**
-   * Returns true if it put {@code value}, false if the channel is closed, and null if it is full.
-   */
-  @Nullable Boolean offer(Object value) {
+  /** Returns true if it put {@code value}, false if the channel is closed, and else {@code resultIfFull}. */
+  @Nullable Boolean offer(Object value, @Nullable Boolean resultIfFull) {
     channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
-      Result result =
-          execute(new Operation.Offer(name, encode(value, PutOptions.DEFAULTS)), this::describePut)
-              .await();
-      return result instanceof Result.WouldBlock ? null : isAccepted(result);
+      Function<Result, @Nullable Boolean> decoder =
+          result -> result instanceof Result.WouldBlock ? resultIfFull : Boolean.valueOf(isAccepted(result));
+      Operation offer = new Operation.Offer(name, encode(value, PutOptions.DEFAULTS));
+      return execute(offer, this::describePut, decoder).await();
     }
     ReservedPut reservedPut = prepareReservedPut(value);
     ReserveOutcome outcome = reserveNow();
@@ -359,12 +365,12 @@ final class ChannelWriter {
       reservedPut.action().accept(granted.reservation(), pending::complete);
       return pending.await();
     }
-    return outcome instanceof ReserveOutcome.Closed ? Boolean.FALSE : null;
+    return outcome instanceof ReserveOutcome.Closed ? Boolean.FALSE : resultIfFull;
   }
 
   /** Runs {@code operation} with the client's timeout; an absent channel counts as closed. */
-  private PendingResult<Result> execute(Operation operation, Supplier<String> subject) {
-    PendingResult<Result> pending = runtime.createPendingResult();
+  private <R extends @Nullable Object> PendingResult<R> execute(Operation operation, Supplier<String> subject, Function<Result, R> decoder) {
+    PendingResult<R> pending = runtime.createPendingResult();
     channels.core.submit(
         operation,
         null,
@@ -374,19 +380,27 @@ final class ChannelWriter {
           public void handleResult(Result result) {
             pending.complete(
                 () ->
-                    RemoteChannel.isClosedResult(result) ? result : runtime.requireSuccess(result));
+                    decoder.apply(runtime.requireSuccess(convertAbsentToClosed(result))));
           }
 
           @Override
           public void handleFailure(RequestFailure failure) {
             pending.complete(
                 () -> {
-                  throw runtime.createException(
-                      failure, subject.get(), result -> result instanceof Result.Done);
+                  throw createException(failure, subject.get(), decoder);
                 });
           }
         });
     return pending;
+  }
+
+  private static Result convertAbsentToClosed(Result result) {
+    return RemoteChannel.isClosedResult(result) ? new Result.Closed() : result;
+  }
+
+  private LockstepException createException(
+      RequestFailure failure, String subject, Function<Result, ? extends @Nullable Object> decoder) {
+    return runtime.createException(failure.mapResolution(result -> result.thenApply(ChannelWriter::convertAbsentToClosed)), subject, decoder);
   }
 
   /** Reserves room without parking. Throws if the shard does not answer within the timeout. */
@@ -407,7 +421,7 @@ final class ChannelWriter {
 
   boolean probeClosed() {
     Operation emptyPut = new Operation.PutAll(name, List.of(), 0, false);
-    boolean isClosed = RemoteChannel.isClosedResult(execute(emptyPut, this::describePut).await());
+    boolean isClosed = execute(emptyPut, this::describePut, RemoteChannel::isClosedResult).await();
     wasClosed = isClosed;
     return isClosed;
   }
@@ -437,7 +451,7 @@ final class ChannelWriter {
   }
 
   /** Puts the final outputs of this client's transducers, and closes the channel. */
-  PendingResult<Result> close() {
+  PendingResult<@Nullable Void> close() {
     channels.parkedClauses.removeInactive(name);
     boolean hasOtherOutputs = channels.transducers.flushChannel(name, transducer);
     if (transducer == null) {
@@ -452,10 +466,10 @@ final class ChannelWriter {
     }
   }
 
-  private PendingResult<Result> submitClose(boolean flushesPuts) {
+  private PendingResult<@Nullable Void> submitClose(boolean flushesPuts) {
     wasClosed = true;
     return execute(
         new Operation.CloseChannel(name, flushesPuts),
-        () -> "closing " + Handles.describe(ObjectKind.CHANNEL, name));
+        () -> "closing " + Handles.describe(ObjectKind.CHANNEL, name), Delivery::ignoreResult);
   }
 }

@@ -213,7 +213,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Puts {@code value} if that needs no waiting, and returns whether it did. */
   public boolean offer(T value) {
     LocalTransaction.checkClusterAccess(this);
-    return Boolean.TRUE.equals(writer.offer(value));
+    return Boolean.TRUE.equals(writer.offer(value, /* resultIfFull= */ false));
   }
 
   @Override
