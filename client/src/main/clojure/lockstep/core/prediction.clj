@@ -192,6 +192,10 @@
   (cond
     (vector? form) (with-meta (walk-forms scope form) (meta form))
 
+    ;; A replaced element could change the order of evaluation, so nothing is hoisted.
+    (or (set? form) (and (map? form) (not (record? form))))
+    (do (walk-forms (assoc scope :hoistable {}) form) form)
+
     (and (seq? form) (seq form))
     (let [predictor (find-predictor scope form)
           root (::root (meta predictor))

@@ -40,6 +40,14 @@
                            (-> world :depots (get (second (:route task))) (commute inc))
                            (swap! (ls/atom store (str "driver/" (:driver task))) inc)))))))
 
+(deftest map-and-set-literals-are-predicted
+  (let [local-depots depots
+        channel ::channel
+        {:keys [keys puts]} (predict {:stock #{(alter (local-depots 1) inc)}
+                                      :sent? (lsa/put! channel 1)})]
+    (is (= #{"depot/1"} keys))
+    (is (= [channel] puts))))
+
 (deftest prediction-runs-no-application-code-and-never-throws
   (let [call-count (atom 0)
         select (fn [_] (swap! call-count inc))
