@@ -139,6 +139,21 @@ class ChannelChangeTest {
   }
 
   @Test
+  void putStopsWaitingForClaimsOnceTheOfferBeforeItIsAbandoned() {
+    owner.call(new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    writer.transact(List.of(results), List.of(), List.of(channel), run -> "no put");
+    fixture.settle();
+    long offer = owner.send(new Operation.Offer(channel, new byte[] {'a'}));
+    owner.put(channel, "b");
+    owner.abandon(offer);
+    owner.demand(channel, 1);
+    fixture.advanceTime(Duration.ofMillis(100));
+    assertThat(owner.getDeliveredValues()).containsExactly("b");
+    fixture.releaseMessages();
+  }
+
+  @Test
   void offerOnRoomOfALostCoordinatorIsRefused() {
     owner.call(
         new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));

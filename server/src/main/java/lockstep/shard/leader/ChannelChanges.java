@@ -54,22 +54,24 @@ final class ChannelChanges {
       return claims.isEmpty();
     }
 
-    boolean hasStuckOffer() {
-      return waiters.iterator().next().isOffer
-          && !log.context.isShardReachable(claims.getFirst().getCoordinator());
+    /** Returns false if the first waiter is a write whose change has gone, or a stuck offer. */
+    boolean mustWait() {
+      Operation operation = waiters.iterator().next().operation;
+      return isChange(operation)
+          || (isOffer(operation) && log.context.isShardReachable(claims.getFirst().getCoordinator()));
     }
   }
 
   private static final class Waiter implements RunningRequest {
     final PendingChange change;
     final int byteCount;
-    final boolean isOffer;
+    final Operation operation;
     final Runnable task;
 
-    Waiter(PendingChange change, int byteCount, boolean isOffer, Runnable task) {
+    Waiter(PendingChange change, int byteCount, Operation operation, Runnable task) {
       this.change = change;
       this.byteCount = byteCount;
-      this.isOffer = isOffer;
+      this.operation = operation;
       this.task = task;
     }
 
@@ -112,7 +114,7 @@ final class ChannelChanges {
       return null;
     }
     Waiter waiter =
-        new Waiter(change, OperationChecks.estimateBytes(operation), isOffer(operation), retry);
+        new Waiter(change, OperationChecks.estimateBytes(operation), operation, retry);
     change.waiters.add(waiter);
     change.sessionIds.add(sessionId);
     return waiter;
@@ -128,7 +130,7 @@ final class ChannelChanges {
    */
   boolean deferDeletion(ObjectName channel, Runnable retry) {
     PendingChange change = findPendingChange(channel, /* isDeletion= */ true);
-    return change != null && change.waiters.add(new Waiter(change, 0, /* isOffer= */ false, retry));
+    return change != null && change.waiters.add(new Waiter(change, 0, new Operation.DeleteChannel(channel), retry));
   }
 
   private static boolean isChange(Operation operation) {
@@ -202,7 +204,7 @@ final class ChannelChanges {
   }
 
   private void resumeChange(PendingChange change) {
-    if (change.waiters.isEmpty() || change.haveClaimsEnded() || change.hasStuckOffer()) {
+    if (change.waiters.isEmpty() || change.haveClaimsEnded() || !change.mustWait()) {
       changes.remove(change.channel);
       while (!change.waiters.isEmpty()) {
         Waiter waiter = change.waiters.iterator().next();
