@@ -170,7 +170,8 @@ public sealed interface Operation {
    * Reserves room for one value, for a put in {@code alts!}. The reservation is identified by this
    * request's sequence number, and ends with the session's taker epoch. An unbuffered channel has
    * room while a taker waits. Result: {@link Result.Done}, {@link Result.Closed}, or without {@code
-   * canPark} {@link Result.WouldBlock}.
+   * canPark} {@link Result.WouldBlock}. If the taker expires, a parked one can end with {@link
+   * Result.NotApplied}.
    */
   @Tag(15)
   record Reserve(ObjectName channel, boolean canPark) implements ChannelOperation {}
@@ -213,10 +214,20 @@ public sealed interface Operation {
    * Result.WouldBlock}.
    */
   @Tag(100)
-  record UndoDeliveries(ObjectName channel, List<Long> valueIds) implements ChannelOperation {
+  record UndoDeliveries(ObjectName channel, List<Entry> entries) implements ChannelOperation {
+    /** A {@link DeliveryId} without its channel. */
+    public record Entry(long valueId, int attempt) {}
+
+    /** {@code ids} are of one channel, and not empty. */
+    public static UndoDeliveries of(List<DeliveryId> ids) {
+      return new UndoDeliveries(
+          ids.get(0).channel(),
+          ids.stream().map(id -> new Entry(id.valueId(), id.attempt())).toList());
+    }
+
     @Override
     public int getPayloadBytes() {
-      return Long.BYTES * valueIds.size();
+      return (Long.BYTES + Integer.BYTES) * entries.size();
     }
   }
 
@@ -242,7 +253,8 @@ public sealed interface Operation {
 
   /**
    * Like {@link AwaitValue}, which only format 1 logs, but each value ends only one wait. Result:
-   * {@link Result.Notified} with at most {@code takeCount} notices, or as for {@link AwaitValue}.
+   * {@link Result.Notified} with at most {@code takeCount} notices, {@link Result.WouldBlock} if
+   * the taker expires, or as for {@link AwaitValue}.
    */
   @Tag(41)
   record AwaitNotice(ObjectName channel, int takeCount) implements ChannelOperation {
@@ -255,6 +267,10 @@ public sealed interface Operation {
   /** Passes the session's unused notices on to other sessions. Result: {@link Result.Done}. */
   @Tag(42)
   record ReleaseNotices(ObjectName channel) implements ChannelOperation {}
+
+  /** Like {@link ReleaseNotices}, for up to {@code count} notices. */
+  @Tag(220)
+  record ReduceNotices(ObjectName channel, int count) implements ChannelOperation {}
 
   /**
    * Takes nothing and does not wait. Result: {@link Result.WouldBlock} or {@link Result.Closed} as

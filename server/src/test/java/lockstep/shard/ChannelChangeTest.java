@@ -140,7 +140,8 @@ class ChannelChangeTest {
 
   @Test
   void putStopsWaitingForClaimsOnceTheOfferBeforeItIsAbandoned() {
-    owner.call(new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    owner.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
     fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
     writer.transact(List.of(results), List.of(), List.of(channel), run -> "no put");
     fixture.settle();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -115,5 +116,47 @@ class ChannelNoticeTest {
     assertThat(first.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
     assertThat(second.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
     assertThat(offers).map(producer.results::get).containsOnly(new Result.Done());
+  }
+
+  @Test
+  void oneExpiryEndsAllWaitsOfAFailedTaker() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    IntStream.range(0, 100).forEach(index -> first.call(new Operation.AwaitNotice(channel, 1)));
+    second.call(new Operation.AwaitNotice(channel, 1));
+    first.connection.close();
+    putValues("a");
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(second.results.get(1L)).isEqualTo(ONE_NOTICE);
+  }
+
+  @Test
+  void oneExpiryEndsAllParkedReservationsOfAFailedTaker() {
+    createChannel(ChannelBuffer.Kind.FIXED, 1);
+    IntStream.range(0, 100).forEach(index -> first.call(new Operation.Reserve(channel, true)));
+    first.connection.close();
+    putValues("a");
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(producer.results.get(producer.lastSequence)).isEqualTo(new Result.Done());
+  }
+
+  @Test
+  void waitsOfAFailedTakerDoNotEnlargeASlidingBuffer() {
+    createChannel(ChannelBuffer.Kind.SLIDING, 1);
+    IntStream.range(0, 100).forEach(index -> first.call(new Operation.AwaitNotice(channel, 1)));
+    first.connection.close();
+    putValues("a", "b");
+    fixture.advanceTime(Duration.ofSeconds(1));
+    second.demand(channel, 2);
+    assertThat(second.getDeliveredValues()).containsExactly("b");
+  }
+
+  @Test
+  void unusedNoticeLeavesTheValueOfAnotherTakeInADroppingBuffer() {
+    createChannel(ChannelBuffer.Kind.DROPPING, 1);
+    IntStream.range(0, 2).forEach(index -> first.call(new Operation.AwaitNotice(channel, 1)));
+    putValues("a", "b", "c");
+    first.call(new Operation.ReduceNotices(channel, 1));
+    first.demand(channel, 3);
+    assertThat(first.getDeliveredValues()).containsExactly("a", "b");
   }
 }

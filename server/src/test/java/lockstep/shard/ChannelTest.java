@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
@@ -353,18 +352,47 @@ class ChannelTest {
     createChannel(ChannelBuffer.Kind.FIXED, 4, "a", "b", "c");
     worker.demand(channel, 2);
     otherWorker.demand(channel, 1);
-    Function<TestClient, Operation> createUndo =
-        holder ->
-            new Operation.UndoDeliveries(
-                channel,
-                holder.deliveries.stream().map(delivery -> delivery.id().valueId()).toList());
     fixture.checkReplicas();
-    assertThat(worker.call(createUndo.apply(worker))).isEqualTo(new Result.WouldBlock());
-    assertThat(worker.call(createUndo.apply(otherWorker))).isEqualTo(new Result.WouldBlock());
-    assertThat(otherWorker.call(createUndo.apply(otherWorker))).isEqualTo(DONE);
-    assertThat(worker.call(createUndo.apply(worker))).isEqualTo(DONE);
+    assertThat(worker.call(createUndo(worker))).isEqualTo(new Result.WouldBlock());
+    assertThat(worker.call(createUndo(otherWorker))).isEqualTo(new Result.WouldBlock());
+    assertThat(otherWorker.call(createUndo(otherWorker))).isEqualTo(DONE);
+    assertThat(worker.call(createUndo(worker))).isEqualTo(DONE);
     producer.demand(channel, 3);
     assertThat(producer.getDeliveredValues()).containsExactly("a", "b", "c");
     assertThat(producer.deliveries).allMatch(delivery -> delivery.deliveryCount() == 1);
+  }
+
+  private Operation createUndo(TestClient holder) {
+    return Operation.UndoDeliveries.of(holder.deliveries.stream().map(DeliveredValue::id).toList());
+  }
+
+  @Test
+  void staleUndoDoesNotReturnARedelivery() {
+    createChannel(ChannelBuffer.Kind.FIXED, 4, "a");
+    worker.demand(channel, 1);
+    Operation staleUndo = createUndo(worker);
+    worker.connection.close();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    worker.reconnect();
+    assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
+    assertThat(worker.call(staleUndo)).isEqualTo(WOULD_BLOCK);
+    assertThat(otherWorker.call(new Operation.Poll(channel))).isEqualTo(WOULD_BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "poll", "notice", "earlier demand", "later demand"})
+  void undoesTheLastDeliveryUntilTheEndIsReported(String observer) {
+    createChannel(ChannelBuffer.Kind.FIXED, 4, "a");
+    worker.demand(channel, observer.equals("earlier demand") ? 2 : 1);
+    producer.call(new Operation.CloseChannel(channel, false));
+    switch (observer) {
+      case "poll" -> worker.call(new Operation.Poll(channel));
+      case "notice" -> worker.call(new Operation.AwaitNotice(channel, 1));
+      case "later demand" -> worker.demand(channel, 1);
+      default -> {}
+    }
+    fixture.checkReplicas();
+    assertThat(worker.call(createUndo(worker)))
+        .isEqualTo(observer.equals("none") ? DONE : WOULD_BLOCK);
   }
 }

@@ -1,6 +1,5 @@
 package lockstep.client.channel;
 
-import java.util.function.Function;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
@@ -349,12 +349,18 @@ final class ChannelWriter {
     return runtime.requireSuccess(result) instanceof Result.Done;
   }
 
-  /** Returns true if it put {@code value}, false if the channel is closed, and else {@code resultIfFull}. */
+  /**
+   * Returns true if it put {@code value}, false if the channel is closed, and else {@code
+   * resultIfFull}.
+   */
   @Nullable Boolean offer(Object value, @Nullable Boolean resultIfFull) {
     channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
       Function<Result, @Nullable Boolean> decoder =
-          result -> result instanceof Result.WouldBlock ? resultIfFull : Boolean.valueOf(isAccepted(result));
+          result ->
+              result instanceof Result.WouldBlock
+                  ? resultIfFull
+                  : Boolean.valueOf(isAccepted(result));
       Operation offer = new Operation.Offer(name, encode(value, PutOptions.DEFAULTS));
       return execute(offer, this::describePut, decoder).await();
     }
@@ -369,7 +375,8 @@ final class ChannelWriter {
   }
 
   /** Runs {@code operation} with the client's timeout; an absent channel counts as closed. */
-  private <R extends @Nullable Object> PendingResult<R> execute(Operation operation, Supplier<String> subject, Function<Result, R> decoder) {
+  private <R extends @Nullable Object> PendingResult<R> execute(
+      Operation operation, Supplier<String> subject, Function<Result, R> decoder) {
     PendingResult<R> pending = runtime.createPendingResult();
     channels.core.submit(
         operation,
@@ -379,8 +386,7 @@ final class ChannelWriter {
           @Override
           public void handleResult(Result result) {
             pending.complete(
-                () ->
-                    decoder.apply(runtime.requireSuccess(convertAbsentToClosed(result))));
+                () -> decoder.apply(runtime.requireSuccess(convertAbsentToClosed(result))));
           }
 
           @Override
@@ -399,8 +405,13 @@ final class ChannelWriter {
   }
 
   private LockstepException createException(
-      RequestFailure failure, String subject, Function<Result, ? extends @Nullable Object> decoder) {
-    return runtime.createException(failure.mapResolution(result -> result.thenApply(ChannelWriter::convertAbsentToClosed)), subject, decoder);
+      RequestFailure failure,
+      String subject,
+      Function<Result, ? extends @Nullable Object> decoder) {
+    return runtime.createException(
+        failure.mapResolution(result -> result.thenApply(ChannelWriter::convertAbsentToClosed)),
+        subject,
+        decoder);
   }
 
   /** Reserves room without parking. Throws if the shard does not answer within the timeout. */
@@ -470,6 +481,7 @@ final class ChannelWriter {
     wasClosed = true;
     return execute(
         new Operation.CloseChannel(name, flushesPuts),
-        () -> "closing " + Handles.describe(ObjectKind.CHANNEL, name), Delivery::ignoreResult);
+        () -> "closing " + Handles.describe(ObjectKind.CHANNEL, name),
+        Delivery::ignoreResult);
   }
 }

@@ -239,7 +239,7 @@ final class ParkedClauses {
         }
         synchronized (ParkedClauses.this) {
           requests.remove(this);
-          // Otherwise the channel was deleted, or the shard refused to park the request.
+          // Otherwise the channel was deleted, the taker expired, or the request could not park.
           wasEmpty = result instanceof Result.Notified notified && !notified.hasMoreValues();
           if (noticeCount++ > 0) {
             return;
@@ -276,13 +276,14 @@ final class ParkedClauses {
 
     private void serveNotices() {
       for (int count = finishNotices(0); count > 0; count = finishNotices(count)) {
-        if (serveTakes(count) < count) {
+        int unusedCount = count - serveTakes(count);
+        if (unusedCount > 0) {
           synchronized (ParkedClauses.this) {
             // The announced value is still there, so the next call must poll.
             wasEmpty = false;
           }
           core.submit(
-              new Operation.ReleaseNotices(channel),
+              new Operation.ReduceNotices(channel, unusedCount),
               null,
               ClientCore.NO_TIMEOUT,
               ResultHandler.onCompletion(() -> {}));

@@ -51,9 +51,7 @@ final class UnseenValues {
   /** {@code matches} are of one channel, in the order of their delivery. */
   void undoMatches(List<Match> matches) {
     session.submitInternal(
-        new Operation.UndoDeliveries(
-            matches.get(0).delivery.id().channel(),
-            matches.stream().map(match -> match.delivery.id().valueId()).toList()),
+        Operation.UndoDeliveries.of(matches.stream().map(match -> match.delivery.id()).toList()),
         ClientScheduler.NEVER,
         new ResultHandler() {
           @Override

@@ -49,7 +49,7 @@ class TakersTest {
   }
 
   private static Operation createUndo(long valueId) {
-    return new Operation.UndoDeliveries(CHANNEL, List.of(valueId));
+    return Operation.UndoDeliveries.of(List.of(new DeliveryId(CHANNEL, valueId, 1)));
   }
 
   @Test

@@ -70,7 +70,9 @@ final class ChannelActions {
               && notified.noticeCount() >= 1
               && notified.noticeCount() <= takeCount) {
             endNotices(channel, notified.noticeCount());
-          } else if (!(result instanceof Result.Closed || result instanceof Result.NotApplied)
+          } else if (!(result instanceof Result.Closed
+                  || result instanceof Result.NotApplied
+                  || result instanceof Result.WouldBlock)
               && !(result instanceof Result.Done && channel.isTemporary())
               && !isAbsent(channel, result)) {
             throw ClientContext.createUnexpectedResult(id, result);

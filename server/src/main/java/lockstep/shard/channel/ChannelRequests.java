@@ -72,12 +72,19 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.ReduceDemand reduction) {
       return reduceDemand(channel, session, reduction.count());
     } else if (operation instanceof Operation.UndoDeliveries undo) {
-      return undoDeliveries(channel, session, undo.valueIds());
+      return undoDeliveries(channel, session, undo);
     } else if (operation instanceof Operation.Poll) {
       endNotices(channel, session, 1);
-      return pollValue(channel, session);
+      Result result = pollValue(channel, session);
+      if (result instanceof Result.Closed) {
+        table.matcher.recordReportedEnd(channel);
+      }
+      return result;
     } else if (operation instanceof Operation.ReleaseNotices) {
       endNotices(channel, session, Integer.MAX_VALUE);
+      return DONE;
+    } else if (operation instanceof Operation.ReduceNotices reduction) {
+      endNotices(channel, session, Math.max(reduction.count(), 0));
       return DONE;
     } else if (operation instanceof Operation.Peek) {
       return channel.hasValue() || channel.countUnmatchedTransactions() > 0
@@ -278,21 +285,23 @@ public final class ChannelRequests {
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;
   }
 
-  private static Result undoDeliveries(Channel channel, Session session, List<Long> valueIds) {
-    long matchNumber = channel.matchCount - valueIds.size();
-    for (long valueId : valueIds) {
-      HeldDelivery held = channel.deliveries.findEntry(valueId);
+  private static Result undoDeliveries(
+      Channel channel, Session session, Operation.UndoDeliveries undo) {
+    long matchNumber = channel.matchCount - undo.entries().size();
+    for (Operation.UndoDeliveries.Entry entry : undo.entries()) {
+      HeldDelivery held = channel.deliveries.findEntry(entry.valueId());
       if (held == null
+          || held.attempt != entry.attempt()
           || held.matchNumber != ++matchNumber
           || held.isLocked
           || !held.isHeldBy(session.getId())) {
         return WOULD_BLOCK;
       }
     }
-    for (long valueId : valueIds) {
-      channel.returnDelivery(requireNonNull(channel.deliveries.findEntry(valueId)), false);
+    for (Operation.UndoDeliveries.Entry entry : undo.entries()) {
+      channel.returnDelivery(requireNonNull(channel.deliveries.findEntry(entry.valueId())), false);
     }
-    channel.matchCount -= valueIds.size();
+    channel.matchCount -= undo.entries().size();
     return DONE;
   }
 
@@ -316,7 +325,8 @@ public final class ChannelRequests {
     if (settlement instanceof Operation.Nack nack) {
       if (nack.isFailure() || table.getLogFormatVersion() < 3) {
         channel.returnDelivery(held, nack.isFailure());
-      } else if (undoDeliveries(channel, session, List.of(id.valueId())).equals(WOULD_BLOCK)) {
+      } else if (undoDeliveries(channel, session, Operation.UndoDeliveries.of(List.of(id)))
+          .equals(WOULD_BLOCK)) {
         channel.returnWithoutAttempt(held);
       }
     } else if (settlement instanceof Operation.StartAttempt) {

@@ -58,7 +58,8 @@ final class ChannelChanges {
     boolean mustWait() {
       Operation operation = waiters.iterator().next().operation;
       return isChange(operation)
-          || (isOffer(operation) && log.context.isShardReachable(claims.getFirst().getCoordinator()));
+          || (isOffer(operation)
+              && log.context.isShardReachable(claims.getFirst().getCoordinator()));
     }
   }
 
@@ -113,8 +114,7 @@ final class ChannelChanges {
     if (change == null) {
       return null;
     }
-    Waiter waiter =
-        new Waiter(change, OperationChecks.estimateBytes(operation), operation, retry);
+    Waiter waiter = new Waiter(change, OperationChecks.estimateBytes(operation), operation, retry);
     change.waiters.add(waiter);
     change.sessionIds.add(sessionId);
     return waiter;
@@ -130,7 +130,8 @@ final class ChannelChanges {
    */
   boolean deferDeletion(ObjectName channel, Runnable retry) {
     PendingChange change = findPendingChange(channel, /* isDeletion= */ true);
-    return change != null && change.waiters.add(new Waiter(change, 0, new Operation.DeleteChannel(channel), retry));
+    return change != null
+        && change.waiters.add(new Waiter(change, 0, new Operation.DeleteChannel(channel), retry));
   }
 
   private static boolean isChange(Operation operation) {
