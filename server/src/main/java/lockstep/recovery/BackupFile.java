@@ -27,9 +27,15 @@ import org.slf4j.LoggerFactory;
 /**
  * A backup whose content has been verified: a ZIP archive of {@value #MANIFEST_ENTRY} and one
  * snapshot per shard.
+ *
+ * @param fingerprint a hash of the manifest, which names the cluster and the time
  */
 public record BackupFile(
-    Path path, int shardCount, BackupDecisions decisions, List<Long> heapBytesByShard) {
+    Path path,
+    int shardCount,
+    int fingerprint,
+    BackupDecisions decisions,
+    List<Long> heapBytesByShard) {
   static final String MANIFEST_ENTRY = "backup.properties";
   static final String VERSION_KEY = "format-version";
   static final String SHARD_COUNT_KEY = "shard-count";
@@ -51,7 +57,9 @@ public record BackupFile(
               manifest.load(input);
               return parseShardCount(manifest);
             });
-    BackupFile file = new BackupFile(path, shardCount, new BackupDecisions(), new ArrayList<>());
+    BackupFile file =
+        new BackupFile(
+            path, shardCount, manifest.hashCode(), new BackupDecisions(), new ArrayList<>());
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
       ShardState state = file.readState(shard);

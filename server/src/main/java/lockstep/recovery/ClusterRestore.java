@@ -17,6 +17,8 @@ import lockstep.admin.client.ClusterLayout;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
 import lockstep.shard.state.ShardState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates a cluster with a new id from a backup. It exists only once every replica has its state.
@@ -25,9 +27,13 @@ public final class ClusterRestore {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterRestore.class);
+
   private ClusterRestore() {}
 
-  /** Restores to all the seed servers of {@code admin}, which must not belong to a cluster. */
+  /**
+   * Restores to all the seed servers of {@code admin}, which must not belong to another cluster.
+   */
   public static ClusterDescriptor restoreCluster(
       ClusterAdmin admin, BackupFile backup, ClusterLayout layout) throws IOException {
     if (layout.shardCount() != null && layout.shardCount() != backup.shardCount()) {
@@ -35,8 +41,24 @@ public final class ClusterRestore {
           "the backup has %d shards, which cannot change to %d: omit --shards"
               .formatted(backup.shardCount(), layout.shardCount()));
     }
+    ClusterLayout restoredLayout = new ClusterLayout(backup.shardCount(), layout.replicaCount());
+    if (admin.hasCluster()) {
+      long clusterId = admin.getStatus().descriptor().clusterId();
+      if (clusterId == deriveClusterId(clusterId, backup)) {
+        LOGGER.warn(
+            "The servers were already restored from {}, and keep their writes since then",
+            backup.path());
+        return admin.createCluster(restoredLayout);
+      }
+    }
+    ClusterDescriptor planned = admin.planNewCluster(restoredLayout);
     ClusterDescriptor descriptor =
-        admin.planNewCluster(new ClusterLayout(backup.shardCount(), layout.replicaCount()));
+        new ClusterDescriptor(
+            deriveClusterId(planned.clusterId(), backup),
+            planned.shardCount(),
+            planned.replicaCount(),
+            planned.founders(),
+            planned.nodes());
     Map<Integer, AdminConnection> connections = new TreeMap<>();
     try {
       for (ClusterDescriptor.NodeDescriptor node : descriptor.nodes()) {
@@ -66,6 +88,13 @@ public final class ClusterRestore {
       admin.sendRequest(node.address(), new AdminRequest.CreateCluster(descriptor));
     }
     return descriptor;
+  }
+
+  /**
+   * Replaces the low half of {@code randomId}, so that a repeated command recognizes its cluster.
+   */
+  private static long deriveClusterId(long randomId, BackupFile backup) {
+    return (randomId & 0xFFFF_FFFF_0000_0000L) | Integer.toUnsignedLong(backup.fingerprint()) | 1;
   }
 
   private static long sumHeapBytes(BackupFile backup, ClusterDescriptor descriptor, int nodeId) {

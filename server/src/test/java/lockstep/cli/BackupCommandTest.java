@@ -94,6 +94,9 @@ class BackupCommandTest {
       runCommand("init", "--servers", servers).assertFailure(1, "incomplete restore");
 
       runCommand("init", "--servers", servers, "--restore", file).requireOutput();
+      ClusterDescriptor restored = cluster.getStatus().descriptor();
+      runCommand("init", "--servers", servers, "--restore", file).requireOutput();
+      assertThat(cluster.getStatus().descriptor()).isEqualTo(restored);
       cluster.kill(3);
       FileTrees.deleteRecursively(cluster.getDataDirectory(3));
       restartServers(cluster);

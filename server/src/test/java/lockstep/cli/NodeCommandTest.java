@@ -31,6 +31,27 @@ class NodeCommandTest {
   }
 
   @Test
+  void addThatFailsLeavesNoNodeBehind() throws IOException {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        TestCluster other =
+            TestCluster.start(
+                options ->
+                    options
+                        .setNodeCount(2)
+                        .setReplicaCount(1)
+                        .setProperty("cluster-name", "other"))) {
+      other.kill(0);
+      other.kill(1);
+      FileTrees.deleteRecursively(other.getDataDirectory(1));
+      other.restart(1);
+
+      runCommand("node", "add", other.getAddresses().get(1), "--servers", cluster.getServerList())
+          .assertFailure(1, "cluster-name");
+      assertThat(cluster.getStatus().descriptor().getCurrentNodes()).hasSize(1);
+    }
+  }
+
+  @Test
   void addChangesTheAddressOfASingleServer() throws IOException {
     try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1))) {
       Address address = new Address("localhost", cluster.getAddresses().get(0).port());

@@ -52,12 +52,27 @@ public final class NodeAdmin {
     if (server.descriptor() != null) {
       admin.sendRequest(address, new AdminRequest.UpdateNode(added));
     }
-    admin.awaitStatus(
-        "node " + nodeId + " to join (its cluster-name must match)",
-        JOIN_TIMEOUT,
-        current ->
-            current.nodeStatuses().values().stream()
-                .anyMatch(node -> node.nodeId() == nodeId && node.descriptor() != null));
+    try {
+      admin.awaitStatus(
+          "node " + nodeId + " to join (its cluster-name must match)",
+          JOIN_TIMEOUT,
+          current ->
+              current.nodeStatuses().values().stream()
+                  .anyMatch(node -> node.nodeId() == nodeId && node.descriptor() != null));
+    } catch (IOException failure) {
+      try {
+        // A listed node that is down would suspend the balancing of replicas.
+        publishNode(
+            status,
+            known == null
+                ? added.withState(NodeState.REMOVED)
+                : new NodeDescriptor(
+                    nodeId, known.address(), known.zone(), known.state(), version + 1));
+      } catch (IOException rollbackFailure) {
+        failure.addSuppressed(rollbackFailure);
+      }
+      throw failure;
+    }
     return nodeId;
   }
 
