@@ -24,3 +24,12 @@ parallel test cannot take those of a killed server.
 | Simulator | A longer failure timeout adds 30 times its excess to the limits for progress, so the longest is 203 s, not 720 s. No wait in 2,000 seeds used 40% of such a limit |
 | `ResourceExhaustionTest` | A file takes the space that a late compaction could free |
 | `outage_test.clj`, `consume_test.clj`, `failure_test.clj` | The setup is repeated if the short timeout under test ends it, and a wait for three errors cannot skip that count |
+
+A second review, by a model that wrote none of these changes, showed with mutations that two checks were still blind.
+
+| Check | Why it was blind | Change |
+|---|---|---|
+| Snapshots | The replay compared outputs and snapshot bytes, which miss a field that only a leader reads | `StateComparator` compares the running and the restored state field by field |
+| `lost-replies` | A leader retains results after their replies have arrived, so the count was positive without a cut | It counts only swaps of the cut that were unanswered at the kill |
+| `TestClient` | It excused a lost outcome in every test | Only after a recovery |
+| `HotKeyTest` | No case had a uniform load | One has, and allows 1% of forwards: 6 of 4,000 occur |

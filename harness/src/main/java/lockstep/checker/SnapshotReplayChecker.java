@@ -57,11 +57,14 @@ public final class SnapshotReplayChecker {
           || (isBatchUnfinished && random.nextBoolean())
           || index == commands.size() - 1) {
         byte[] snapshot = restarted.encodeSnapshot();
-        if (!Arrays.equals(running.encodeSnapshot(), snapshot)
-            || running.state.channels.countBytes() != restarted.state.channels.countBytes()) {
+        if (!Arrays.equals(running.encodeSnapshot(), snapshot)) {
           throw createViolation("state", shard, index, command);
         }
         restarted = Replica.restoreSnapshot(shard, shardCount, snapshot);
+        String field = StateComparator.findDifference(running.state, restarted.state);
+        if (field != null) {
+          throw createViolation("field " + field, shard, index, command);
+        }
       }
     }
   }

@@ -175,7 +175,7 @@ class HttpPortTest {
                   .flatMap(node -> node.replicas().stream())
                   .filter(replica -> replica.role() == ReplicaRole.LEADER)
                   .flatMap(replica -> replica.members().stream()))
-          .isNotEmpty()
+          .hasSize(24)
           .allMatch(MemberStatus::isVoter);
     }
   }

@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -64,6 +65,23 @@ class HotKeyTest {
     assertThat(client.getReturned(client.lastSequence)).isEqualTo("a");
     fixture.advanceTime(Duration.ofSeconds(10));
     assertThat(findForwardTargets(() -> client.append("b", cold, hot))).isEmpty();
+  }
+
+  @Test
+  void transactionsOfAUniformLoadAreRarelyForwarded() {
+    List<ObjectName> keys =
+        IntStream.range(0, 600).mapToObj(index -> fixture.createName("key" + index, index % 5)).toList();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int tick = 0; tick < 40; tick++) {
+      for (int count = 0; count < 100; count++) {
+        List<ObjectName> used = random.ints(0, keys.size()).distinct().limit(2).mapToObj(keys::get).toList();
+        clients.get(used.get(0).getShard(5)).transact(used, run -> "");
+      }
+      fixture.advanceTime(TICK);
+    }
+    assertThat(fixture.findMessages(LinkMessage.Propose.class)).isNotEmpty();
+    // A random key can look busy for a moment, so 1% of the 4,000 transactions may be forwarded.
+    assertThat(fixture.findMessages(LinkMessage.Forward.class).size()).isLessThan(40);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import lockstep.shard.link.Epochs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -315,7 +316,9 @@ final class TestClient {
 
   private void handleReply(ServerMessage.Reply reply) {
     assertThat(reply.receipt().index()).isLessThanOrEqualTo(fixture.shards.get(shard).lastIndex);
-    if (reply.result() instanceof Result.OutcomeLost && results.containsKey(reply.sequence())) {
+    if (fixture.shards.stream().allMatch(other -> other.term < Epochs.raiseLinkEpoch(1, 1))) {
+      assertThat(reply.result()).isNotInstanceOf(Result.OutcomeLost.class);
+    } else if (reply.result() instanceof Result.OutcomeLost && results.containsKey(reply.sequence())) {
       // The first reply left before the origin had logged it.
       return;
     }

@@ -1,5 +1,7 @@
 package lockstep.fault.scenario;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +27,17 @@ public final class LostRepliesScenario implements Scenario {
   private static final long REPLY_LOSS_MILLIS = 400;
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
 
+  private record CutPeriod(long startTime, long killTime, long retainedResultCount) {
+    /** A leader also retains results that have arrived, so only unanswered swaps count. */
+    long countWithheldResults(Operations swaps) {
+      Operations unanswered =
+          swaps
+              .selectStarted(startTime, startTime + MILLISECONDS.toNanos(REPLY_LOSS_MILLIS / 2))
+              .selectWhere(swap -> swap.endTime() > killTime);
+      return Math.min(retainedResultCount, unanswered.getCount());
+    }
+  }
+
   @Override
   public void execute(ScenarioRun run) throws Exception {
     ScenarioSettings settings = run.getSettings();
@@ -42,7 +55,7 @@ public final class LostRepliesScenario implements Scenario {
 
     int roundCount = settings.selectSize(2, 6);
     long roundMillis = settings.selectDurationSeconds(4, 30) * 1000L / roundCount;
-    long withheldResultCount = 0;
+    List<CutPeriod> cutPeriods = new ArrayList<>();
     double longestRestartSeconds = 0;
     for (int round = 0; round < roundCount; round++) {
       Thread.sleep(roundMillis);
@@ -51,8 +64,10 @@ public final class LostRepliesScenario implements Scenario {
           (source, destination) ->
               (source == leader || !settings.isDirect()) && destination == Relay.CLIENTS;
       relay.setCut(replies);
+      long cutTime = System.nanoTime();
       Thread.sleep(REPLY_LOSS_MILLIS);
-      withheldResultCount += countRetainedResults(cluster.getStatus(), leader);
+      long retainedResultCount = countRetainedResults(cluster.getStatus(), leader);
+      cutPeriods.add(new CutPeriod(cutTime, System.nanoTime(), retainedResultCount));
       cluster.kill(leader);
       relay.resetConnections(replies);
       relay.endCut();
@@ -65,6 +80,7 @@ public final class LostRepliesScenario implements Scenario {
     }
 
     Operations resent = run.finishAndCheck().operations().selectClients(List.of(resender));
+    long withheldResultCount = cutPeriods.stream().mapToLong(period -> period.countWithheldResults(resent)).sum();
     report.checkCondition(relay.getDiscardedByteCount() > 0, "no reply was lost");
     report.checkCondition(withheldResultCount > 0, "no killed leader had a result to repeat");
     report.checkCondition(
