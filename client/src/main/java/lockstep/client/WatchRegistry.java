@@ -6,6 +6,7 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.PersistentHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.handle.LockstepException;
 import lockstep.handle.ReferenceHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,12 @@ final class WatchRegistry {
 
   /** Returns false if {@code existing} has ended. */
   private boolean tryReplaceCallback(WatchNotifier existing, IFn callback) {
-    existing.awaitStart();
+    try {
+      existing.awaitStart();
+    } catch (LockstepException e) {
+      // That call began earlier, so its failure need not apply to this one.
+      return false;
+    }
     existing.awaitEarlierEvents();
     if (existing.replaceCallback(callback)) {
       return true;

@@ -1,24 +1,24 @@
 package lockstep.checker;
 
-import lockstep.shard.snapshot.ChunkedQueue;
-import lockstep.shard.collection.SequenceMap;
-import lockstep.shard.collection.IdTable;
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Collections;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.collection.SequenceMap;
+import lockstep.shard.snapshot.ChunkedQueue;
 import lockstep.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateComparator {
   /** The fields that are no replicated state: memory layout, counters of order, and bounds. */
-  private static final Set<String> TRANSIENT_FIELDS = Set.of("BlockedValue.index", "Channel.lastParkedNumber", "DelaySchedule.lastDueMillis", "Entry.next", "HeldDelivery.holderIndex",
-    "OrderingKeyTable.blockedValues", "OrderingKeyTable.peakSize", "ParkedRequest.number", "RecordPool.arraysByLength", "RecordPool.byteCount", "RecordTable.captures", "RecordTable.hashes", "RecordTable.records");
+  private static final Set<String> TRANSIENT_FIELDS =
+      Set.of(
+          "BlockedValue.index",
+          "Channel.lastParkedNumber",
+          "DelaySchedule.lastDueMillis",
+          "Entry.next",
+          "HeldDelivery.holderIndex",
+          "OrderingKeyTable.blockedValues",
+          "OrderingKeyTable.peakSize",
+          "ParkedRequest.number",
+          "RecordPool.arraysByLength",
+          "RecordPool.byteCount",
+          "RecordTable.captures",
+          "RecordTable.hashes",
+          "RecordTable.records");
 
   private static final String UNORDERED_LIST_FIELD = "Subscription.deliveries";
 
@@ -86,7 +99,9 @@ final class StateComparator {
     } else if (left.getClass().getName().startsWith("lockstep.")) {
       if (left.getClass() != right.getClass() || left instanceof Enum) {
         return false;
-      } else if (comparedObjects.computeIfAbsent(left, unused -> Collections.newSetFromMap(new IdentityHashMap<>(1))).add(right)) {
+      } else if (comparedObjects
+          .computeIfAbsent(left, unused -> Collections.newSetFromMap(new IdentityHashMap<>(1)))
+          .add(right)) {
         addFields(left, right);
       }
       return true;
@@ -102,12 +117,14 @@ final class StateComparator {
   }
 
   private void addFields(Object left, Object right) {
-      for (Field field : COMPARED_FIELDS.get(left.getClass())) {
-        pendingPairs.add(new Pair(field, readContent(field, left), readContent(field, right)));
-      }
+    for (Field field : COMPARED_FIELDS.get(left.getClass())) {
+      pendingPairs.add(new Pair(field, readContent(field, left), readContent(field, right)));
+    }
   }
 
-  /** Returns the value of {@code field}; for a container, only what is independent of its layout. */
+  /**
+   * Returns the value of {@code field}; for a container, only what is independent of its layout.
+   */
   private static @Nullable Object readContent(Field field, Object owner) {
     Object value = readField(field, owner);
     if (value instanceof SequenceMap<?> map) {
@@ -126,12 +143,15 @@ final class StateComparator {
   }
 
   private static List<?> sortElements(Collection<?> elements) {
-    return elements.stream().sorted(Comparator.comparing(StateComparator::readNumbers, Arrays::compare)).toList();
+    return elements.stream()
+        .sorted(Comparator.comparing(StateComparator::readNumbers, Arrays::compare))
+        .toList();
   }
 
   private static long[] readNumbers(Object owner) {
     return COMPARED_FIELDS.get(owner.getClass()).stream()
-        .mapToLong(field -> readField(field, owner) instanceof Number number ? number.longValue() : 0)
+        .mapToLong(
+            field -> readField(field, owner) instanceof Number number ? number.longValue() : 0)
         .toArray();
   }
 

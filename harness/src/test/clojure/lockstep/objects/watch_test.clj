@@ -49,3 +49,14 @@
                         (range 4)))
       (fixture/wait-until #(some #{4} @events))
       (is (= [1 2 3 4] @events)))))
+
+(deftest add-watch-does-not-inherit-the-failure-of-a-concurrent-call
+  (dotimes [_ 300]
+    (let [target (doto (create-atom 0) ls/delete!)
+          try-add-watch #(try (add-watch target :key (fn [_ _ _ _]))
+                              (catch clojure.lang.ExceptionInfo _ nil))
+          pollers (mapv (fn [_] (future (while (not (try-add-watch))))) (range 2))]
+      (ls/create! target 0)
+      (is (some? (try-add-watch)))
+      (run! deref pollers)
+      (remove-watch target :key))))

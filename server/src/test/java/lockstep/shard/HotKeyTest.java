@@ -1,10 +1,10 @@
 package lockstep.shard;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ChannelBuffer;
@@ -70,11 +70,14 @@ class HotKeyTest {
   @Test
   void transactionsOfAUniformLoadAreRarelyForwarded() {
     List<ObjectName> keys =
-        IntStream.range(0, 600).mapToObj(index -> fixture.createName("key" + index, index % 5)).toList();
+        IntStream.range(0, 600)
+            .mapToObj(index -> fixture.createName("key" + index, index % 5))
+            .toList();
     SplittableRandom random = new SplittableRandom(1);
     for (int tick = 0; tick < 40; tick++) {
       for (int count = 0; count < 100; count++) {
-        List<ObjectName> used = random.ints(0, keys.size()).distinct().limit(2).mapToObj(keys::get).toList();
+        List<ObjectName> used =
+            random.ints(0, keys.size()).distinct().limit(2).mapToObj(keys::get).toList();
         clients.get(used.get(0).getShard(5)).transact(used, run -> "");
       }
       fixture.advanceTime(TICK);

@@ -1,6 +1,5 @@
 package lockstep.shard;
 
-import lockstep.shard.link.Epochs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
+import lockstep.shard.link.Epochs;
 import lockstep.wire.Codec;
 
 /** A session on one shard, driven message by message. */
@@ -124,6 +124,7 @@ final class TestClient {
   long queuedMillis;
   boolean failsFast;
 
+  private final List<WatchPosition> deletionPositions = new ArrayList<>();
   private long attachId;
   private long lastReadId;
   private long lastDeliveryNumber;
@@ -158,7 +159,10 @@ final class TestClient {
   }
 
   void confirmEvents() {
-    sendMessage(new ClientMessage.ConfirmEvents(shard, listWatchPositions()));
+    List<WatchPosition> positions = new ArrayList<>(deletionPositions);
+    deletionPositions.clear();
+    positions.addAll(listWatchPositions());
+    sendMessage(new ClientMessage.ConfirmEvents(shard, positions));
   }
 
   private List<WatchPosition> listWatchPositions() {
@@ -309,6 +313,9 @@ final class TestClient {
     } else if (message instanceof ServerMessage.TakerExpired expired) {
       takerEpoch = expired.takerEpoch();
     } else if (message instanceof ServerMessage.WatchEvent event) {
+      if (event.value() == null) {
+        deletionPositions.add(new WatchPosition(event.name(), event.version()));
+      }
       watchVersions.compute(
           event.name(), (name, version) -> event.value() == null ? null : event.version());
     }
@@ -318,7 +325,8 @@ final class TestClient {
     assertThat(reply.receipt().index()).isLessThanOrEqualTo(fixture.shards.get(shard).lastIndex);
     if (fixture.shards.stream().allMatch(other -> other.term < Epochs.raiseLinkEpoch(1, 1))) {
       assertThat(reply.result()).isNotInstanceOf(Result.OutcomeLost.class);
-    } else if (reply.result() instanceof Result.OutcomeLost && results.containsKey(reply.sequence())) {
+    } else if (reply.result() instanceof Result.OutcomeLost
+        && results.containsKey(reply.sequence())) {
       // The first reply left before the origin had logged it.
       return;
     }

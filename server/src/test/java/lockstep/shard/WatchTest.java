@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import lockstep.memory.MemoryBudget;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -349,6 +350,28 @@ class WatchTest {
     fixture.failOver(0);
     watcher.reconnect();
     assertThat(getEvents().equals(List.of(values))).as("all events, in order").isTrue();
+  }
+
+  @Test
+  void eventsOfADeletedObjectAreReleasedOnceNoWatcherNeedsThem() {
+    TestClient other = fixture.connect(0);
+    TestClient closing = fixture.connect(0);
+    startWatch();
+    other.call(new Operation.Watch(key));
+    closing.call(new Operation.Watch(key));
+    other.connection.losesOutput = true;
+    writeValues("x".repeat(100_000));
+    writer.release(1, writer.transact(List.of(key), run -> run.delete(key)) + 1);
+    confirmEvents(watcher);
+
+    other.reconnect();
+    confirmEvents(other);
+    assertThat(other.findMessages(ServerMessage.WatchEvent.class)).hasSize(2);
+    assertThat(fixture.shards.get(0).getStatistics().stateBytes()).isGreaterThan(100_000);
+
+    closing.sendMessage(new ClientMessage.CloseSession(0));
+    fixture.advanceTime(Duration.ofMillis(250));
+    assertThat(fixture.shards.get(0).getStatistics().stateBytes()).isLessThan(100_000);
   }
 
   @Test

@@ -37,6 +37,8 @@ final class WatchSubscriptions {
   /** The positions that the shard has not been told. */
   private final Map<ObjectName, WatchPosition> advancedPositions = new LinkedHashMap<>();
 
+  private final List<WatchPosition> unconfirmedDeletions = new ArrayList<>();
+
   WatchSubscriptions(ClientSession session, ClientScheduler scheduler, ClientMemoryBudget budget) {
     this.budget = budget;
     this.session = session;
@@ -55,11 +57,13 @@ final class WatchSubscriptions {
   }
 
   boolean hasAdvanced() {
-    return !advancedPositions.isEmpty();
+    return !advancedPositions.isEmpty() || !unconfirmedDeletions.isEmpty();
   }
 
   List<WatchPosition> takeAdvancedPositions() {
-    List<WatchPosition> positions = List.copyOf(advancedPositions.values());
+    List<WatchPosition> positions = new ArrayList<>(unconfirmedDeletions);
+    positions.addAll(advancedPositions.values());
+    unconfirmedDeletions.clear();
     advancedPositions.clear();
     return positions;
   }
@@ -108,6 +112,9 @@ final class WatchSubscriptions {
 
   void handleEvent(ServerMessage.WatchEvent event) {
     Subscription subscription = subscriptions.get(event.name());
+    if (event.value() == null && (subscription == null || !subscription.awaitsFirstValue())) {
+      unconfirmedDeletions.add(new WatchPosition(event.name(), event.version()));
+    }
     if (subscription != null && subscription.value != null) {
       subscription.handleEvent(event.version(), event.value());
       subscription.completeBarriers();
@@ -116,6 +123,7 @@ final class WatchSubscriptions {
 
   /** Subscribes again on the next session. Each watch gets one event for what it missed. */
   void handleSessionExpired() {
+    unconfirmedDeletions.clear();
     List.copyOf(subscriptions.values()).forEach(Subscription::restart);
   }
 
@@ -178,6 +186,10 @@ final class WatchSubscriptions {
       if (newValue == null) {
         advancedPositions.remove(name);
       }
+    }
+
+    boolean awaitsFirstValue() {
+      return value == null && !unconfirmedWatches.isEmpty();
     }
 
     private boolean isBehind() {

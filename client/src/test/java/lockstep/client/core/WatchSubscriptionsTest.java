@@ -142,6 +142,16 @@ class WatchSubscriptionsTest {
             new ClientMessage.ConfirmEvents(0, List.of(new ClientMessage.WatchPosition(NAME, 3))));
   }
 
+  @Test
+  void confirmsADeletion() {
+    startWatch();
+    leader.send(new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 2, null));
+    cluster.advanceMillis(900);
+    assertThat(leader.drain())
+        .containsExactly(
+            new ClientMessage.ConfirmEvents(0, List.of(new ClientMessage.WatchPosition(NAME, 2))));
+  }
+
   private static byte[] createLargeValue(int version) {
     return Arrays.copyOf(new byte[] {(byte) version}, 1000);
   }

@@ -1,8 +1,9 @@
 package lockstep.fault.scenario;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.ArrayList;
+
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import lockstep.admin.client.ClusterStatus;
@@ -80,7 +81,8 @@ public final class LostRepliesScenario implements Scenario {
     }
 
     Operations resent = run.finishAndCheck().operations().selectClients(List.of(resender));
-    long withheldResultCount = cutPeriods.stream().mapToLong(period -> period.countWithheldResults(resent)).sum();
+    long withheldResultCount =
+        cutPeriods.stream().mapToLong(period -> period.countWithheldResults(resent)).sum();
     report.checkCondition(relay.getDiscardedByteCount() > 0, "no reply was lost");
     report.checkCondition(withheldResultCount > 0, "no killed leader had a result to repeat");
     report.checkCondition(

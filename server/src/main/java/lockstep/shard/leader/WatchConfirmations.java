@@ -3,6 +3,8 @@ package lockstep.shard.leader;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +30,11 @@ final class WatchConfirmations {
   /** For each object, the versions that its watchers have confirmed in this term, by session id. */
   private final Map<ObjectName, Long2LongMap> versionsByName = new HashMap<>();
 
+  /**
+   * For each deletion in this term, the ids of the watching sessions that have not confirmed it.
+   */
+  private final Map<WatchPosition, LongSet> sessionIdsByDeletion = new HashMap<>();
+
   private boolean hasNewConfirmation;
   private long lastReleaseNanos;
 
@@ -37,8 +44,18 @@ final class WatchConfirmations {
     lastReleaseNanos = log.context.nanoTime();
   }
 
+  void recordDeletion(WatchTable.Event event, LongSet sessionIds) {
+    sessionIdsByDeletion.put(
+        new WatchPosition(event.name(), event.version()), new LongOpenHashSet(sessionIds));
+  }
+
   void confirmPositions(long sessionId, List<WatchPosition> positions) {
     for (WatchPosition position : positions) {
+      LongSet sessionIds = sessionIdsByDeletion.get(position);
+      if (sessionIds != null) {
+        sessionIds.remove(sessionId);
+        continue;
+      }
       long version = Math.min(position.version(), watches.getVersion(sessionId, position.name()));
       if (version > 0) {
         versionsByName
@@ -55,26 +72,43 @@ final class WatchConfirmations {
   }
 
   void handleTick() {
-    if (!hasNewConfirmation || log.context.nanoTime() - lastReleaseNanos < RELEASE_INTERVAL_NANOS) {
+    if ((!hasNewConfirmation && sessionIdsByDeletion.isEmpty())
+        || log.context.nanoTime() - lastReleaseNanos < RELEASE_INTERVAL_NANOS) {
       return;
     }
     hasNewConfirmation = false;
     lastReleaseNanos = log.context.nanoTime();
 
     Set<ObjectName> bufferedNames = new HashSet<>();
+    Set<WatchPosition> unconfirmedDeletions = new HashSet<>();
     List<WatchPosition> positions =
         watches.findReleasablePositions(
             name -> {
               bufferedNames.add(name);
               return findConfirmedVersion(name);
+            },
+            deletion -> {
+              boolean isConfirmed = isDeletionConfirmed(deletion);
+              if (!isConfirmed) {
+                unconfirmedDeletions.add(deletion);
+              }
+              return isConfirmed;
             });
     if (!positions.isEmpty()) {
       log.appendCommand(new Command.ReleaseWatchEvents(positions));
     }
 
+    sessionIdsByDeletion.keySet().retainAll(unconfirmedDeletions);
     versionsByName.keySet().retainAll(bufferedNames);
     versionsByName.forEach(
         (name, versions) -> versions.keySet().retainAll(watches.getSessionIds(name)));
+  }
+
+  /** Returns false for a deletion of an earlier term, whose watchers are not known. */
+  private boolean isDeletionConfirmed(WatchPosition deletion) {
+    LongSet sessionIds = sessionIdsByDeletion.get(deletion);
+    return sessionIds != null
+        && sessionIds.longStream().allMatch(id -> log.state.sessions.findSession(id) == null);
   }
 
   /** Returns the highest version of {@code name} that no watcher needs. */

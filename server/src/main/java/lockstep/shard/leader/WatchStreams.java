@@ -112,6 +112,9 @@ final class WatchStreams implements WatchTable.Listener {
 
   @Override
   public void onWrite(WatchTable.Event event, LongSet sessionIds) {
+    if (event.value() == null) {
+      confirmations.recordDeletion(event, sessionIds);
+    }
     for (LongIterator iterator = sessionIds.iterator(); iterator.hasNext(); ) {
       LeaderSession session = gateway.findSession(iterator.nextLong());
       if (session == null

@@ -3,6 +3,7 @@ package lockstep.shard.object;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.ObjectName;
@@ -132,16 +134,21 @@ public final class WatchTable {
 
   /**
    * Returns, for each object, its last buffered event up to {@code findConfirmedVersion} that
-   * {@link #releaseEvents} would drop.
+   * {@link #releaseEvents} would drop, and each deletion that {@code isDeletionConfirmed}.
    */
   public List<WatchPosition> findReleasablePositions(
-      ToLongFunction<ObjectName> findConfirmedVersion) {
+      ToLongFunction<ObjectName> findConfirmedVersion,
+      Predicate<WatchPosition> isDeletionConfirmed) {
     List<WatchPosition> positions = new ArrayList<>();
     Map<ObjectName, Long> versions = new HashMap<>();
     for (Iterator<Event> iterator = events.descendingIterator(); iterator.hasNext(); ) {
       Event event = iterator.next();
       if (event.value() == null) {
         versions.put(event.name(), 0L);
+        WatchPosition deletion = new WatchPosition(event.name(), event.version());
+        if (isDeletionConfirmed.test(deletion)) {
+          positions.add(deletion);
+        }
       } else if (event.version()
           <= versions.computeIfAbsent(event.name(), findConfirmedVersion::applyAsLong)) {
         positions.add(new WatchPosition(event.name(), event.version()));
@@ -152,18 +159,21 @@ public final class WatchTable {
   }
 
   /**
-   * Drops the buffered events up to {@code positions}. A deletion and the events before it stay
-   * until they are evicted, because their watchers are no longer known.
+   * Drops the event at each of {@code positions}, and the earlier ones of that object. An object
+   * with the same name that was deleted before keeps its events, because it had other watchers.
    */
   public void releaseEvents(List<WatchPosition> positions) {
-    Map<ObjectName, Long> versions = new HashMap<>();
-    positions.forEach(position -> versions.put(position.name(), position.version()));
+    LongSet versions = new LongOpenHashSet();
+    positions.forEach(position -> versions.add(position.version()));
+    Set<ObjectName> releasedNames = new HashSet<>();
     for (int count = events.size(); count > 0; count--) {
       Event event = events.removeLast();
-      if (event.value() == null) {
-        versions.remove(event.name());
+      if (versions.contains(event.version())) {
+        releasedNames.add(event.name());
+      } else if (event.value() == null) {
+        releasedNames.remove(event.name());
       }
-      if (event.version() <= versions.getOrDefault(event.name(), 0L)) {
+      if (releasedNames.contains(event.name())) {
         bufferedBytes -= event.countBytes();
       } else {
         events.addFirst(event);
