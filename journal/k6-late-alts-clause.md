@@ -25,3 +25,16 @@ notified, and the offer succeeds only when a poll takes its value.
 `take-whose-reply-is-late-wins-and-the-local-clause-consumes-nothing` in `lockstep.async.order-test`, and the two `offerFails` tests of `PutAdmissionTest`,
 failed without the fix. In a fault, a timeout clause can be up to 2 s late where it was 100 ms. An offer that meets an `alts!` takes two round trips, or as long as
 a frozen taker needs to fail.
+
+## Puts in `alts!`
+
+A put clause reserved a waiting `alts!` take, committed, and put. If that take then lost, the put had succeeded with no taker. One take could so complete puts on two channels, and a call could meet its own take.
+
+The put now holds the lock of its call, as a poll does, and its value parks as an offer. It commits only when a poll has taken it. Parking it as a plain put after the commit was rejected:
+the call would ignore its timeout for as long as no taker came, with no fault.
+
+Two calls that put to each other would each hold the lock that the other's value needs. So an offer withdraws when another clause waits for the lock: at once for a local clause, and for a Lockstep clause after a random time
+that doubles with each try. An order by channel name would not separate two calls that put and take on one channel. Offers wait on threads of their own, since the polls of the same process need the port threads.
+
+`one-take-completes-only-one-of-two-unbuffered-puts` in `lockstep.async.alts-test` and `PutAdmissionTest.reservedPutNeedsATakeThatWins` failed without the fix, and `calls-that-put-to-each-other-exchange-one-value` covers the backoff.
+Such a put takes three round trips, not two. A call that puts and takes on one channel with no partner tries about four times a second. A transducer cannot be undone, so a handle that has one still commits first; core.async allows none on an unbuffered channel.

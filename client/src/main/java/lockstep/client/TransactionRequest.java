@@ -174,8 +174,7 @@ final class TransactionRequest implements ResultHandler {
     List<ObjectName> keys = new ArrayList<>();
     addNames(prediction.keys(), ReferenceHandle.class, keys);
     addNames(call.handles(), ReferenceHandle.class, keys);
-    List<ObjectName> putChannels = new ArrayList<>();
-    addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
+    List<ObjectName> putChannels = getPutChannels();
     // A requeue must not wait for room before a run has reported its acknowledgement.
     putChannels.removeIf(claims::mayClaimLater);
     Call submitted = claims.furtherValues.isEmpty() ? call.call() : encodeResubmission(call.call());
@@ -205,6 +204,13 @@ final class TransactionRequest implements ResultHandler {
   @Override
   public boolean areKeysPredicted() {
     return true;
+  }
+
+  @Override
+  public List<ObjectName> getPutChannels() {
+    List<ObjectName> putChannels = new ArrayList<>();
+    addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
+    return putChannels;
   }
 
   @Override

@@ -121,6 +121,21 @@ public sealed interface Operation {
   }
 
   /**
+   * A {@link CloseChannel} that has overtaken earlier puts of its session. The channel accepts that
+   * session's puts, and does not end, until {@link FinishClose} or the end of the taker epoch.
+   */
+  @Tag(102)
+  record StartClose(ObjectName channel) implements ChannelOperation {}
+
+  /** Follows the puts that a {@link StartClose} has overtaken. Result: {@link Result.Done}. */
+  @Tag(103)
+  record FinishClose(ObjectName channel) implements ChannelOperation {}
+
+  /** Does only what {@link CloseChannel#flushesPuts} describes. Result: {@link Result.Done}. */
+  @Tag(104)
+  record FlushPuts(ObjectName channel) implements ChannelOperation {}
+
+  /**
    * Adds {@code value}, parking until it is in the buffer or matched to demand. Result: {@link
    * Result.Done} or {@link Result.Closed}.
    */
@@ -178,13 +193,18 @@ public sealed interface Operation {
 
   /**
    * Adds {@code value} in the room that request {@code reservationSequence} reserved, even if the
-   * channel was closed since. If the reservation has ended it acts as a {@link Put}.
+   * channel was closed since. If the reservation has ended it acts as a {@link Put}. From format 3,
+   * a reservation on an unbuffered channel has the result {@link Result.ChannelOpened} and promises
+   * no taker, so this then ends as an {@link Offer} does.
    */
   @Tag(16)
   record PutReserved(ObjectName channel, long reservationSequence, byte[] value)
       implements ChannelOperation {}
 
-  /** Ends a reservation. Result: {@link Result.Done}. */
+  /**
+   * Ends a reservation. Result: {@link Result.Done}, or from format 3 {@link Result.Closed} on a
+   * closed channel.
+   */
   @Tag(17)
   record CancelReservation(ObjectName channel, long reservationSequence)
       implements ChannelOperation {}

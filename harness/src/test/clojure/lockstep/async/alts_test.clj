@@ -101,3 +101,41 @@
       (dotimes [_ 16] (a/do-alts #(some->> (first %) (a/put! results)) [channel] {}))
       (dotimes [value 16] (if buffer (a/put! channel value) (is (a/offer! channel value))))
       (is (= (range 16) (sort (repeatedly 16 #(take-value results))))))))
+
+(defn- count-buffered-values [channel]
+  (:buffered (lsa/get-stats channel)))
+
+(deftest put-does-not-meet-the-take-of-its-own-call
+  (let [channel (lsa/chan *client* (create-name))
+        timeout (a/timeout 500)]
+    (is (= [nil timeout] (a/alts!! [channel [channel :value] timeout] :priority true)))
+    (is (zero? (count-buffered-values channel)))))
+
+(deftest one-take-completes-only-one-of-two-unbuffered-puts
+  (dotimes [_ 20]
+    (let [names (repeatedly 2 create-name)
+          channels (mapv #(lsa/chan *client* %) names)
+          stop (a/chan)
+          puts (mapv #(a/thread (first (a/alts!! [[% :value] stop]))) channels)]
+      (is (= :value (first (a/alts!! (mapv #(lsa/chan *other-client* %) names)))))
+      (a/close! stop)
+      (is (= {true 1 nil 1} (frequencies (map take-value puts))))
+      (is (= [0 0] (map count-buffered-values channels))))))
+
+(deftest calls-that-put-to-each-other-exchange-one-value
+  (doseq [same-channel? [false true]
+          _ (range 10)]
+    (let [first-name (create-name)
+          second-name (if same-channel? first-name (create-name))
+          start-call (fn [client output input]
+                       (let [clauses [[(lsa/chan client output) :value] (lsa/chan client input)]]
+                         (a/go (first (a/alts! clauses)))))
+          calls [(start-call *client* first-name second-name)
+                 (start-call *other-client* second-name first-name)]]
+      (is (= #{true :value} (set (map take-value calls)))))))
+
+(deftest more-unbuffered-puts-than-callback-threads-meet-their-takes
+  (let [channels (vec (repeatedly 400 #(lsa/chan *client* (create-name))))
+        puts (mapv #(a/go (first (a/alts! [[% :value] (a/chan)]))) channels)
+        takes (mapv #(a/go (first (a/alts! [% (a/chan)]))) channels)]
+    (is (= {true 400 :value 400} (frequencies (map take-value (concat puts takes)))))))

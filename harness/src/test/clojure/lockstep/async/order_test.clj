@@ -114,3 +114,35 @@
     (let [values (take-value steady-values)]
       (is (= (sort values) values))
       (is (= (range 1000) (sort (concat values @other-values)))))))
+
+(deftest transaction-follows-the-puts-of-its-thread-while-the-client-holds-a-value
+  (doseq [acknowledges? [false true]]
+    (let [channel (doto (lsa/chan *client* (create-name) 100) (lsa/put! {:id 1}))
+          task (take-value channel)
+          padding (apply str (repeat 1000000 "x"))]
+      (dotimes [_ 30] (a/put! channel padding))
+      (if acknowledges?
+        (ls/dosync (lsa/ack! channel task) (lsa/put! channel :end))
+        (ls/dosync (lsa/put! channel :end)))
+      (let [port (lsa/auto-ack channel)]
+        (is (= 30 (count (take-while string? (repeatedly #(take-value port)))))))
+      (lsa/delete! channel))))
+
+(deftest close-keeps-the-puts-that-wait-in-the-client
+  (doseq [[xform put-count] [[nil 9001] [(filter odd?) 18001] [(partition-all 2) 18001]]]
+    (let [channel-name (create-name)
+          channel (lsa/chan *client* channel-name 1 xform)
+          plain (lsa/chan *client* channel-name)
+          results (atom [])
+          values (atom [])]
+      (dotimes [index put-count] (a/put! channel index #(swap! results conj %)))
+      (a/close! channel)
+      (a/close! plain)
+      (is (= [false false false]
+             [(a/>!! (lsa/chan *client* channel-name) :late) (a/offer! plain :late) (a/put! plain :late)]))
+      (await-value (.getCompletion (lsa/consume (lsa/chan *other-client* channel-name)
+                                                #(swap! values conj %)
+                                                {:prefetch 1000})))
+      (is (true? (= (into [] (or xform identity) (range put-count)) @values)))
+      (wait-until #(= put-count (count @results)))
+      (is (= #{true} (set @results))))))

@@ -205,7 +205,7 @@ class ArbitraryMessagesTest {
 
     private Operation generateOperation(int shard) {
       ObjectName name = names.get(shard + SHARD_COUNT * random.nextInt(2));
-      return switch (random.nextInt(26)) {
+      return switch (random.nextInt(28)) {
         case 0 -> new Operation.Watch(name);
         case 1 -> new Operation.Unwatch(name);
         case 2, 3 -> new Operation.CreateChannel(name, generateBuffer());
@@ -234,6 +234,13 @@ class ArbitraryMessagesTest {
             random.nextInt(4) == 0
                 ? new Operation.DelayedNack(generateDelivery(), random.nextInt(500))
                 : new Operation.Nack(generateDelivery(), random.nextBoolean());
+        case 26 -> new Operation.StartAttempt(generateDelivery());
+        case 27 ->
+            choose(
+                List.of(
+                    new Operation.StartClose(name),
+                    new Operation.FinishClose(name),
+                    new Operation.FlushPuts(name)));
         default -> generateTransaction();
       };
     }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A put completes only with room or a taker, and in its turn. */
 class PutAdmissionTest {
@@ -203,17 +202,41 @@ class PutAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "an alts! put on an unbuffered channel succeeds although the alts! take that it met loses",
-      withExceptions = AssertionError.class)
   void reservedPutNeedsATakeThatWins() {
     createChannel(Kind.UNBUFFERED, 0);
     long await = worker.send(new Operation.AwaitNotice(channel, 1));
     long reservation = producer.send(new Operation.Reserve(channel, false));
     worker.abandon(await);
     assertThat(producer.call(new Operation.PutReserved(channel, reservation, new byte[1])))
-        .isNotEqualTo(DONE);
+        .isEqualTo(WOULD_BLOCK);
+  }
+
+  @Test
+  void reservedPutKeepsItsAltsTakeUntilThatHasLost() {
+    createChannel(Kind.UNBUFFERED, 0);
+    worker.send(new Operation.AwaitNotice(channel, 1));
+    long reservation = producer.send(new Operation.Reserve(channel, true));
+    long nextReservation = producer.send(new Operation.Reserve(channel, true));
+    long put = producer.send(new Operation.PutReserved(channel, reservation, new byte[1]));
+    fixture.settle();
+    fixture.checkReplicas();
+    assertThat(producer.results).doesNotContainKeys(put, nextReservation);
+    worker.call(new Operation.ReleaseNotices(channel));
+    assertThat(producer.results.get(put)).isEqualTo(WOULD_BLOCK);
+  }
+
+  @Test
+  void closedChannelWaitsForTheEarlierPutsOfItsCloserUntilThatFails() {
+    createChannel(Kind.FIXED, 1);
+    assertThat(producer.call(new Operation.StartClose(channel))).isEqualTo(DONE);
+    fixture.checkReplicas();
+    assertThat(worker.call(new Operation.Put(channel, new byte[1]))).isEqualTo(new Result.Closed());
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(WOULD_BLOCK);
+    producer.put(channel, "earlier");
+    assertThat(takeValues(1)).containsExactly("earlier");
+    producer.connection.close();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.Closed());
   }
 
   @Test

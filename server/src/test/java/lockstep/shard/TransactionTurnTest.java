@@ -143,6 +143,32 @@ class TransactionTurnTest {
   }
 
   @Test
+  void turnOnOneChannelDoesNotOvertakeThePutsOfAnother() {
+    ObjectName other = fixture.createName("other", 0);
+    createFullChannel(producer, other, 1);
+    createFullChannel(producer, channel, 1);
+    List.of(other, channel).forEach(name -> producer.put(name, "earlier"));
+    startTransaction(0, List.of(), other, channel);
+    List.of("later", "last").forEach(value -> producer.put(other, value));
+    for (int count = 0; count < 3; count++) {
+      producer.demand(other, 1);
+    }
+    worker.demand(channel, 3);
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "earlier", "transaction");
+  }
+
+  @Test
+  void putOnAnUnbufferedChannelDoesNotOverfillAnother() {
+    ObjectName other = fixture.createName("other", 0);
+    createFullChannel(producer, other, 0);
+    createFullChannel(producer, channel, 1);
+    long transaction = startTransaction(0, List.of(), other, channel);
+    assertThat(origins.get(0).results).doesNotContainKey(transaction);
+    worker.demand(channel, 1);
+    assertThat(origins.get(0).getReturned(transaction)).isEqualTo("committed");
+  }
+
+  @Test
   void abandonedTransactionEndsItsTurnAtOnce() {
     createFullChannel(producer, channel, 0);
     origins.get(1).abandon(startTransactionBeforePuts(1));

@@ -37,8 +37,9 @@ final class ChannelWriter {
     void handleOutcome(Supplier<Boolean> outcome);
   }
 
-  /** A checked value of {@code encodedBytes}, and the step that puts it in reserved room. */
-  record ReservedPut(int encodedBytes, BiConsumer<PutReservation, PutListener> action) {}
+  /** A checked value, or null with a transducer, and the step that puts it in reserved room. */
+  record ReservedPut(
+      byte @Nullable [] encodedValue, BiConsumer<PutReservation, PutListener> action) {}
 
   /** Marks a put that fails during a shortage of disk or heap, where others wait. */
   record RefusalListener(PutListener delegate) implements PutListener {
@@ -172,7 +173,7 @@ final class ChannelWriter {
     requireAdmission(/* isCallerWaiting= */ true);
     channels.parkedClauses.removeInactive(name);
     PendingResult<Boolean> pending = runtime.createPendingResult();
-    submit(new Operation.Put(name, encoded), createHandler(pending::complete));
+    submitEncodedValue(encoded, pending::complete);
     return pending.await();
   }
 
@@ -187,14 +188,18 @@ final class ChannelWriter {
     PutTransducer putTransducer = transducer;
     if (putTransducer != null) {
       return new ReservedPut(
-          0,
+          null,
           (reservation, listener) ->
               putTransformed(putTransducer, value, PutOptions.DEFAULTS, reservation, listener));
     }
     byte[] encoded = encode(value, PutOptions.DEFAULTS);
     return new ReservedPut(
-        encoded.length,
-        (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
+        encoded, (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
+  }
+
+  /** Starts a put that has passed the admission, past any transducer. */
+  void submitEncodedValue(byte[] encoded, PutListener listener) {
+    submit(new Operation.Put(name, encoded), createHandler(listener));
   }
 
   private void putTransformed(
@@ -309,7 +314,7 @@ final class ChannelWriter {
     runtime.getPortExecutor().execute(() -> UncaughtErrors.reportError(error));
   }
 
-  private ResultHandler createHandler(PutListener listener) {
+  ResultHandler createHandler(PutListener listener) {
     return createHandler(listener, /* isFinalOutput= */ false);
   }
 

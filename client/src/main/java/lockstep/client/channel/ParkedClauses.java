@@ -37,6 +37,7 @@ final class ParkedClauses {
 
   private final ClientCore core;
   private final Executor executor;
+  private final Executor putExecutor;
 
   /** Modified under this object's monitor, like everything below. */
   private final Map<ObjectName, ChannelClauses> clausesByChannel = new ConcurrentHashMap<>();
@@ -50,6 +51,7 @@ final class ParkedClauses {
   ParkedClauses(ClientRuntime runtime) {
     this.core = runtime.getCore();
     this.executor = runtime.getPortExecutor();
+    this.putExecutor = runtime.getPutClauseExecutor();
   }
 
   /** Parks {@code clause}, which has found {@code channel} empty. */
@@ -177,7 +179,7 @@ final class ParkedClauses {
       PutReservation.Handler handler = ReserveOutcome.createHandler(outcome::complete);
       core.getBudget().puts.addUsage(clause.getEncodedBytes());
       puts.put(clause, core.reserve(channel, true, ClientCore.NO_TIMEOUT, handler));
-      var unused = outcome.thenAcceptAsync(reserved -> resumePut(clause, reserved), executor);
+      var unused = outcome.thenAcceptAsync(reserved -> resumePut(clause, reserved), putExecutor);
     }
 
     private void resumePut(PutClause clause, ReserveOutcome outcome) {

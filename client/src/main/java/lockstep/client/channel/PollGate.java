@@ -7,9 +7,10 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Guards the lock of one {@code alts!}, which a take holds until its shard has answered.
- * core.async's only timer thread waits for that only briefly. Its clause is then <i>suspended</i>:
- * the channel drops it, and it starts again after the poll. Called by lockstep.async. Thread-safe.
+ * Guards the lock of one {@code alts!}, which a take or a {@link ClauseOffer} holds until its shard
+ * has answered. core.async's only timer thread waits for that only briefly. Its clause is then
+ * <i>suspended</i>: the channel drops it, and it starts again after the poll. Called by
+ * lockstep.async. Thread-safe.
  */
 public final class PollGate {
   /** Longest time for which one poll holds up a thread that can suspend a clause. */
@@ -23,6 +24,10 @@ public final class PollGate {
   private int localCount;
   private volatile boolean hasSuspendedClause;
 
+  // Each waiter sets its flag again when it wakes up.
+  private volatile boolean hasWaitingLocalClause;
+  private volatile boolean hasWaitingPoll;
+
   /**
    * Returns true if the caller may take the lock, until {@link #exitLocalClause}. Otherwise the
    * clause is suspended, and {@code restart} runs after the poll.
@@ -32,9 +37,11 @@ public final class PollGate {
     lock.lock();
     try {
       while (isPolling && !canSuspend) {
+        hasWaitingLocalClause = true;
         changed.awaitUninterruptibly();
       }
       while (isPolling && deadlineNanos - System.nanoTime() > 0) {
+        hasWaitingLocalClause = true;
         try {
           changed.awaitNanos(deadlineNanos - System.nanoTime());
         } catch (InterruptedException e) {
@@ -70,6 +77,7 @@ public final class PollGate {
     lock.lock();
     try {
       while (isPolling || localCount > 0) {
+        hasWaitingPoll = isPolling;
         changed.awaitUninterruptibly();
       }
       isPolling = true;
@@ -77,6 +85,14 @@ public final class PollGate {
     } finally {
       lock.unlock();
     }
+  }
+
+  boolean hasWaitingLocalClause() {
+    return hasWaitingLocalClause || hasSuspendedClause;
+  }
+
+  boolean hasWaitingPoll() {
+    return hasWaitingPoll;
   }
 
   boolean hasSuspendedClause() {
@@ -91,6 +107,8 @@ public final class PollGate {
     try {
       isPolling = false;
       hasSuspendedClause = false;
+      hasWaitingLocalClause = false;
+      hasWaitingPoll = false;
       changed.signalAll();
       List<Runnable> dueRestarts = List.copyOf(restarts);
       restarts.clear();

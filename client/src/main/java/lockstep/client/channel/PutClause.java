@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A put in an {@code alts!}. It reserves room, then commits the clause, and only then sends the
- * value, so a clause that loses puts nothing.
+ * value, so a clause that loses puts nothing. On an unbuffered channel it makes a {@link
+ * ClauseOffer} instead.
  */
 final class PutClause {
   private final Channels channels;
   private final RemoteChannel<?> channel;
   private final ChannelWriter.ReservedPut reservedPut;
   final PortHandler handler;
+  private int offerCount;
+
+  /** The clause has won, and its put ends with {@code result}. */
+  private record Selection(CompletableFuture<Supplier<Boolean>> result, PortCallback callback) {}
 
   PutClause(RemoteChannel<?> channel, Object value, PortHandler handler) {
     this.channels = channel.channels;
@@ -25,7 +30,7 @@ final class PutClause {
   }
 
   int getEncodedBytes() {
-    return reservedPut.encodedBytes();
+    return reservedPut.encodedValue() == null ? 0 : reservedPut.encodedValue().length;
   }
 
   ChannelPort.@Nullable Completed start() {
@@ -36,9 +41,13 @@ final class PutClause {
           channel.writer.startReserving(ShardProbes.TIMEOUT_NANOS);
       ReserveOutcome outcome = ShardProbes.awaitWhileActive(future, handler);
       if (outcome instanceof ReserveOutcome.Granted || outcome instanceof ReserveOutcome.Closed) {
-        return completeNow(outcome);
+        Selection selection = trySelect(outcome);
+        if (selection != null) {
+          return completeNow(selection);
+        }
+      } else {
+        var unused = future.thenAccept(this::discard);
       }
-      var unused = future.thenAccept(this::discard);
     }
     if (handler.isActive()) {
       handler.runWhenWaiting(() -> channels.parkedClauses.addPut(name, this));
@@ -46,17 +55,12 @@ final class PutClause {
     return null;
   }
 
-  private ChannelPort.@Nullable Completed completeNow(ReserveOutcome outcome) {
-    PortCallback callback = commit(outcome);
-    if (callback == null) {
-      return null;
-    }
-    CompletableFuture<Supplier<Boolean>> result = send(outcome);
-    Supplier<Boolean> isAccepted = ShardProbes.await(result, ShardProbes.TIMEOUT_NANOS);
+  private ChannelPort.@Nullable Completed completeNow(Selection selection) {
+    Supplier<Boolean> isAccepted = ShardProbes.await(selection.result(), ShardProbes.TIMEOUT_NANOS);
     if (isAccepted != null) {
       return new ChannelPort.Completed(isAccepted.get());
     }
-    callBack(result, callback);
+    callBack(selection.result(), selection.callback());
     return null;
   }
 
@@ -69,18 +73,29 @@ final class PutClause {
       channels.parkedClauses.addPut(channel.getName(), this);
       return;
     }
-    PortCallback callback = commit(outcome);
-    if (callback != null) {
-      callBack(send(outcome), callback);
+    Selection selection = trySelect(outcome);
+    if (selection != null) {
+      callBack(selection.result(), selection.callback());
+    } else if (handler.isActive()) {
+      channels.parkedClauses.addPut(channel.getName(), this);
     }
   }
 
-  private @Nullable PortCallback commit(ReserveOutcome outcome) {
+  private @Nullable Selection trySelect(ReserveOutcome outcome) {
+    if (outcome instanceof ReserveOutcome.Granted granted
+        && granted.reservation().isUnbuffered()
+        && reservedPut.encodedValue() != null) {
+      ClauseOffer offer =
+          new ClauseOffer(
+              channel, handler, granted.reservation(), reservedPut.encodedValue(), offerCount++);
+      PortCallback offerCallback = offer.offerValue();
+      return offerCallback == null ? null : new Selection(offer.outcome, offerCallback);
+    }
     PortCallback callback = ShardProbes.commitIfActive(handler);
     if (callback == null && outcome instanceof ReserveOutcome.Granted granted) {
       granted.reservation().cancel();
     }
-    return callback;
+    return callback == null ? null : new Selection(send(outcome), callback);
   }
 
   private void discard(ReserveOutcome outcome) {

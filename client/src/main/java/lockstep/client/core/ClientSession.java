@@ -39,6 +39,7 @@ final class ClientSession {
   final Takers takers;
   final PutBarriers putBarriers;
   final PendingPuts pendingPuts;
+  final QueuedCloses queuedCloses = new QueuedCloses(this);
   final WatchSubscriptions watches;
 
   /** For each bundle, the request before which it was sent. The two are resent together. */

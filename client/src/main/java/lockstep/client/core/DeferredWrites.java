@@ -58,7 +58,8 @@ final class DeferredWrites {
         || operation instanceof Operation.PutAll
         || operation instanceof Operation.Offer
         || operation instanceof Operation.Reserve
-        || operation instanceof Operation.CloseChannel;
+        || operation instanceof Operation.CloseChannel
+        || operation instanceof Operation.FinishClose;
   }
 
   private static ObjectName getChannel(Request request) {

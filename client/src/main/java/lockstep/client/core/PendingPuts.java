@@ -1,9 +1,13 @@
 package lockstep.client.core;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 
 /**
  * Keeps a thread's transaction behind its earlier puts on a channel of one session. The transaction
@@ -40,11 +44,35 @@ final class PendingPuts {
   boolean tryDefer(Request transaction, ObjectName channel, Runnable start) {
     Request put =
         lastPuts.isEmpty() ? null : lastPuts.get(new Producer(channel, transaction.threadId));
-    if (put != null) {
-      awaitAdmission(
-          put, transaction.deadline, transaction.createResumption(session, scheduler, start));
+    if (put == null) {
+      return false;
     }
-    return put != null;
+    Runnable action = transaction.createResumption(session, scheduler, start);
+    if (((Operation.Transact) transaction.operation)
+        .deliveries().stream().anyMatch(id -> id.channel().equals(channel))) {
+      awaitAdmissionUnlessBlocked(put, action);
+    } else {
+      awaitAdmission(put, transaction.deadline, action);
+    }
+    return true;
+  }
+
+  /** A transaction that may acknowledge a value of the channel must not wait for room in it. */
+  private void awaitAdmissionUnlessBlocked(Request put, Runnable action) {
+    AtomicReference<Request> barrier = new AtomicReference<>();
+    Runnable onReply =
+        () -> {
+          if (!put.isHandlerPending()
+              || session.isClosing()
+              || (put.sequence == 0
+                  ? session.putBarriers.areWritesBlocked(requireNonNull(barrier.get()))
+                  : put.sequence < requireNonNull(barrier.get()).sequence)) {
+            action.run();
+          } else {
+            awaitAdmissionUnlessBlocked(put, action);
+          }
+        };
+    barrier.set(session.putBarriers.submitBarrier(put.getChannel(), onReply));
   }
 
   private void awaitAdmission(Request put, long deadline, Runnable action) {

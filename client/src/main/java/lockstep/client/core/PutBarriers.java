@@ -55,17 +55,26 @@ final class PutBarriers {
    * Answers the submitted {@code request}, which must not wait for room, if it is queued behind
    * puts that do.
    */
-  void refuseIfFull(Request request, ObjectName channel) {
-    if (request.equals(session.getWindow().findQueuedWrite(channel, request.threadId))) {
-      Runnable refuse =
+  void refuseIfFull(Request request) {
+    if (session.getWindow().isLastQueuedWrite(request)) {
+      runIfBlocked(
+          request,
           () -> {
-            if (request.isUnsent()) {
-              session.getWindow().removeUnsent(request);
-              request.complete(new Result.WouldBlock());
-            }
-          };
-      addWaiter(channel, new Waiter(request, refuse));
+            session.getWindow().removeUnsent(request);
+            request.complete(new Result.WouldBlock());
+          });
     }
+  }
+
+  /** Runs {@code action} if the queued {@code write} turns out to wait for room. */
+  void runIfBlocked(Request write, Runnable action) {
+    Runnable runIfUnsent =
+        () -> {
+          if (write.isUnsent()) {
+            action.run();
+          }
+        };
+    addWaiter(write.getChannel(), new Waiter(write, runIfUnsent));
   }
 
   private void addWaiter(ObjectName channel, Waiter waiter) {
@@ -78,21 +87,26 @@ final class PutBarriers {
     }
   }
 
-  Request submitBarrier(ObjectName channel, Runnable onCompletion) {
+  /** Returns an operation without effect, whose result tells whether {@code channel} is closed. */
+  static Operation createBarrier(ObjectName channel) {
     // No reservation has sequence number 0.
+    return new Operation.CancelReservation(channel, 0);
+  }
+
+  Request submitBarrier(ObjectName channel, Runnable onCompletion) {
     return session.submitInternal(
-        new Operation.CancelReservation(channel, 0),
-        ClientScheduler.NEVER,
-        ResultHandler.onCompletion(onCompletion));
+        createBarrier(channel), ClientScheduler.NEVER, ResultHandler.onCompletion(onCompletion));
+  }
+
+  /** Returns whether the reply to {@code barrier} shows that the unsent writes cannot proceed. */
+  boolean areWritesBlocked(Request barrier) {
+    // If no write is in flight, a shortage or other full channels hold up the queued ones.
+    return session.getWindow().findOldestUnansweredWrite(barrier.getChannel()) < barrier.sequence;
   }
 
   private void resumeWaiters(ObjectName channel) {
     ChannelWaiters group = requireNonNull(waitersByChannel.remove(channel));
-    // If no write is in flight, a shortage or other full channels hold up the queued ones.
-    boolean resumesAll =
-        session.isClosing()
-            || session.getWindow().findOldestUnansweredWrite(channel)
-                < requireNonNull(group.barrier).sequence;
+    boolean resumesAll = session.isClosing() || areWritesBlocked(requireNonNull(group.barrier));
     for (Waiter waiter : group.waiters) {
       if (resumesAll || !waiter.write.isUnsent()) {
         waiter.action.run();

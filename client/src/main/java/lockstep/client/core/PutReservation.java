@@ -6,6 +6,7 @@ import java.util.function.LongFunction;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Room for one value in a channel. Once it is granted, call {@link #put} or {@link #cancel}.
@@ -20,6 +21,8 @@ public final class PutReservation implements Cancellable {
   private long sessionId;
 
   private boolean isEnded;
+  private volatile boolean isUnbuffered;
+  private @Nullable Request putRequest;
 
   /** Receives the outcome. Exactly one method is called, once, on the event loop. */
   public interface Handler {
@@ -76,7 +79,8 @@ public final class PutReservation implements Cancellable {
   }
 
   private void reportResult(Result result, Handler handler) {
-    if (!(result instanceof Result.Done)) {
+    isUnbuffered = result instanceof Result.ChannelOpened;
+    if (!(result instanceof Result.Done) && !isUnbuffered) {
       handler.handleRefused(result);
       return;
     }
@@ -87,6 +91,11 @@ public final class PutReservation implements Cancellable {
     } else {
       handler.handleGranted(this);
     }
+  }
+
+  /** Returns whether the room is a taker, so that {@link #put} can end in {@code WouldBlock}. */
+  public boolean isUnbuffered() {
+    return isUnbuffered;
   }
 
   /** Puts {@code value} in the reserved room; as an ordinary put if the reservation has ended. */
@@ -107,7 +116,8 @@ public final class PutReservation implements Cancellable {
             ClientSession session = router.getShard(channel).getSession();
             long sequence = session.getId() == sessionId ? request.sequence : 0;
             isEnded = true;
-            session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
+            putRequest =
+                session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
           }
 
           @Override
@@ -124,6 +134,17 @@ public final class PutReservation implements Cancellable {
         () -> {
           if (!isEnded) {
             isEnded = true;
+            release();
+          }
+        });
+  }
+
+  /** Abandons the put unless it has ended. Its handler learns whether it took effect. */
+  public void cancelPut() {
+    commands.addAction(
+        () -> {
+          if (putRequest != null && putRequest.session != null && putRequest.isHandlerPending()) {
+            putRequest.session.cancel(putRequest);
             release();
           }
         });

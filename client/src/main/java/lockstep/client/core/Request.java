@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
@@ -19,6 +20,7 @@ final class Request extends ClientCommand implements Cancellable {
   /** Whether this is a transaction that may not need the shard of any one of its keys. */
   final boolean canUseAnyOrigin;
 
+  private final @Nullable List<ObjectName> putChannels;
   final int encodedBytes;
   final byte @Nullable [] bundle;
   Operation operation;
@@ -62,6 +64,7 @@ final class Request extends ClientCommand implements Cancellable {
     this.canUseAnyOrigin =
         operation instanceof Operation.Transact transact
             && (transact.keys().size() != 1 || handler.areKeysPredicted());
+    this.putChannels = handler.getPutChannels();
     this.canPark = operation.canPark();
     this.encodedBytes = HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
   }
@@ -89,17 +92,16 @@ final class Request extends ClientCommand implements Cancellable {
     followEarlierPuts(router, 0);
   }
 
-  /** A transaction that acknowledges a value of a channel must not wait for room in that one. */
   private void followEarlierPuts(Router router, int channelIndex) {
     if (operation instanceof Operation.Transact transact && !transact.isOrdered()) {
-      for (int index = channelIndex; index < transact.putChannels().size(); index++) {
-        ObjectName channel = transact.putChannels().get(index);
+      List<ObjectName> channels = putChannels != null ? putChannels : transact.putChannels();
+      for (int index = channelIndex; index < channels.size(); index++) {
+        ObjectName channel = channels.get(index);
         ShardClient shard = router.getShard(channel);
         ClientSession putSession = shard.findSession();
         int nextIndex = index + 1;
         if (putSession != null
             && (!failsFast || shard.isReachable())
-            && transact.deliveries().stream().noneMatch(id -> id.channel().equals(channel))
             && putSession.pendingPuts.tryDefer(
                 this, channel, () -> followEarlierPuts(router, nextIndex))) {
           return;
@@ -138,10 +140,14 @@ final class Request extends ClientCommand implements Cancellable {
           WithdrawnTakes::delaysTakes,
           () -> {
             target.submit(this);
-            target.putBarriers.refuseIfFull(this, getChannel());
+            target.queuedCloses.handleWrite(this);
+            target.putBarriers.refuseIfFull(this);
           });
     } else {
       target.submit(this);
+      if (DeferredWrites.isWrite(operation)) {
+        target.queuedCloses.handleWrite(this);
+      }
     }
   }
 

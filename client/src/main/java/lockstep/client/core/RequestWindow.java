@@ -108,6 +108,11 @@ final class RequestWindow {
     return parkingQueue.findQueuedWrite(channel, threadId);
   }
 
+  /** Returns whether {@code write} is the last one of its thread in the {@link ParkingQueue}. */
+  boolean isLastQueuedWrite(Request write) {
+    return write.equals(findQueuedWrite(write.getChannel(), write.threadId));
+  }
+
   /** Returns the sequence number of the oldest unanswered write to {@code channel}, or 0. */
   long findOldestUnansweredWrite(ObjectName channel) {
     return unanswered.values().stream()

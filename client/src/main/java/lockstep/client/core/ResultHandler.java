@@ -1,6 +1,9 @@
 package lockstep.client.core;
 
+import java.util.List;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the outcome of one request. Exactly one method is called, once, on the event loop. */
 public interface ResultHandler extends FailureHandler {
@@ -23,6 +26,14 @@ public interface ResultHandler extends FailureHandler {
    */
   default boolean isAwaitedOnClose() {
     return false;
+  }
+
+  /**
+   * Returns the channels on which a transaction follows the pending puts of its thread, or null if
+   * its operation lists them.
+   */
+  default @Nullable List<ObjectName> getPutChannels() {
+    return null;
   }
 
   /** Returns a handler that runs {@code action} whatever the outcome. */

@@ -15,7 +15,6 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations of a client whose own puts and transactions wait for room. */
 class QueuedPutsTest {
@@ -171,12 +170,43 @@ class QueuedPutsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "close! times out behind over 7,168 or 8 MiB of the client's own puts on a full channel",
-      withExceptions = AssertionError.class)
-  void closeDoesNotWaitForRoom() {
+  void requeuePassesPutsThatWaitForRoom() {
     queueOnePut();
-    assertThat(submitOperation(new Operation.CloseChannel(CHANNEL))).isNotEmpty();
+    assertThat(submitOperation(createTransaction(1, List.of(DELIVERY), List.of(CHANNEL))))
+        .containsExactly(BARRIER);
+    leader.reply(3, DONE);
+    assertThat(leader.drainOperations()).hasExactlyElementsOfTypes(Operation.Transact.class);
+  }
+
+  private List<Operation> closeFullChannel(boolean flushesPuts) {
+    queueOnePut();
+    client.submit(
+        new Operation.CloseChannel(CHANNEL, flushesPuts),
+        null,
+        TimeUnit.SECONDS.toNanos(10),
+        handler);
+    assertThat(leader.drainOperations()).containsExactly(BARRIER);
+    leader.reply(3, DONE);
+    return leader.drainOperations();
+  }
+
+  @Test
+  void closeDoesNotWaitForRoom() {
+    assertThat(closeFullChannel(false)).containsExactly(new Operation.StartClose(CHANNEL));
+    leader.reply(4, DONE);
+    assertThat(submitOperation(new Operation.Put(CHANNEL, new byte[1]))).containsExactly(BARRIER);
+    leader.reply(5, new Result.Closed());
+    assertThat(handler.events).containsExactly(DONE, new Result.Closed());
+    leader.reply(1, DONE);
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.Put.class, Operation.FinishClose.class);
+  }
+
+  @Test
+  void closeWithFinalOutputsFlushesThePutsBeforeThem() {
+    assertThat(closeFullChannel(true)).containsExactly(new Operation.FlushPuts(CHANNEL), BARRIER);
+    List.of(1L, 2L, 4L, 5L).forEach(sequence -> leader.reply(sequence, DONE));
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.Put.class, Operation.CloseChannel.class);
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
@@ -147,9 +148,12 @@ final class ChannelActions {
         id,
         List.of(new Effect.Put(channel.id(), HistoryRecorder.convertToValue(channel, id), false)),
         "a reservation on " + channel.name());
+    AtomicBoolean isUnbuffered = new AtomicBoolean();
     ResultHandler handler =
         context.createHandler(
-            id, ClientCore.NO_TIMEOUT, result -> recordPutResult(id, channel, canPark, result));
+            id,
+            ClientCore.NO_TIMEOUT,
+            result -> recordPutResult(id, channel, canPark && !isUnbuffered.get(), result));
     context.core.reserve(
         channel.name(),
         canPark,
@@ -157,6 +161,7 @@ final class ChannelActions {
         new PutReservation.Handler() {
           @Override
           public void handleGranted(PutReservation reservation) {
+            isUnbuffered.set(reservation.isUnbuffered());
             context.loop.schedule(
                 scheduler.drawLogUniform(MICROSECOND, 100 * MILLISECOND),
                 () -> {

@@ -19,6 +19,11 @@ public final class ChannelRequests {
   private static final Result CLOSED = ChannelMatcher.CLOSED;
   private static final Result WOULD_BLOCK = ChannelMatcher.WOULD_BLOCK;
 
+  /**
+   * The reservation of a session between its {@link Operation.StartClose} and the end of its puts.
+   */
+  private static final long CLOSING_RESERVATION = Long.MAX_VALUE;
+
   private final ChannelTable table;
 
   public ChannelRequests(ChannelTable table) {
@@ -98,13 +103,20 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.Reserve reserve) {
       return reserveRoom(channel, session, sequence, reserve);
     } else if (operation instanceof Operation.PutReserved put) {
-      if (!endReservation(channel, session, put.reservationSequence())) {
-        return putValue(channel, session, sequence, new Operation.Put(put.channel(), put.value()));
-      }
-      table.appendValue(channel, put.value());
-      return DONE;
+      return putReservedValue(channel, session, sequence, put);
     } else if (operation instanceof Operation.CancelReservation cancel) {
       endReservation(channel, session, cancel.reservationSequence());
+      return channel.isClosed && table.getLogFormatVersion() > 2 ? CLOSED : DONE;
+    } else if (operation instanceof Operation.StartClose) {
+      if (!channel.isClosed) {
+        table.getTaker(session.getId()).subscribe(channel).addReservation(CLOSING_RESERVATION);
+      }
+      return applyToChannel(channel, session, sequence, new Operation.CloseChannel(channel.name));
+    } else if (operation instanceof Operation.FinishClose) {
+      endReservation(channel, session, CLOSING_RESERVATION);
+      return DONE;
+    } else if (operation instanceof Operation.FlushPuts) {
+      table.matcher.flushParkedPuts(channel, session.getId());
       return DONE;
     } else if (operation instanceof Operation.CloseChannel close) {
       channel.isClosed = true;
@@ -126,10 +138,21 @@ public final class ChannelRequests {
 
   private @Nullable Result putValue(
       Channel channel, Session session, long sequence, Operation.Put put) {
-    Result result = offerValue(channel, put.value(), false);
-    return result instanceof Result.WouldBlock
-        ? parkRequest(channel, session, sequence, put)
-        : result;
+    if (refusesPuts(channel, session)) {
+      return CLOSED;
+    } else if (!canAdmitWrite(channel, false)) {
+      return parkRequest(channel, session, sequence, put);
+    }
+    table.appendValue(channel, put.value());
+    return DONE;
+  }
+
+  private static boolean refusesPuts(Channel channel, Session session) {
+    if (!channel.isClosed) {
+      return false;
+    }
+    Subscription subscription = channel.subscriptions.get(session.getId());
+    return subscription == null || !subscription.reservations.contains(CLOSING_RESERVATION);
   }
 
   private @Nullable Result putValues(
@@ -140,7 +163,7 @@ public final class ChannelRequests {
               ? channel.parkedWrites.stream()
                   .anyMatch(parked -> parked.session.equals(session) && parked.operation.isPut())
               : !canAdmitWrite(channel, false);
-      if (channel.isClosed) {
+      if (refusesPuts(channel, session)) {
         return CLOSED;
       } else if (mustWait && put.isPut()) {
         return parkRequest(channel, session, sequence, put);
@@ -188,6 +211,20 @@ public final class ChannelRequests {
       return reserve.canPark() ? parkRequest(channel, session, sequence, reserve) : WOULD_BLOCK;
     }
     table.getTaker(session.getId()).subscribe(channel).addReservation(sequence);
+    return table.matcher.describeReservation(channel);
+  }
+
+  private @Nullable Result putReservedValue(
+      Channel channel, Session session, long sequence, Operation.PutReserved put) {
+    int version = table.getLogFormatVersion();
+    if (!endReservation(channel, session, put.reservationSequence())) {
+      return putValue(channel, session, sequence, new Operation.Put(put.channel(), put.value()));
+    } else if (version > 2 && channel.isUnbuffered() && !channel.hasFreeTaker(false)) {
+      return channel.hasFreeTaker(true)
+          ? parkRequest(channel, session, sequence, new Operation.Offer(put.channel(), put.value()))
+          : WOULD_BLOCK;
+    }
+    table.appendValue(channel, put.value());
     return DONE;
   }
 

@@ -136,12 +136,17 @@ final class ChannelChanges {
 
   private static boolean isChange(Operation operation) {
     return operation instanceof Operation.ChannelCreation
-        || operation instanceof Operation.CloseChannel
+        || isClose(operation)
         || operation instanceof Operation.DeleteChannel;
+  }
+
+  private static boolean isClose(Operation operation) {
+    return operation instanceof Operation.CloseChannel || operation instanceof Operation.StartClose;
   }
 
   private static boolean isWrite(Operation operation) {
     return isChange(operation)
+        || operation instanceof Operation.FinishClose
         || operation.isPut()
         || operation instanceof Operation.PutAll
         || operation instanceof Operation.Offer
@@ -167,7 +172,7 @@ final class ChannelChanges {
     return channel == null
         ? operation instanceof Operation.ChannelCreation
         : operation instanceof Operation.DeleteChannel
-            || (operation instanceof Operation.CloseChannel && !channel.isClosed());
+            || (isClose(operation) && !channel.isClosed());
   }
 
   /** Returns the change of {@code name} to wait on, or null if no claim conflicts with it. */
