@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import clojure.lang.IFn;
 import clojure.lang.RT;
 import clojure.lang.Var;
 import java.util.List;
@@ -32,6 +33,27 @@ public final class ExtensionPoints {
     return BuiltIns.EXTENSION_TABLE.deref() instanceof Var table
         ? (Map<?, ?>) RT.get(table.getRawRoot(), point.sym.getName())
         : null;
+  }
+
+  /**
+   * Adds the functions of {@code storedTable} that {@code callerTable} lacks. Returns {@code
+   * callerTable} itself if there are none.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static Var mergeTables(Var callerTable, @Nullable Var storedTable) {
+    Object merged = callerTable.getRawRoot();
+    for (Var point : MULTIMETHODS) {
+      String name = point.sym.getName();
+      if (storedTable != null && RT.get(storedTable.getRawRoot(), name) instanceof Map<?, ?> stored) {
+        for (Map.Entry<?, ?> entry : stored.entrySet()) {
+          Object extensions = RT.get(merged, name);
+          if (entry.getValue() instanceof IFn && !(RT.get(extensions, entry.getKey()) instanceof IFn)) {
+            merged = RT.assoc(merged, name, RT.assoc(extensions, entry.getKey(), entry.getValue()));
+          }
+        }
+      }
+    }
+    return merged == callerTable.getRawRoot() ? callerTable : Var.create(merged);
   }
 
   /** Names a class, a keyword or nil in the same way in every process. */

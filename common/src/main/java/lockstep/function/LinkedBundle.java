@@ -142,7 +142,7 @@ public final class LinkedBundle {
       Throwable copy =
           (Throwable)
               Objects.requireNonNull(
-                  valueCodec.convertValue(exception, source.valueCodec, code.genericLayouts));
+                  valueCodec.convertEncodableParts(exception, source.valueCodec, code.genericLayouts));
       copy.setStackTrace(exception.getStackTrace());
       return copy;
     } catch (Exception e) {

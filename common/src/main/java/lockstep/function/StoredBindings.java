@@ -1,5 +1,6 @@
 package lockstep.function;
 
+import java.util.Arrays;
 import clojure.lang.Associative;
 import clojure.lang.IMapEntry;
 import clojure.lang.ISeq;
@@ -48,7 +49,7 @@ public final class StoredBindings {
   /**
    * Returns the bindings to push so that the bundle's code sees {@code stored} instead of this
    * thread's, or null if it already does. The extension table of the running call stays, because it
-   * covers the classes of that call's values.
+   * covers the classes of that call's values, and gets the stored functions that it lacks.
    */
   public @Nullable Associative findOverrides(@Nullable Associative stored) {
     Associative expected = stored;
@@ -60,12 +61,20 @@ public final class StoredBindings {
     for (ISeq rest = RT.seq(expected); rest != null; rest = rest.next()) {
       IMapEntry binding = (IMapEntry) rest.first();
       Var var = (Var) binding.key();
-      boolean isCallerTable = var.equals(BuiltIns.EXTENSION_TABLE) && var.deref() != null;
-      if (var.deref() != binding.val() && !isCallerTable) {
-        overrides = RT.assoc(overrides, var, binding.val());
+      Object value =
+          var.equals(BuiltIns.EXTENSION_TABLE) && var.deref() instanceof Var callerTable
+              ? ExtensionPoints.mergeTables(callerTable, (Var) binding.val())
+              : binding.val();
+      if (var.deref() != value) {
+        overrides = RT.assoc(overrides, var, value);
       }
     }
     return overrides;
+  }
+
+  /** Returns whether {@code bindings} has a Var of the application, and not only settings. */
+  public static boolean hasApplicationVar(Associative bindings) {
+    return Arrays.stream(RT.toArray(RT.keys(bindings))).anyMatch(var -> findSettingIndex(var) < 0);
   }
 
   /** Writes {@code bindings} as {@link FunctionReader#readCall} reads them, with their end. */

@@ -116,7 +116,29 @@ public final class ValueCodec {
    */
   public @Nullable Object convertValue(
       @Nullable Object value, ValueCodec source, Map<String, RecordLayout> genericLayouts) {
-    return new ValueReader(source.encode(value), handleResolver, codeResolver) {
+    return decodeConverted(source.encode(value), List.of(), source, genericLayouts);
+  }
+
+  /** As {@link #convertValue}, but the copy shares the parts that have no encoding. */
+  public @Nullable Object convertEncodableParts(
+      @Nullable Object value, ValueCodec source, Map<String, RecordLayout> genericLayouts) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      PassThroughWriter writer = new PassThroughWriter(output, source.codeResolver);
+      writer.writeValue(value);
+      return decodeConverted(output.toByteArray(), writer.passedObjects, source, genericLayouts);
+    }
+  }
+
+  private @Nullable Object decodeConverted(
+      byte[] bytes, List<Object> passedObjects, ValueCodec source, Map<String, RecordLayout> genericLayouts) {
+    return new ValueReader(bytes, handleResolver, codeResolver) {
+      @Override
+      protected Object readExtension(int tag) {
+        Object passed = passedObjects.get(input.readVarInt());
+        Class<?> ownType = passed instanceof Class<?> type ? findApplicationClass(type.getName()) : null;
+        return ownType != null ? ownType : passed;
+      }
+
       @Override
       @Nullable Class<?> findApplicationClass(String name) {
         Class<?> type = super.findApplicationClass(name);

@@ -65,3 +65,35 @@
     (is (= (->Shortage 0)
            (ls/dosync (try (swap! stock dec)
                            (catch clojure.lang.ExceptionInfo _ (->Shortage 0))))))))
+
+(deftest catch-receives-the-records-beside-data-that-has-no-encoding
+  (doseq [create-detail [(fn [] nat-int?) (fn [] Shortage) (fn [] (range)) (fn [] (map / [0]))]
+          :let [stock (create-atom 1 :validator #(or (nat-int? %)
+                                                     (throw (ex-info "short" {:cause [(->Shortage %) (create-detail)]
+                                                                              :type Shortage}))))]]
+    (is (= [true true]
+           (ls/dosync (try (swap! stock - 5)
+                           (catch clojure.lang.ExceptionInfo e
+                             [(= (->Shortage -4) (first (:cause (ex-data e))))
+                              (= Shortage (:type (ex-data e)))])))))))
+
+(deftest lazy-exception-data-sees-the-bindings-of-the-validator
+  (binding [*capacity* 10]
+    (let [loads (create-atom [5] :validator (fn [loads]
+                                              (or (within-capacity? loads)
+                                                  (throw (ex-info "too heavy" {:loads (filter #(> % *capacity*) loads)
+                                                                               :indexes (range)})))))]
+      (is (= [50] (:loads (ex-data (fixture/catch-exception (reset! loads [5 50]))))))
+      (is (= [50] (ls/dosync (try (reset! loads [5 50])
+                                  (catch clojure.lang.ExceptionInfo e (:loads (ex-data e))))))))))
+
+(defrecord Order [quantity])
+
+(deftest validator-prints-with-its-own-print-methods
+  (defmethod print-method Order [order ^java.io.Writer writer] (.write writer (str "#" (:quantity order))))
+  (try
+    (let [order (create-atom (->Order 1) :validator #(= 2 (count (pr-str %))))]
+      (is (= (->Order 2) (reset! order (->Order 2))))
+      (is (= (->Order 3) (swap! order update :quantity inc)))
+      (is (thrown-with-msg? IllegalStateException #"Invalid reference state" (reset! order (->Order 10)))))
+    (finally (remove-method print-method Order))))

@@ -1,5 +1,6 @@
 package lockstep.sandbox.transaction;
 
+import lockstep.function.StoredBindings;
 import clojure.lang.Associative;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
@@ -172,6 +173,12 @@ final class ObjectState {
     Var.pushThreadBindings(overrides);
     try {
       return invokeValidator(validator, candidate);
+    } catch (Exception e) {
+      if (StoredBindings.hasApplicationVar(overrides)) {
+        // Encoding realizes the lazy data of the exception, which must see these bindings.
+        var unused = runtime.describeFailure(e);
+      }
+      throw e;
     } finally {
       Var.popThreadBindings();
     }
