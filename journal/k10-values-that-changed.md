@@ -15,10 +15,13 @@ Refusing was rejected because a function that only returns a map with its `keySe
 
 **Kept: unmodifiable collections decode as mutable.** Both releases promise that, and `create(List.of())` followed by an update that adds to the list relies on it.
 
-**Open.** Overlapping views without their source are independent copies. A wrapper of a collection whose comparator cannot be stored looks up by `equals`:
-the JVM does not give out the code of a non-serializable lambda, and refusing the wrapper broke working programs (see k164).
+Overlapping views without their source become views of one collection that holds only their elements (`OverlappingViews`). Disjoint ones stay copies, so adding to one page of a list does not invalidate the others.
 
-**Tests.** `values-keep-their-identity-where-it-shows`, and in `JavaConstantsTest` `storedViewFollowsItsCollection`, `repeatedViewIsOneObject` and `wrapperKeepsASerializableLambda`,
-failed without the fix. `overlappingViewsFollowEachOther` and `wrapperKeepsANonSerializableLambda` are expected to fail.
+**Open.** A wrapper of a collection whose comparator cannot be stored looks up by `equals`:
+the JVM does not give out the code of a non-serializable lambda, and refusing the wrapper broke working programs (see k164).
+Only a lookup that misses can be wrong, but refusing those is not exact either: most comparators agree with `equals`, and only their code could show that.
+
+**Tests.** `values-keep-their-identity-where-it-shows`, and in `JavaConstantsTest` `storedViewFollowsItsCollection`, `repeatedViewIsOneObject`, `wrapperKeepsASerializableLambda`,
+`overlappingViewsFollowEachOther` and `overlappingListsShareOnlyTheirOwnElements`, failed without the fix. `wrapperKeepsANonSerializableLambda` is expected to fail.
 
 **Cost.** An identity table for a value with several dates. A second encoding of a value with a view. On JDK 24 and later, a warning about `Unsafe` if that value has another mutable collection.

@@ -71,6 +71,12 @@ public final class CollectionViews {
     return SOURCE_FIELDS.get(type).isPresent() && type.getName().indexOf('$') >= 0;
   }
 
+  /** Returns the collection or array behind a chain of views, or {@code object} if it is no view. */
+  static Object findRoot(Object object) {
+    Object source = isView(object) ? findSource(object) : null;
+    return source == null ? object : findRoot(source);
+  }
+
   /**
    * Returns the object to which {@code object} delegates, or null. That is the source of a view,
    * which may itself be a view, or the internal map of a set.

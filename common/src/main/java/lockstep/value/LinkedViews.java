@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a view, such as a {@code subList}, as a reference to its source if the same value or call
- * holds that source. A change of either then shows in both. Not thread-safe.
+ * holds that source, or one of its {@link OverlappingViews}. A change of either then shows in both. Not thread-safe.
  */
 final class LinkedViews {
   /** The ordinals are part of the wire and disk formats. */
@@ -30,7 +30,7 @@ final class LinkedViews {
     DESCENDING_RANGE
   }
 
-  private record Bound(@Nullable Object key, boolean isInclusive) {}
+  record Bound(@Nullable Object key, boolean isInclusive) {}
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -45,8 +45,13 @@ final class LinkedViews {
   /** The views inside their own source. They are copies, because a value cannot have a cycle. */
   private final Set<Object> cyclicViews = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The views inside another view of their collection. A common source of the two would contain itself. */
+  private final Set<Object> nestedViews = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** A view of a {@link TreeSet} refers only to the internal map of that set. */
   private @Nullable IdentityHashMap<Object, Object> treeSetsByMap;
+
+  private @Nullable OverlappingViews overlappingViews;
 
   LinkedViews(ValueWriter writer) {
     this.writer = writer;
@@ -76,6 +81,9 @@ final class LinkedViews {
       if (!ancestors.isEmpty() && isViewOfAncestor(backing)) {
         cyclicViews.add(backing);
       }
+      if (CollectionViews.isView(backing) && ancestors.stream().anyMatch(ancestor -> hasSameRoot(ancestor, backing))) {
+        nestedViews.add(backing);
+      }
       mutableObjects.add(backing);
       if (JavaCollections.hasIdentity(value)) {
         modifiableObjects.add(backing);
@@ -83,6 +91,11 @@ final class LinkedViews {
       ancestors.add(backing);
       super.writeComposite(value);
       ancestors.remove(backing);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean hasSameRoot(Object first, Object second) {
+      return CollectionViews.findRoot(first) == CollectionViews.findRoot(second);
     }
 
     private boolean isViewOfAncestor(Object view) {
@@ -111,31 +124,55 @@ final class LinkedViews {
     return modifiableObjects.contains(collection);
   }
 
-  /** Returns false, having written nothing, unless the value holds the source of {@code view}. */
+  /**
+   * Returns false, having written nothing, unless the value holds the source of {@code view}, or a
+   * view that overlaps it.
+   */
   boolean writeView(Object view) {
-    Object source =
-        mutableObjects.size() > 1 && !cyclicViews.contains(view) ? findLinkedSource(view) : null;
+    if (mutableObjects.size() <= 1 || cyclicViews.contains(view)) {
+      return false;
+    }
+    Object linked = findLinkedSource(view);
+    OverlappingViews.Source source =
+        linked != null ? new OverlappingViews.Source(linked, 0) : getOverlappingViews().findSource(view);
     if (source == null) {
       return false;
     }
     writer.onMutableValue(view);
     Object range =
         view instanceof TreeSet ? requireNonNull(CollectionViews.findSource(view)) : view;
-    Kind kind = getKind(range);
+    Kind kind = linked == null && view instanceof List ? Kind.SUB_LIST : findKind(range);
+    if (kind == null) {
+      throw new UnencodableValueException(
+          "cannot encode the view " + range.getClass().getName() + " together with its collection; copy the view");
+    }
     writer.output.writeHeader(Tags.JAVA_VIEW, kind.ordinal());
-    writer.writeValue(source);
+    writer.writeValue(source.collection());
     switch (kind) {
       case ARRAY_LIST, KEY_SET -> {}
       case SUB_LIST -> {
-        writer.output.writeVarLong((Integer) requireNonNull(readField(view, "offset")));
+        writer.output.writeVarLong((long) getOffset(view) - source.offset());
         writer.output.writeVarLong(((List<?>) view).size());
       }
       case ASCENDING_RANGE, DESCENDING_RANGE -> {
-        writeBound(range, "fromStart", "lo");
-        writeBound(range, "toEnd", "hi");
+        writeBound(findLowBound(range));
+        writeBound(findHighBound(range));
       }
     }
     return true;
+  }
+
+  private OverlappingViews getOverlappingViews() {
+    if (overlappingViews == null) {
+      List<Object> views =
+          mutableObjects.stream()
+              .filter(CollectionViews::isView)
+              .filter(view -> !ValueWriter.isImmutableJavaCollection(view) && !nestedViews.contains(view))
+              .filter(view -> findLinkedSource(view) == null)
+              .toList();
+      overlappingViews = new OverlappingViews(views, this::isModifiable);
+    }
+    return overlappingViews;
   }
 
   /** Returns the source of {@code view} if the value holds it, or holds its source in turn. */
@@ -161,7 +198,11 @@ final class LinkedViews {
     return treeSetsByMap.get(internalMap);
   }
 
-  private static Kind getKind(Object view) {
+  static boolean hasEncoding(Object view) {
+    return findKind(view) != null;
+  }
+
+  private static @Nullable Kind findKind(Object view) {
     String name = view.getClass().getName();
     if (name.endsWith("$ArrayList")) {
       return Kind.ARRAY_LIST;
@@ -174,8 +215,7 @@ final class LinkedViews {
     } else if (name.endsWith("$DescendingSubMap")) {
       return Kind.DESCENDING_RANGE;
     }
-    throw new UnencodableValueException(
-        "cannot encode the view " + name + " together with its collection; copy the view");
+    return null;
   }
 
   private static @Nullable Object readField(Object view, String name) {
@@ -187,12 +227,31 @@ final class LinkedViews {
     return readField(view, name) instanceof Boolean flag && flag;
   }
 
-  private void writeBound(Object range, String unboundedFieldName, String keyFieldName) {
-    if (isFlagSet(range, unboundedFieldName)) {
+  /** Returns the index that the first element of the list {@code view} has in its source. */
+  static int getOffset(Object view) {
+    return readField(view, "offset") instanceof Integer offset ? offset : 0;
+  }
+
+  static @Nullable Bound findLowBound(Object view) {
+    return findBound(view, "fromStart", "lo");
+  }
+
+  static @Nullable Bound findHighBound(Object view) {
+    return findBound(view, "toEnd", "hi");
+  }
+
+  private static @Nullable Bound findBound(Object view, String unboundedFieldName, String keyFieldName) {
+    return !(view instanceof Map) || isFlagSet(view, unboundedFieldName)
+        ? null
+        : new Bound(readField(view, keyFieldName), isFlagSet(view, keyFieldName + "Inclusive"));
+  }
+
+  private void writeBound(@Nullable Bound bound) {
+    if (bound == null) {
       writer.writeValue(null);
     } else {
-      writer.writeValue(isFlagSet(range, keyFieldName + "Inclusive"));
-      writer.writeValue(readField(range, keyFieldName));
+      writer.writeValue(bound.isInclusive());
+      writer.writeValue(bound.key());
     }
   }
 

@@ -467,13 +467,48 @@ class JavaConstantsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "overlapping views become independent if the value lacks their collection",
-      withExceptions = AssertionError.class)
   void overlappingViewsFollowEachOther() {
     TreeSet<Long> hours = new TreeSet<>(HOURS);
     assertSameResult(
         List.of(hours.headSet(5L), hours.headSet(9L)), JavaConstantsTest::removeFirstElement);
+    TreeSet<Long> minutes = new TreeSet<>(Comparator.reverseOrder());
+    minutes.addAll(List.of(1L, 2L, 3L, 4L));
+    assertViewIsLinked(minutes.tailSet(3L, true), minutes.headSet(3L, true).descendingSet());
+    TreeMap<Long, Object> prices = new TreeMap<>(Map.of(1L, new Object(), 2L, 2L, 3L, 3L, 4L, new Object()));
+    assertViewIsLinked(prices.tailMap(3L).keySet(), prices.subMap(2L, 4L));
+    assertViewIsLinked(prices.descendingKeySet(), prices.keySet());
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Object replaceInFirstList(Object lists) {
+    ((List<List<Object>>) lists).get(0).set(1, 0L);
+    return lists.toString();
+  }
+
+  @Test
+  void overlappingListsShareOnlyTheirOwnElements() {
+    List<Object> list = new ArrayList<>(List.of(new Object(), 1L, 2L, 3L, new Object(), 5L));
+    assertSameResult(
+        List.of(list.subList(1, 3), Collections.unmodifiableList(list.subList(2, 4)), list.subList(5, 6)),
+        JavaConstantsTest::replaceInFirstList);
+    Long[] numbers = {1L, 2L};
+    assertSameResult(List.of(Arrays.asList(numbers), Arrays.asList(numbers)), JavaConstantsTest::replaceInFirstList);
+    Long[] digits = {1L, 2L};
+    assertSameResult(List.of(Arrays.asList(digits), Arrays.asList(digits).subList(1, 2)), JavaConstantsTest::replaceInFirstList);
+  }
+
+  @Test
+  void disjointOrUnmodifiableViewsAreCopies() {
+    List<Long> list = new ArrayList<>(List.of(1L, 2L));
+    List<Long> wrapper = Collections.unmodifiableList(list);
+    List<Long> immutable = List.copyOf(list);
+    for (Object views :
+        List.of(
+            List.of(list.subList(0, 1), list.subList(1, 2)),
+            List.of(wrapper.subList(0, 2), wrapper.subList(1, 2)),
+            List.of(immutable.subList(0, 2), immutable.subList(1, 2)))) {
+      assertThat(runShipped(views, JavaConstantsTest::clearFirstList)).hasToString("[[], [2]]");
+    }
   }
 
   @Test
