@@ -8,12 +8,14 @@ import clojure.lang.PersistentList;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import lockstep.value.Reflection;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the code that every server has, which travels by name, from the code that is shipped. */
@@ -25,6 +27,19 @@ final class BuiltIns {
   static final Var EXTENSION_TABLE = Var.create(null).setDynamic();
 
   static final long EXTENSION_TABLE_SETTING_INDEX = 0;
+
+  /**
+   * In a sandbox, holds {@link OmittedBindings#listDigests} of the running call. It is never
+   * stored.
+   */
+  static final Var OMITTED_BINDINGS = Var.create(List.of()).setDynamic();
+
+  /** Stands for {@link #OMITTED_BINDINGS} among the bindings of a payload. */
+  static final Long OMITTED_BINDINGS_KEY = -1L;
+
+  /** Gives a thread's bindings without {@link Var#getThreadBindings}, which builds a map. */
+  static final Field FRAME_BINDINGS =
+      Reflection.getField(Var.getThreadBindingFrame().getClass(), "bindings");
 
   /** A call carries the settings that differ from their default. The indexes are in the format. */
   static final List<Setting> SETTINGS =

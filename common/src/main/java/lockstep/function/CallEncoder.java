@@ -5,6 +5,7 @@ import clojure.lang.APersistentSet;
 import clojure.lang.APersistentVector;
 import clojure.lang.DynamicClassLoader;
 import clojure.lang.IPersistentCollection;
+import clojure.lang.IPersistentVector;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
 import clojure.lang.RT;
@@ -248,13 +249,16 @@ public final class CallEncoder {
   /** Returns the application class {@code name}, or null if it is absent or cannot be shipped. */
   private @Nullable Class<?> findShippableClass(String name) {
     Class<?> type = ApplicationClasses.findClass(name);
+    return type != null && isShippable(type) ? type : null;
+  }
+
+  /** For a Var, {@code definition} includes this thread's binding. */
+  private boolean isShippable(Object definition) {
     try {
-      if (type != null) {
-        encodeNestedFunction(type);
-      }
-      return type;
+      encodeNestedFunction(definition);
+      return true;
     } catch (RuntimeException refusal) {
-      return null;
+      return false;
     }
   }
 
@@ -412,6 +416,9 @@ public final class CallEncoder {
       promotesCollections = false;
       if (includesExtensions && !inclusion.classes.isEmpty()) {
         inclusion.classes.forEach(this::getDefinitionIndex);
+        OmittedBindings.listRequestedVars(inclusion.classes).stream()
+            .filter(CallEncoder.this::isShippable)
+            .forEach(this::getDefinitionIndex);
       }
       if (includesExtensions && (hasBuiltInFunction || hasClojureRecord || !roots.isEmpty())) {
         RecordLayouts layouts = getRecordLayouts();
@@ -420,6 +427,15 @@ public final class CallEncoder {
         }
       }
       CapturedBundle bundle = writeBindings(includesExtensions);
+      if (includesExtensions) {
+        IPersistentVector digests = OmittedBindings.listDigests(boundVars);
+        // The digests of an extended call replace the earlier ones.
+        if (digests.count() > 0 || earlier != null) {
+          writeValue(BuiltIns.OMITTED_BINDINGS_KEY);
+          writeValue(digests);
+        }
+      }
+      writeValue(null);
       if (bundle != null) {
         handles.addAll(bundle.handles());
         unlistedHandles.addAll(bundle.unlistedHandles());
@@ -579,7 +595,7 @@ public final class CallEncoder {
       capturedValues.add(value);
     }
 
-    /** Ends the payload with the bindings that its code can see, and returns its bundle. */
+    /** Writes the bindings that the code of the call can see, and returns its bundle. */
     private @Nullable CapturedBundle writeBindings(boolean includesExtensions) {
       CapturedBundle bundle = null;
       if (hasBuiltInFunction || !roots.isEmpty()) {
@@ -592,7 +608,6 @@ public final class CallEncoder {
           bundle = writeApplicationBindings();
         }
       }
-      writeValue(null);
       return bundle;
     }
 

@@ -44,10 +44,12 @@ public final class ExtensionPoints {
     Object merged = callerTable.getRawRoot();
     for (Var point : MULTIMETHODS) {
       String name = point.sym.getName();
-      if (storedTable != null && RT.get(storedTable.getRawRoot(), name) instanceof Map<?, ?> stored) {
+      if (storedTable != null
+          && RT.get(storedTable.getRawRoot(), name) instanceof Map<?, ?> stored) {
         for (Map.Entry<?, ?> entry : stored.entrySet()) {
           Object extensions = RT.get(merged, name);
-          if (entry.getValue() instanceof IFn && !(RT.get(extensions, entry.getKey()) instanceof IFn)) {
+          if (entry.getValue() instanceof IFn
+              && !(RT.get(extensions, entry.getKey()) instanceof IFn)) {
             merged = RT.assoc(merged, name, RT.assoc(extensions, entry.getKey(), entry.getValue()));
           }
         }

@@ -103,7 +103,9 @@ final class FunctionReader extends ValueReader {
   }
 
   private static Var resolveBoundVar(Object key) {
-    if (key instanceof Long index) {
+    if (key.equals(BuiltIns.OMITTED_BINDINGS_KEY)) {
+      return BuiltIns.OMITTED_BINDINGS;
+    } else if (key instanceof Long index) {
       return getElement(BuiltIns.SETTINGS, index).var();
     } else if (key instanceof Var var && var.isDynamic()) {
       return var;

@@ -72,10 +72,9 @@ public final class LinkedBundle {
    * must see it. Each bundle has its own copy of a record or enum class, or generic records
    * instead.
    */
-  @SuppressWarnings("ReferenceEquality")
   public @Nullable Object convertValue(
       @Nullable Object value, ValueCodec source, DecodedCall call) {
-    return (hasRecordClasses || !call.genericLayouts().isEmpty()) && source != valueCodec
+    return needsConversion(source, call)
         ? valueCodec.convertValue(value, source, call.genericLayouts())
         : value;
   }
@@ -118,6 +117,32 @@ public final class LinkedBundle {
     return code.encodeCall(values, bindings);
   }
 
+  /**
+   * Returns the bindings of {@code comparator}, which {@code call} holds, for callers with the
+   * classes of {@code source}. Returns null if this bundle has no dynamic Var.
+   */
+  @Nullable InheritedBindings createInheritedBindings(
+      Object comparator,
+      @Nullable Associative storedBindings,
+      ValueCodec source,
+      DecodedCall call) {
+    if (!code.hasDynamicVars()) {
+      return null;
+    }
+    return new InheritedBindings(
+        storedBindings,
+        () -> code.getReachableVars().findDynamicVars(comparator),
+        value ->
+            needsConversion(source, call)
+                ? valueCodec.convertEncodableParts(value, source, call.genericLayouts())
+                : value);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean needsConversion(ValueCodec source, DecodedCall call) {
+    return (hasRecordClasses || !call.genericLayouts().isEmpty()) && source != valueCodec;
+  }
+
   public StoredBindings getStoredBindings() {
     return new StoredBindings(code);
   }
@@ -142,7 +167,8 @@ public final class LinkedBundle {
       Throwable copy =
           (Throwable)
               Objects.requireNonNull(
-                  valueCodec.convertEncodableParts(exception, source.valueCodec, code.genericLayouts));
+                  valueCodec.convertEncodableParts(
+                      exception, source.valueCodec, code.genericLayouts));
       copy.setStackTrace(exception.getStackTrace());
       return copy;
     } catch (Exception e) {

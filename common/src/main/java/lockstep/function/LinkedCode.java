@@ -181,6 +181,11 @@ final class LinkedCode implements CodeResolver {
     return instantiator;
   }
 
+  boolean hasDynamicVars() {
+    return definitions.stream()
+        .anyMatch(definition -> definition instanceof Bundle.VarDefinition var && var.isDynamic());
+  }
+
   boolean hasRecordClasses() {
     return classes.values().stream().anyMatch(LinkedCode::isRecordClass);
   }

@@ -1,11 +1,11 @@
 package lockstep.function;
 
-import java.util.Arrays;
 import clojure.lang.Associative;
 import clojure.lang.IMapEntry;
 import clojure.lang.ISeq;
 import clojure.lang.RT;
 import clojure.lang.Var;
+import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -60,10 +60,12 @@ record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
     }
     ValueCodec source = new ValueCodec(handleResolver, elementResolver);
     Associative bindings = values.length > 1 && values[1] instanceof Associative map ? map : null;
+    InheritedBindings inherited =
+        linked.createInheritedBindings(comparator, bindings, source, call);
     return (first, second) ->
         compareWithBindings(
             comparator,
-            bindings,
+            inherited == null ? bindings : inherited.resolveBindings(),
             linked.convertValue(first, source, call),
             linked.convertValue(second, source, call));
   }

@@ -71,7 +71,9 @@ public final class CollectionViews {
     return SOURCE_FIELDS.get(type).isPresent() && type.getName().indexOf('$') >= 0;
   }
 
-  /** Returns the collection or array behind a chain of views, or {@code object} if it is no view. */
+  /**
+   * Returns the collection or array behind a chain of views, or {@code object} if it is no view.
+   */
   static Object findRoot(Object object) {
     Object source = isView(object) ? findSource(object) : null;
     return source == null ? object : findRoot(source);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a view, such as a {@code subList}, as a reference to its source if the same value or call
- * holds that source, or one of its {@link OverlappingViews}. A change of either then shows in both. Not thread-safe.
+ * holds that source, or one of its {@link OverlappingViews}. A change of either then shows in both.
+ * Not thread-safe.
  */
 final class LinkedViews {
   /** The ordinals are part of the wire and disk formats. */
@@ -45,7 +46,10 @@ final class LinkedViews {
   /** The views inside their own source. They are copies, because a value cannot have a cycle. */
   private final Set<Object> cyclicViews = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** The views inside another view of their collection. A common source of the two would contain itself. */
+  /**
+   * The views inside another view of their collection. A common source of the two would contain
+   * itself.
+   */
   private final Set<Object> nestedViews = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** A view of a {@link TreeSet} refers only to the internal map of that set. */
@@ -81,7 +85,8 @@ final class LinkedViews {
       if (!ancestors.isEmpty() && isViewOfAncestor(backing)) {
         cyclicViews.add(backing);
       }
-      if (CollectionViews.isView(backing) && ancestors.stream().anyMatch(ancestor -> hasSameRoot(ancestor, backing))) {
+      if (CollectionViews.isView(backing)
+          && ancestors.stream().anyMatch(ancestor -> hasSameRoot(ancestor, backing))) {
         nestedViews.add(backing);
       }
       mutableObjects.add(backing);
@@ -134,7 +139,9 @@ final class LinkedViews {
     }
     Object linked = findLinkedSource(view);
     OverlappingViews.Source source =
-        linked != null ? new OverlappingViews.Source(linked, 0) : getOverlappingViews().findSource(view);
+        linked != null
+            ? new OverlappingViews.Source(linked, 0)
+            : getOverlappingViews().findSource(view);
     if (source == null) {
       return false;
     }
@@ -144,7 +151,9 @@ final class LinkedViews {
     Kind kind = linked == null && view instanceof List ? Kind.SUB_LIST : findKind(range);
     if (kind == null) {
       throw new UnencodableValueException(
-          "cannot encode the view " + range.getClass().getName() + " together with its collection; copy the view");
+          "cannot encode the view "
+              + range.getClass().getName()
+              + " together with its collection; copy the view");
     }
     writer.output.writeHeader(Tags.JAVA_VIEW, kind.ordinal());
     writer.writeValue(source.collection());
@@ -167,7 +176,9 @@ final class LinkedViews {
       List<Object> views =
           mutableObjects.stream()
               .filter(CollectionViews::isView)
-              .filter(view -> !ValueWriter.isImmutableJavaCollection(view) && !nestedViews.contains(view))
+              .filter(
+                  view ->
+                      !ValueWriter.isImmutableJavaCollection(view) && !nestedViews.contains(view))
               .filter(view -> findLinkedSource(view) == null)
               .toList();
       overlappingViews = new OverlappingViews(views, this::isModifiable);
@@ -240,7 +251,8 @@ final class LinkedViews {
     return findBound(view, "toEnd", "hi");
   }
 
-  private static @Nullable Bound findBound(Object view, String unboundedFieldName, String keyFieldName) {
+  private static @Nullable Bound findBound(
+      Object view, String unboundedFieldName, String keyFieldName) {
     return !(view instanceof Map) || isFlagSet(view, unboundedFieldName)
         ? null
         : new Bound(readField(view, keyFieldName), isFlagSet(view, keyFieldName + "Inclusive"));

@@ -1,6 +1,7 @@
 package lockstep.value;
 
 import clojure.lang.Named;
+import clojure.lang.Var;
 
 /**
  * An operation on a value needs an application class that is absent. On a server this ends the
@@ -11,6 +12,9 @@ public final class MissingClassError extends NoClassDefFoundError {
 
   /** Precedes the namespace in {@link #getClassName} if the missing code is a group of specs. */
   public static final String SPEC_PREFIX = ":";
+
+  /** Precedes the name of a Var in {@link #getClassName} if its binding is missing. */
+  public static final String BINDING_PREFIX = "#'";
 
   private final String className;
 
@@ -25,12 +29,30 @@ public final class MissingClassError extends NoClassDefFoundError {
     this.className = SPEC_PREFIX + specName.getNamespace();
   }
 
+  private MissingClassError(Var var) {
+    super("a stored comparator needs the binding of " + var + ", which is absent");
+    this.className = BINDING_PREFIX + var.toSymbol();
+  }
+
+  public static MissingClassError forBinding(Var var) {
+    return new MissingClassError(var);
+  }
+
   public static MissingClassError forSpec(Named specName) {
     return new MissingClassError(specName);
   }
 
-  public boolean isSpec() {
-    return className.startsWith(SPEC_PREFIX);
+  /** Returns the cause and the fix, for a call whose client cannot supply what is missing. */
+  public String describeRefusal() {
+    if (className.startsWith(SPEC_PREFIX)) {
+      return getMessage()
+          + ". A stored validator has only the specs that it was set with: name a spec of that namespace in it, and set it again.";
+    }
+    return getMessage()
+        + " or cannot be shipped. "
+        + (className.startsWith(BINDING_PREFIX)
+            ? "Bind the Var to data or to a pure function."
+            : "Load a version of the class whose methods are pure and whose fields can hold the stored value.");
   }
 
   public String getClassName() {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -39,9 +40,13 @@ final class OverlappingViews {
         (root, ranges) -> {
           for (List<Range> group : groupOverlapping(ranges, getOrder(root))) {
             if (group.size() > 1 && group.stream().map(Range::view).anyMatch(isModifiable)) {
-              Source source = root instanceof TreeMap<?, ?> tree ? copyEntries(tree, group) : copyElements(group);
+              Source source =
+                  root instanceof TreeMap<?, ?> tree
+                      ? copyEntries(tree, group)
+                      : copyElements(group);
               for (Range range : group) {
-                // A key set refers to its range. For any other view, the second entry replaces the first.
+                // A key set refers to its range. For any other view, the second entry replaces the
+                // first.
                 sources.put(range.view(), new Source(range.directView(), 0));
                 sources.put(range.directView(), source);
               }
@@ -59,17 +64,23 @@ final class OverlappingViews {
     Object source = requireNonNull(CollectionViews.findSource(view));
     Object root = CollectionViews.findRoot(view);
     boolean isDirect = !CollectionViews.isView(source);
-    if (!(isDirect || LinkedViews.hasEncoding(source)) || !(view instanceof TreeSet || LinkedViews.hasEncoding(view))) {
+    if (!(isDirect || LinkedViews.hasEncoding(source))
+        || !(view instanceof TreeSet || LinkedViews.hasEncoding(view))) {
       return;
     }
     Range range;
     if (view instanceof List<?> list && !list.isEmpty()) {
       int offset = LinkedViews.getOffset(view);
-      range = new Range(view, view, new Bound(offset, true), new Bound(offset + list.size(), false));
+      range =
+          new Range(view, view, new Bound(offset, true), new Bound(offset + list.size(), false));
     } else if (root instanceof TreeMap) {
       Object subMap = isDirect ? view : source;
-      range = new Range(view, view instanceof TreeSet ? view : subMap,
-          LinkedViews.findLowBound(subMap), LinkedViews.findHighBound(subMap));
+      range =
+          new Range(
+              view,
+              view instanceof TreeSet ? view : subMap,
+              LinkedViews.findLowBound(subMap),
+              LinkedViews.findHighBound(subMap));
     } else {
       return;
     }
@@ -85,7 +96,8 @@ final class OverlappingViews {
 
   /** Returns the connected groups of {@code ranges}, each in ascending order of low bounds. */
   private static List<List<Range>> groupOverlapping(List<Range> ranges, Comparator<Bound> order) {
-    Comparator<Bound> lowOrder = Comparator.nullsFirst(order.thenComparing(bound -> !bound.isInclusive()));
+    Comparator<Bound> lowOrder =
+        Comparator.nullsFirst(order.thenComparing(bound -> !bound.isInclusive()));
     Comparator<Bound> highOrder = Comparator.nullsLast(order.thenComparing(Bound::isInclusive));
     ranges.sort((left, right) -> lowOrder.compare(left.low(), right.low()));
     List<List<Range>> groups = new ArrayList<>();
@@ -102,7 +114,8 @@ final class OverlappingViews {
     return groups;
   }
 
-  private static boolean areDisjoint(@Nullable Bound high, @Nullable Bound nextLow, Comparator<Bound> order) {
+  private static boolean areDisjoint(
+      @Nullable Bound high, @Nullable Bound nextLow, Comparator<Bound> order) {
     if (high == null || nextLow == null) {
       return false;
     }
@@ -122,8 +135,9 @@ final class OverlappingViews {
   }
 
   @SuppressWarnings("unchecked")
-  private static Source copyEntries(TreeMap<?, ?> root, List<Range> group) {
-    TreeMap<Object, @Nullable Object> entries = new TreeMap<>((Comparator<Object>) root.comparator());
+  private static Source copyEntries(SortedMap<?, ?> root, List<Range> group) {
+    TreeMap<Object, @Nullable Object> entries =
+        new TreeMap<>((Comparator<Object>) root.comparator());
     for (Range range : group) {
       if (range.view() instanceof Map<?, ?> map) {
         entries.putAll(map);
@@ -131,6 +145,8 @@ final class OverlappingViews {
         ((Collection<?>) range.view()).forEach(key -> entries.putIfAbsent(key, null));
       }
     }
-    return new Source(group.get(0).view() instanceof TreeSet ? new TreeSet<>(entries.navigableKeySet()) : entries, 0);
+    return new Source(
+        group.get(0).view() instanceof TreeSet ? new TreeSet<>(entries.navigableKeySet()) : entries,
+        0);
   }
 }

@@ -361,7 +361,13 @@ final class RecordType {
         throw error;
       }
       throw new MalformedDataException(
-          "the constructor of " + constructor.getName() + " refused the stored fields", e);
+          "the constructor of "
+              + constructor.getName()
+              + " refused the stored fields"
+              + (hasSameKeys
+                  ? ""
+                  : " of another version; make it accept null or zero for each added field"),
+          e);
     } catch (ReflectiveOperationException e) {
       throw Util.sneakyThrow(e);
     }

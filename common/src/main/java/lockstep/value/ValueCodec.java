@@ -130,12 +130,16 @@ public final class ValueCodec {
   }
 
   private @Nullable Object decodeConverted(
-      byte[] bytes, List<Object> passedObjects, ValueCodec source, Map<String, RecordLayout> genericLayouts) {
+      byte[] bytes,
+      List<Object> passedObjects,
+      ValueCodec source,
+      Map<String, RecordLayout> genericLayouts) {
     return new ValueReader(bytes, handleResolver, codeResolver) {
       @Override
       protected Object readExtension(int tag) {
         Object passed = passedObjects.get(input.readVarInt());
-        Class<?> ownType = passed instanceof Class<?> type ? findApplicationClass(type.getName()) : null;
+        Class<?> ownType =
+            passed instanceof Class<?> type ? findApplicationClass(type.getName()) : null;
         return ownType != null ? ownType : passed;
       }
 

@@ -474,7 +474,8 @@ class JavaConstantsTest {
     TreeSet<Long> minutes = new TreeSet<>(Comparator.reverseOrder());
     minutes.addAll(List.of(1L, 2L, 3L, 4L));
     assertViewIsLinked(minutes.tailSet(3L, true), minutes.headSet(3L, true).descendingSet());
-    TreeMap<Long, Object> prices = new TreeMap<>(Map.of(1L, new Object(), 2L, 2L, 3L, 3L, 4L, new Object()));
+    TreeMap<Long, Object> prices =
+        new TreeMap<>(Map.of(1L, new Object(), 2L, 2L, 3L, 3L, 4L, new Object()));
     assertViewIsLinked(prices.tailMap(3L).keySet(), prices.subMap(2L, 4L));
     assertViewIsLinked(prices.descendingKeySet(), prices.keySet());
   }
@@ -489,12 +490,19 @@ class JavaConstantsTest {
   void overlappingListsShareOnlyTheirOwnElements() {
     List<Object> list = new ArrayList<>(List.of(new Object(), 1L, 2L, 3L, new Object(), 5L));
     assertSameResult(
-        List.of(list.subList(1, 3), Collections.unmodifiableList(list.subList(2, 4)), list.subList(5, 6)),
+        List.of(
+            list.subList(1, 3),
+            Collections.unmodifiableList(list.subList(2, 4)),
+            list.subList(5, 6)),
         JavaConstantsTest::replaceInFirstList);
     Long[] numbers = {1L, 2L};
-    assertSameResult(List.of(Arrays.asList(numbers), Arrays.asList(numbers)), JavaConstantsTest::replaceInFirstList);
+    assertSameResult(
+        List.of(Arrays.asList(numbers), Arrays.asList(numbers)),
+        JavaConstantsTest::replaceInFirstList);
     Long[] digits = {1L, 2L};
-    assertSameResult(List.of(Arrays.asList(digits), Arrays.asList(digits).subList(1, 2)), JavaConstantsTest::replaceInFirstList);
+    assertSameResult(
+        List.of(Arrays.asList(digits), Arrays.asList(digits).subList(1, 2)),
+        JavaConstantsTest::replaceInFirstList);
   }
 
   @Test

@@ -3,7 +3,6 @@ package lockstep.objects;
 import static lockstep.test.ClojureTests.runNamespace;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the Clojure tests that compare shipped code and its data with local execution. */
 class ShippingDifferentialTest {
@@ -13,9 +12,6 @@ class ShippingDifferentialTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stored comparator does not see its caller's bindings of application Vars",
-      withExceptions = AssertionError.class)
   void storedComparatorSeesTheBindingsOfItsCaller() {
     runNamespace("lockstep.objects.comparator-binding-test");
   }

@@ -47,13 +47,7 @@ final class Failures {
       return ClassRequests.createRequest(
           error,
           truncateMessage(
-              "The function is refused because "
-                  + error.getMessage()
-                  + (error.isSpec()
-                      ? ". A stored validator has only the specs that it was set with: name a spec of that namespace in it, and set it again."
-                      : " or cannot be shipped. Load a version of the class whose methods are pure and"
-                          + " whose fields can hold the stored value.")
-                  + describePath(thrown)));
+              "The function is refused because " + error.describeRefusal() + describePath(thrown)));
     }
     if (thrown instanceof LinkageError) {
       return createFailure(

@@ -1,6 +1,5 @@
 package lockstep.sandbox.transaction;
 
-import lockstep.function.StoredBindings;
 import clojure.lang.Associative;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
@@ -9,6 +8,7 @@ import clojure.lang.Util;
 import clojure.lang.Var;
 import java.util.concurrent.Callable;
 import lockstep.function.DecodedCall;
+import lockstep.function.StoredBindings;
 import lockstep.handle.Validator;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;

@@ -1,0 +1,79 @@
+package lockstep.function;
+
+import clojure.lang.IMapEntry;
+import clojure.lang.IPersistentVector;
+import clojure.lang.PersistentVector;
+import clojure.lang.Var;
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.value.MissingClassError;
+import lockstep.value.Reflection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bindings of application Vars that a call omits because its own code does not read them. The
+ * call lists their digests, so that a stored comparator requests only a binding that exists.
+ */
+final class OmittedBindings {
+  private OmittedBindings() {}
+
+  /** Returns the digests of this thread's bindings, except those of {@code includedVars}. */
+  static IPersistentVector listDigests(List<Var> includedVars) {
+    IPersistentVector digests = PersistentVector.EMPTY;
+    for (Var var : listBoundVars()) {
+      if (var.deref() != var.getRawRoot() && !includedVars.contains(var)) {
+        digests = digests.cons(computeDigest(var));
+      }
+    }
+    return digests;
+  }
+
+  /** Returns the Vars that this thread binds, and that one of {@code requests} names. */
+  static List<Var> listRequestedVars(List<RequestedClass> requests) {
+    List<Var> vars = listBoundVars();
+    vars.removeIf(
+        var ->
+            !requests.contains(
+                new RequestedClass(MissingClassError.BINDING_PREFIX + var.toSymbol())));
+    return vars;
+  }
+
+  /** Returns whether the running call has or omits the binding of any application Var. */
+  static boolean hasCallerBindings() {
+    return !((List<?>) BuiltIns.OMITTED_BINDINGS.deref()).isEmpty() || !listBoundVars().isEmpty();
+  }
+
+  /**
+   * Returns the bound Var that has the name of {@code var} in any bundle, or null if there is none.
+   *
+   * @throws MissingClassError if the running call omits that binding
+   */
+  static @Nullable Var findBoundVar(Var var) {
+    for (Var bound : listBoundVars()) {
+      if (bound.sym.equals(var.sym) && bound.ns.name.equals(var.ns.name)) {
+        return bound;
+      }
+    }
+    if (((List<?>) BuiltIns.OMITTED_BINDINGS.deref()).contains(computeDigest(var))) {
+      throw MissingClassError.forBinding(var);
+    }
+    return null;
+  }
+
+  private static List<Var> listBoundVars() {
+    List<Var> vars = new ArrayList<>();
+    for (Object entry :
+        (Iterable<?>)
+            Reflection.getRequiredValue(BuiltIns.FRAME_BINDINGS, Var.getThreadBindingFrame())) {
+      Var var = (Var) ((IMapEntry) entry).key();
+      if (var.ns != null && !var.ns.name.getName().startsWith("clojure.")) {
+        vars.add(var);
+      }
+    }
+    return vars;
+  }
+
+  private static Long computeDigest(Var var) {
+    return ((long) var.ns.name.hasheq() << Integer.SIZE) + var.sym.hasheq();
+  }
+}
