@@ -18,7 +18,7 @@ public record ResourceLimits(
   /** Heap that a server needs for its code and its buffers. */
   private static final long BASE_HEAP_BYTES = 128L << 20;
 
-  /** The garbage collector can need twice the size of a large value to store it. */
+  /** Leaves room for the other pools, and for the space that large values waste in the heap. */
   private static final int STATE_HEAP_PERCENT = 40;
 
   /** Returns the defaults for a maximum heap of {@code heapBytes}. */

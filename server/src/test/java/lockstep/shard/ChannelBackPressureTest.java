@@ -156,4 +156,12 @@ class ChannelBackPressureTest {
     assertThat(value.length).isLessThan(TASK_BYTES + 16);
     assertThat(StoredFailure.decode(Envelope.parse(value).failure()).attemptCount()).isEqualTo(5);
   }
+
+  @Test
+  void criticalShortageOfHeapAdmitsNoLargePut() {
+    fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, Shortage.Resource.HEAP, true));
+    worker.demand(results, 10);
+    assertThat(worker.call(new Operation.Put(results, new byte[100_000])).isRefusal()).isTrue();
+    assertThat(worker.call(new Operation.Put(results, new byte[10_000]))).isEqualTo(DONE);
+  }
 }

@@ -139,7 +139,7 @@ final class LeaderMemory {
    */
   void setAbsent(LeaderSession session, boolean isAbsent, @Nullable Shortage shortage) {
     long bytes = isAbsent ? SessionTable.estimateBytes(session.session) : 0;
-    if (shortage != null && shortage.isCritical()) {
+    if (shortage != null && (shortage.isCritical() || shortage.resource() == Shortage.Resource.HEAP)) {
       bytes = Math.min(bytes, session.exemptBytes);
     }
     if (bytes != session.exemptBytes) {

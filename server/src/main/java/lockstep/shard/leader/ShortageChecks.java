@@ -46,8 +46,10 @@ final class ShortageChecks {
                 && shortage.resource() == Shortage.Resource.HEAP)
             || (operation instanceof Operation.ChannelCreation create
                 && log.state.channels.findChannel(create.channel()) == null);
+    // Otherwise each of many channels could take one value of the largest size.
+    int addedBytes = shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP ? operation.getPayloadBytes() : 0;
     boolean isExempt =
-        operation instanceof Operation.ChannelOperation use && isBeingDrained(log, use.channel());
+        operation instanceof Operation.ChannelOperation use && isBeingDrained(log, use.channel(), addedBytes);
     return addsData && !isExempt ? createFailure(shortage, log.state.shard) : null;
   }
 
@@ -67,15 +69,15 @@ final class ShortageChecks {
   }
 
   /**
-   * Returns whether {@code name} is a nearly empty channel with a taker. A worker may have to put
+   * Returns whether {@code name} has a taker, and is nearly empty even with {@code addedBytes}. A worker may have to put
    * its result there before it acknowledges its task.
    */
-  private static boolean isBeingDrained(LeaderLog log, ObjectName name) {
+  private static boolean isBeingDrained(LeaderLog log, ObjectName name, int addedBytes) {
     Channel channel = log.state.channels.findChannel(name);
     return channel != null
         && channel.hasTaker()
         && channel.getParkedWriteCount() == 0
-        && channel.getByteCount() + BYTES_PER_VALUE * channel.countAllValues()
+        && channel.getByteCount() + addedBytes + BYTES_PER_VALUE * channel.countAllValues()
             < DRAINING_CHANNEL_BYTES;
   }
 
