@@ -22,6 +22,8 @@ import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader with a heap of 100 MiB, which leaves 4 MiB for results and as much for requests. */
 class LeaderMemoryTest {
@@ -88,9 +90,10 @@ class LeaderMemoryTest {
     }
   }
 
-  @Test
-  void resultsOfExitedClientsStayInThePoolDuringACriticalShortage() {
-    fixture.shortages.put(0, new Shortage(1, Shortage.Resource.HEAP, /* isCritical= */ true));
+  @ParameterizedTest
+  @CsvSource({"HEAP, false", "HEAP, true", "DISK, true"})
+  void resultsOfExitedClientsStayInThePoolDuringAShortage(Shortage.Resource resource, boolean isCritical) {
+    fixture.shortages.put(0, new Shortage(1, resource, isCritical));
     for (int round = 0; round < 3; round++) {
       for (int index = 0; index < 12; index++) {
         TestClient client = fixture.connect(0);
@@ -217,6 +220,44 @@ class LeaderMemoryTest {
     fixture.releaseMessages();
     fixture.advanceTime(Duration.ofSeconds(2));
     assertThat(fixture.readValue(remoteKey)).isEqualTo("a".repeat(20));
+  }
+
+  @Test
+  void transactionsWaitForTheirPoolDuringALongCommit() {
+    TestClient client = fixture.connect(0);
+    client.release(1, writeLargeValue(client) + 1);
+    ObjectName remoteKey = fixture.createName("remote", 1);
+    fixture.holdMessages(envelope -> true);
+    IntStream.range(0, 20).forEach(index -> client.append("a", key, remoteKey));
+    fixture.advanceTime(Duration.ofSeconds(3));
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(fixture.readValue(remoteKey)).isEqualTo("a".repeat(20));
+  }
+
+  @Test
+  void transactionGetsItsPoolBeforeTheBacklogOfAnotherClient() {
+    TestClient busy = fixture.connect(0);
+    TestClient other = fixture.connect(0);
+    busy.release(1, writeLargeValue(busy) + 1);
+    ObjectName remoteKey = fixture.createName("remote", 1);
+    ObjectName channel = fixture.createName("tasks", 0);
+    other.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    other.put(channel, "first");
+    long parked =
+        other.transact(List.of(), List.of(), List.of(channel), run -> "" + run.put(channel, "a"));
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    fixture.holdMessages(envelope -> true);
+    IntStream.range(0, 20).forEach(index -> busy.append("a", key, remoteKey));
+    fixture.settle();
+    other.append("b", key, remoteKey);
+    fixture.settle();
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(other.results).doesNotContainKey(parked);
+    assertThat(fixture.readValue(remoteKey)).hasSize(21).matches("a{1,4}ba+");
   }
 
   @Test

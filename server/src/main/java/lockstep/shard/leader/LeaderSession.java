@@ -83,6 +83,9 @@ final class LeaderSession {
   /** When one of its running requests last ended, or the first of them started. */
   long lastProgressNanos;
 
+  /** The sequence number of its last transaction that exchanges large values, or 0. */
+  long lastExchangeSequence;
+
   LeaderSession(Session session, LeaderMemory memory, long nowNanos) {
     this.memory = memory;
     this.waitingMessages = new WaitingMessages(memory.requests);

@@ -54,7 +54,7 @@ final class OriginLeader {
 
   private final Set<RunningTransaction> undispatched = new LinkedHashSet<>();
 
-  /** The transactions that were parked or stuck, and have found their pool full since. */
+  /** The transactions that wait, in order, for the pool of transaction values. */
   private final Set<RunningTransaction> awaitingMemory = new LinkedHashSet<>();
 
   private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
@@ -107,9 +107,25 @@ final class OriginLeader {
           addTransaction(session, sequence, operation, footprint.merge(addition));
       transaction.failsFast = failsFast;
       transaction.exchangedBytes = exchangedBytes;
-      setCharged(transaction, true);
+      if (exchangedBytes > 0) {
+        session.lastExchangeSequence = sequence;
+      }
       dispatchTransaction(transaction);
     }
+  }
+
+  /**
+   * Returns whether {@code session} may start a transaction that exchanges {@code exchangedBytes}.
+   * While the pool is full, each session queues one at a time. Parked and stuck transactions hold
+   * none of the pool, so the wait depends on no client.
+   */
+  boolean canAdmit(LeaderSession session, long exchangedBytes) {
+    RunningTransaction previous = session.findTransaction(session.lastExchangeSequence);
+    return hasFreeMemory(exchangedBytes) || previous == null || !(previous.isCharged || awaitingMemory.contains(previous));
+  }
+
+  private boolean hasFreeMemory(long exchangedBytes) {
+    return awaitingMemory.isEmpty() && log.memory.transactionValues.canAdd(exchangedBytes);
   }
 
   private RunningTransaction addTransaction(
@@ -181,7 +197,7 @@ final class OriginLeader {
       return;
     } else if (!transaction.isCharged
         && transaction.exchangedBytes > 0
-        && !log.memory.transactionValues.canAdd(transaction.exchangedBytes)) {
+        && !hasFreeMemory(transaction.exchangedBytes)) {
       awaitingMemory.add(transaction);
       return;
     }
@@ -387,6 +403,7 @@ final class OriginLeader {
         break;
       }
       awaitingMemory.remove(transaction);
+      setCharged(transaction, true);
       dispatchTransaction(transaction);
     }
     while (!undispatched.isEmpty() && !selector.isAwaitingTable()) {

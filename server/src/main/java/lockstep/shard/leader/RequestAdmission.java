@@ -321,8 +321,8 @@ final class RequestAdmission {
     long exchangedBytes = log.memory.estimateExchangedBytes(transact);
     if (log.memory.hasRunningShare(session.getRunningHeapBytes())) {
       return tryRefuseStalled(session, sequence);
-    } else if (exchangedBytes > 0 && !log.memory.transactionValues.canAdd(exchangedBytes)) {
-      return session.getRunningHeapBytes() > 0 && tryRefuseStalled(session, sequence);
+    } else if (exchangedBytes > 0 && !origin.canAdmit(session, exchangedBytes)) {
+      return false;
     } else if (session.waitingMessages.isEmpty() && !log.memory.hasRoomForRequest(heapBytes)) {
       return false;
     } else if (bundleId != null && !bundles.markUsed(bundleId)) {
