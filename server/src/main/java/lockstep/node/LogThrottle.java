@@ -1,36 +1,52 @@
 package lockstep.node;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-
-/** Limits the rate at which some shards add to the log, and divides it equally. Thread-safe. */
+/**
+ * Limits the rate at which some shards add to the log, and divides it equally. A shard above its
+ * rate first delays the sessions that log much, and pauses if that does not suffice. Thread-safe.
+ */
 final class LogThrottle {
-  /** What a shard may log before it waits, so that small requests pass at once. */
-  private static final long BURST_BYTES = 64 << 10;
+  private static final long THROTTLE_THRESHOLD_BYTES = 32 << 10;
+  private static final long PAUSE_THRESHOLD_BYTES = 128 << 10;
+  private static final long LARGE_ENTRY_BYTES = PAUSE_THRESHOLD_BYTES - THROTTLE_THRESHOLD_BYTES;
 
   /** By shard, the bytes that no allowance has covered yet. */
-  private final AtomicLongArray excessBytes;
+  private final long[] excessBytes;
+
+  /** By shard, the part of those that belongs to one large entry, and causes no pause. */
+  private final long[] largeEntryBytes;
 
   LogThrottle(int shardCount) {
-    excessBytes = new AtomicLongArray(shardCount);
+    excessBytes = new long[shardCount];
+    largeEntryBytes = new long[shardCount];
   }
 
-  void countBytes(int shard, long bytes) {
-    excessBytes.addAndGet(shard, bytes);
+  /** Counts one entry of {@code bytes}. */
+  synchronized void countBytes(int shard, long bytes) {
+    excessBytes[shard] += bytes;
+    if (bytes > LARGE_ENTRY_BYTES) {
+      largeEntryBytes[shard] = Math.max(largeEntryBytes[shard], bytes);
+    }
   }
 
-  boolean isPaused(int shard) {
-    return excessBytes.get(shard) > BURST_BYTES;
+  synchronized boolean isThrottled(int shard) {
+    return excessBytes[shard] > THROTTLE_THRESHOLD_BYTES;
+  }
+
+  synchronized boolean isPaused(int shard) {
+    return excessBytes[shard] - largeEntryBytes[shard] > PAUSE_THRESHOLD_BYTES;
   }
 
   /** Divides {@code bytes} among the shards that have logged anything. */
-  void addAllowance(long bytes) {
+  synchronized void addAllowance(long bytes) {
     int activeCount = 0;
-    for (int shard = 0; shard < excessBytes.length(); shard++) {
-      activeCount += excessBytes.get(shard) > 0 ? 1 : 0;
+    for (long excess : excessBytes) {
+      activeCount += excess > 0 ? 1 : 0;
     }
-    for (int shard = 0; activeCount > 0 && shard < excessBytes.length(); shard++) {
-      excessBytes.accumulateAndGet(
-          shard, bytes / activeCount, (excess, share) -> Math.max(0, excess - share));
+    for (int shard = 0; activeCount > 0 && shard < excessBytes.length; shard++) {
+      long shareBytes = bytes / activeCount;
+      excessBytes[shard] = Math.max(0, excessBytes[shard] - shareBytes);
+      // The other entries get at most half of the share.
+      largeEntryBytes[shard] = Math.min(excessBytes[shard], Math.max(0, largeEntryBytes[shard] - shareBytes / 2));
     }
   }
 }

@@ -140,8 +140,13 @@ final class ResourceGuard {
    * Returns whether the inputs of {@code shard} must wait. Requests that add no data still lengthen
    * the log, and must not fill the disk of a replica before snapshots free it. Thread-safe.
    */
-  boolean isThrottled(int shard) {
+  boolean isPaused(int shard) {
     return findDiskShortage(shard) != null && throttle.isPaused(shard);
+  }
+
+  /** Returns whether the sessions that log much on {@code shard} must wait. Thread-safe. */
+  boolean isThrottled(int shard) {
+    return findDiskShortage(shard) != null && throttle.isThrottled(shard);
   }
 
   private @Nullable Shortage findDiskShortage(int shard) {

@@ -290,7 +290,12 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
 
   @Override
   public boolean isGrowthPaused(int shard) {
-    return isGrowthPaused || node.getControl().getResources().isThrottled(shard);
+    return isGrowthPaused || node.getControl().getResources().isPaused(shard);
+  }
+
+  @Override
+  public boolean isLogThrottled(int shard) {
+    return node.getControl().getResources().isThrottled(shard);
   }
 
   @Override

@@ -344,6 +344,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public boolean isLogThrottled() {
+    return context.isLogThrottled(shard);
+  }
+
+  @Override
   public Map<Integer, Shortage> getShortages() {
     return context.getShortages();
   }

@@ -101,6 +101,9 @@ public interface ReplicaContext {
   /** Returns whether the log has grown so fast, for the remaining heap, that inputs must wait. */
   boolean isGrowthPaused(int shard);
 
+  /** Returns whether {@code shard} has logged more than a shortage of disk allows. */
+  boolean isLogThrottled(int shard);
+
   void countLoggedBytes(int shard, int bytes);
 
   /** Returns whether the disk has stopped syncing, with as many records waiting as it may have. */

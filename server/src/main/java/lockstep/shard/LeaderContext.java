@@ -60,6 +60,9 @@ public interface LeaderContext {
   /** Returns the shards that must not grow, each with the reason. Normally empty. */
   Map<Integer, Shortage> getShortages();
 
+  /** Returns whether the shard has logged more than a shortage of disk allows. */
+  boolean isLogThrottled();
+
   MemoryBudget getMemory();
 
   /** Returns whether the current input has kept the thread for so long that it should end. */

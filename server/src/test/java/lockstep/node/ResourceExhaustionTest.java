@@ -275,6 +275,45 @@ class ResourceExhaustionTest {
     }
   }
 
+  @Test
+  void largeResultsDelayNoOtherClientDuringADiskShortage() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setNodeCount(1)
+                        .setShardCount(1)
+                        .setProperty("wal-segment-size", "1MiB")
+                        .setProperty("disk-reserve", "64MiB")
+                        .setProperty("disk-quota", "100MiB"));
+        LockstepClient worker = LockstepClient.connect(cluster.getServerList());
+        LockstepClient reader = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<Long> tasks =
+          worker.getChannels().openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+      LongStream.range(0, 5).forEach(tasks::put);
+      AtomHandle<Long> counter = worker.atom("counter");
+      counter.create(0L);
+      AtomHandle<String> document = reader.atom("document");
+      document.create("x".repeat(3_000_000));
+      Path otherFile =
+          Files.write(cluster.getDataDirectory(0).resolve("other"), new byte[70 << 20]);
+      Polling.waitUntil(
+          "a shortage",
+          TIMEOUT,
+          () -> findRefusal(() -> counter.reset(0L)) == null ? "a write succeeded" : null);
+
+      List<CompletableFuture<String>> reads =
+          IntStream.range(0, 8).mapToObj(index -> reader.transactAsync(document::getValue)).toList();
+      reads.get(0).join();
+      for (int count = 0; count < 5; count++) {
+        assertThat(counter.getValue()).isZero();
+        tasks.poll().ack();
+      }
+      assertThat(reads.get(7).isDone()).isFalse();
+      Files.delete(otherFile);
+    }
+  }
+
   /** Fills the cluster, checks what it still serves, frees space and expects it to recover. */
   private static void exerciseShortage(
       TestCluster cluster,

@@ -234,6 +234,11 @@ final class TestShard implements LeaderContext {
   }
 
   @Override
+  public boolean isLogThrottled() {
+    return false;
+  }
+
+  @Override
   public Map<Integer, Shortage> getShortages() {
     return fixture.shortages;
   }

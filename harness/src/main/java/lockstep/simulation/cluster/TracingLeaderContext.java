@@ -109,6 +109,11 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public boolean isLogThrottled() {
+    return delegate.isLogThrottled();
+  }
+
+  @Override
   public Map<Integer, Shortage> getShortages() {
     return delegate.getShortages();
   }

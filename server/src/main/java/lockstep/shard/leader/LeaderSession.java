@@ -62,6 +62,8 @@ final class LeaderSession {
   /** The sequence numbers of the abandons in {@link #waitingMessages}. */
   final LongOpenHashSet abandonedSequences = new LongOpenHashSet(0);
 
+  final LogQuota logQuota = new LogQuota();
+
   boolean isRetryScheduled;
   @Nullable BundleId awaitedBundle;
 

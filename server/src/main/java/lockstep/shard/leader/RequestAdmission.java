@@ -246,7 +246,7 @@ final class RequestAdmission {
       } else if (isLate(session, request)) {
         log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
         return true;
-      } else if (mustAwaitWindow(session, request)) {
+      } else if (mustAwaitWindow(session, request) || !tryUseLogQuota(session, request)) {
         return false;
       } else if (request.precedingPut() != 0 && !wasAdmitted(state, request.precedingPut())) {
         log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
@@ -311,6 +311,19 @@ final class RequestAdmission {
         && request.operation() instanceof Operation.Transact transact
         && transact.deliveries().isEmpty()
         && !origin.window.hasRoom(request.remainingMillis(), log.context.getCommitLatencyNanos());
+  }
+
+  private boolean tryUseLogQuota(LeaderSession session, ClientMessage.Request request) {
+    if (!ShortageChecks.isDiskShort(log)) {
+      return true;
+    }
+    boolean isAdmitted = session.logQuota.tryAdmit(request.sequence(), request.operation().getPayloadBytes(),
+        log.context.isLogThrottled(), session.findTransaction(request.sequence() - 1) != null, log.context.nanoTime());
+    // The next tick retries the other sessions first.
+    if (isAdmitted && waitingSessions.remove(session)) {
+      waitingSessions.add(session);
+    }
+    return isAdmitted;
   }
 
   private boolean tryTransact(

@@ -254,6 +254,7 @@ final class SessionGateway {
     if (target == null) {
       return;
     }
+    target.logQuota.countResult(result);
     RunningRequest request = target.stopRequest(sequence);
     if (request != null && !(result instanceof Result.Failed)) {
       target.lastProgressNanos = log.context.nanoTime();

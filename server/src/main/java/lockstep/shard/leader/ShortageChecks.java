@@ -28,13 +28,22 @@ final class ShortageChecks {
 
   private ShortageChecks() {}
 
+  static boolean isDiskShort(LeaderLog log) {
+    Shortage shortage = findShortage(log);
+    return shortage != null && shortage.resource() == Shortage.Resource.DISK;
+  }
+
+  private static @Nullable Shortage findShortage(LeaderLog log) {
+    Map<Integer, Shortage> shortages = log.context.getShortages();
+    return shortages.isEmpty() ? null : shortages.get(log.state.shard);
+  }
+
   /**
    * Returns why {@code operation} may not run now, or null. A transaction is checked by its
    * outcome.
    */
   static Result.@Nullable Failed findViolation(LeaderLog log, Operation operation) {
-    Map<Integer, Shortage> shortages = log.context.getShortages();
-    Shortage shortage = shortages.isEmpty() ? null : shortages.get(log.state.shard);
+    Shortage shortage = findShortage(log);
     if (shortage == null) {
       return null;
     }
