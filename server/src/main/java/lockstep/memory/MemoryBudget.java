@@ -44,10 +44,15 @@ public final class MemoryBudget {
     }
   }
 
+  /** From this multiple of the state's limit, the replica planner removes unloaded replicas. */
+  private static final double MIN_CEILING_RATIO = 1.5;
+
   private final Map<Use, MemoryPool> pools = new EnumMap<>(Use.class);
+  private final long stateCeilingBytes;
 
   /** {@code maxStateBytes} limits {@link Use#STATE}; the others are shares of {@code heapBytes}. */
   public MemoryBudget(long heapBytes, long maxStateBytes) {
+    stateCeilingBytes = (long) Math.max(heapBytes * 2.0 / 3, MIN_CEILING_RATIO * maxStateBytes);
     for (Use use : Use.values()) {
       pools.put(
           use,
@@ -58,6 +63,19 @@ public final class MemoryBudget {
   @SuppressWarnings("NullAway") // Every use has a pool.
   public MemoryPool getPool(Use use) {
     return pools.get(use);
+  }
+
+  /**
+   * Returns the size of the state above which replicas are unloaded. Writes stop far below it, but
+   * shards can grow while the server is down.
+   */
+  public long getStateCeilingBytes() {
+    return stateCeilingBytes;
+  }
+
+  /** Returns how much more state fits below the ceiling. */
+  public long getLoadableBytes() {
+    return stateCeilingBytes - getPool(Use.STATE).getUsedBytes();
   }
 
   /** Returns an empty account in the pool of {@code use}. */

@@ -1,6 +1,7 @@
 package lockstep.node;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ final class ResourceGuard {
   private volatile DiskSpace diskSpace = new DiskSpace(0, 0, 0, false);
   private volatile long positionLimit = Long.MAX_VALUE;
   private volatile Map<Integer, Shortage> shortagesByShard = Map.of();
+  private volatile List<Integer> excessShards = List.of();
 
   ResourceGuard(
       NodeOptions options, NodeEnvironment environment, ShardLoops loops, NodeServices services) {
@@ -126,6 +128,11 @@ final class ResourceGuard {
   /** Thread-safe. */
   Map<Integer, Shortage> getShortagesByShard() {
     return shortagesByShard;
+  }
+
+  /** Thread-safe. */
+  boolean mustUnload(int shard) {
+    return excessShards.contains(shard);
   }
 
   /** Counts {@code bytes} that this node has logged for {@code shard}. Thread-safe. */
@@ -201,6 +208,26 @@ final class ResourceGuard {
         Math.max(MIN_THROTTLED_BYTES, limits.diskReserveBytes() / THROTTLE_DIVISOR));
     publishOwnShortage();
     shortagesByShard = findShortagesByShard();
+    excessShards = services.memory().getLoadableBytes() < 0 ? findExcessShards() : List.of();
+  }
+
+  /** Returns the shards without which the state is below its ceiling. Large followers go first. */
+  private List<Integer> findExcessShards() {
+    List<ReplicaSize> sizes = new ArrayList<>(getCapacity().replicas());
+    List<Route> routes = services.routes().getRoutes();
+    sizes.sort(
+        Comparator.comparing((ReplicaSize size) -> !routes.get(size.shard()).isLedBy(options.nodeId()))
+            .thenComparingLong(ReplicaSize::heapBytes));
+    List<Integer> shards = new ArrayList<>();
+    long freeBytes = services.memory().getStateCeilingBytes();
+    for (ReplicaSize size : sizes) {
+      if (size.heapBytes() > freeBytes) {
+        shards.add(size.shard());
+      } else {
+        freeBytes -= size.heapBytes();
+      }
+    }
+    return shards;
   }
 
   private void publishOwnShortage() {

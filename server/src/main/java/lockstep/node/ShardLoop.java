@@ -289,6 +289,11 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
+  public boolean mustUnload(int shard) {
+    return node.getControl().getResources().mustUnload(shard);
+  }
+
+  @Override
   public boolean isGrowthPaused(int shard) {
     return isGrowthPaused || node.getControl().getResources().isPaused(shard);
   }

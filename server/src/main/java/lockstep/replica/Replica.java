@@ -269,7 +269,7 @@ final class Replica {
       closeEntry();
     } else if (message instanceof RaftMessage.Append append
         && !append.entries().isEmpty()
-        && context.isLogStalled()) {
+        && (context.isLogStalled() || state.isSuspended())) {
       // The leader sends them again. Here they would fill the heap, and cause a shortage.
       return;
     }
@@ -312,6 +312,11 @@ final class Replica {
       stepDown();
       isCheckpointAwaitingLoad = true;
       state.reload(checkpointer.getSnapshotIndex());
+    } else if (state.canResume()) {
+      state.reload(checkpointer.getSnapshotIndex());
+    } else if (state.isLoaded() && context.mustUnload(shard)) {
+      stepDown();
+      state.suspend(Math.max(1, host.getUsage().stateHeapBytes()));
     }
     gate.handleTick();
     lostCommitGuard.handleTick();

@@ -98,6 +98,9 @@ public interface ReplicaContext {
   /** Returns whether the node is so near its memory limit that caches should shrink. */
   boolean isHeapLow();
 
+  /** Returns whether the state of {@code shard} must be dropped, or the heap would run out. */
+  boolean mustUnload(int shard);
+
   /** Returns whether the log has grown so fast, for the remaining heap, that inputs must wait. */
   boolean isGrowthPaused(int shard);
 

@@ -16,12 +16,19 @@ import lockstep.shard.StateMachine;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.WriteAheadLog;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica's state machine and how much of the log it reflects. There is no undo: when applied
  * entries are truncated, the state is loaded again, off the loop, from the snapshot and the log.
  */
 final class ReplicaState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaState.class);
+
+  /** A suspended state is loaded again once it fits with this fraction of the ceiling to spare. */
+  private static final int RESUME_MARGIN_DIVISOR = 16;
+
   /** A load that needs more than this fraction of the state's memory must run alone. */
   private static final int LARGE_LOAD_DIVISOR = 16;
 
@@ -40,6 +47,9 @@ final class ReplicaState {
   private long appliedIndex;
   private long generation;
   private long loadPeakHeapBytes;
+
+  /** The heap that the state needs at least, if it is suspended, and otherwise 0. */
+  private long requiredHeapBytes;
 
   ReplicaState(int shard, RaftLog log, ReplicaContext context, Runnable onLoaded) {
     this.shard = shard;
@@ -94,6 +104,26 @@ final class ReplicaState {
   void discard() {
     applier = null;
     generation++;
+    requiredHeapBytes = 0;
+  }
+
+  /** Drops the state until the server has room for {@code heapBytes}. */
+  void suspend(long heapBytes) {
+    LOGGER.warn(
+        "shard {}: this replica is unloaded, because the heap has no room for its {} MiB or more; enlarge the heap, or add a node",
+        shard, heapBytes >> 20);
+    discard();
+    requiredHeapBytes = heapBytes;
+  }
+
+  boolean isSuspended() {
+    return requiredHeapBytes > 0;
+  }
+
+  boolean canResume() {
+    MemoryBudget memory = context.getServices().memory();
+    return isSuspended()
+        && requiredHeapBytes + memory.getStateCeilingBytes() / RESUME_MARGIN_DIVISOR < memory.getLoadableBytes();
   }
 
   /** Loads the state up to the first cached entry; all entries before that are committed. */
@@ -145,7 +175,10 @@ final class ReplicaState {
             return;
           }
           StateMachine machine = result.get().machine();
-          if (machine == null) {
+          if (machine == null && maxHeapBytes == Long.MAX_VALUE) {
+            suspend(result.get().peakHeapBytes());
+            return;
+          } else if (machine == null) {
             startLoad(
                 context.getServices().largeLoadExecutor(),
                 snapshotIndex,
@@ -171,6 +204,7 @@ final class ReplicaState {
       throws IOException {
     NodeServices services = context.getServices();
     int shardCount = services.directory().getDescriptor().shardCount();
+    LoadLimit limit = new LoadLimit(services.memory());
     try {
       StateMachine loaded;
       if (snapshotIndex == 0) {
@@ -184,7 +218,7 @@ final class ReplicaState {
           if (foundIndex != snapshotIndex) {
             return Optional.empty();
           }
-          loaded = services.stateMachineFactory().restore(shard, shardCount, input);
+          loaded = services.stateMachineFactory().restore(shard, shardCount, limit.limitStream(input));
           // Verifies the end of the file now, and not only when a peer depends on this copy.
           input.transferTo(OutputStream.nullOutputStream());
         }
@@ -192,6 +226,7 @@ final class ReplicaState {
       long peakBytes = loaded.getStatistics().estimateHeapBytes();
       long unmeasuredBytes = 0;
       for (int offset = 0; offset < positions.length + cachedEntries.size(); offset++) {
+        limit.checkSize(peakBytes);
         if (peakBytes > maxHeapBytes) {
           return Optional.of(new Loaded(null, peakBytes));
         }
@@ -207,6 +242,8 @@ final class ReplicaState {
         }
       }
       return Optional.of(new Loaded(loaded, peakBytes));
+    } catch (LoadLimit.ExceededException e) {
+      return Optional.of(new Loaded(null, e.requiredBytes));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }

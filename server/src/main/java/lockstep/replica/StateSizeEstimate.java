@@ -42,7 +42,7 @@ final class StateSizeEstimate {
   /** {@code logBytes} is the size of the entries applied since its last snapshot. */
   void handleTick(@Nullable Replica replica, long logBytes) {
     if (tickCount++ % TICKS_PER_ESTIMATE == 0
-        || (heapBytes == 0 && replica != null && replica.isLoaded())
+        || (heapBytes > 0) != (replica != null && replica.isLoaded())
         || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
       StateMachine machine = replica == null ? null : replica.acquireMachine();
       ShardStatistics statistics = machine == null ? null : machine.getStatistics();

@@ -16,7 +16,9 @@ import lockstep.checker.ViolationException;
 import lockstep.evaluation.StalledCalls;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
+import lockstep.memory.MemoryBudget;
 import lockstep.node.NodeOptions;
+import lockstep.node.ResourceLimits;
 import lockstep.shard.StateMachine;
 import lockstep.shard.StateMachineFactory;
 import lockstep.shard.machine.ShardStateMachineFactory;
@@ -39,7 +41,8 @@ public final class SimulatedServer {
   private final SimulatedNetwork network;
   private final ClusterProfile profile;
   private final ReplicaComparator comparator;
-  private final NodeOptions options;
+  private NodeOptions options;
+  private @Nullable MemoryBudget memory;
   private final SimulatedCluster.@Nullable CustomMachines customMachines;
   private final Host host;
   private final SimulatedDisk disk;
@@ -93,6 +96,16 @@ public final class SimulatedServer {
 
   public void executeOnShardLoops(Runnable task) {
     shardLoops.forEach(loop -> loop.execute(task));
+  }
+
+  /** Sets the maximum heap of later starts. */
+  public void setHeapBytes(long bytes) {
+    options = new NodeOptions(options.clusterName(), options.nodeId(), options.zone(), options.listenAddress(), options.failureTimeout(), options.replacementDelay(), options.walSegmentBytes(), options.minWalBytes(), options.logCacheBytes(), options.maxDirectClients(), ResourceLimits.createDefaults(bytes));
+  }
+
+  /** Returns the estimated heap of all replicas at the last tick. */
+  public long getStateHeapBytes() {
+    return memory == null ? 0 : memory.getPool(MemoryBudget.Use.STATE).getUsedBytes();
   }
 
   public void setFreeDiskBytes(long bytes) {
@@ -211,6 +224,7 @@ public final class SimulatedServer {
             .limit(1 + scheduler.getRandom().nextInt(profile.maxLoopCount()))
             .toList();
     ProcessSupervisor supervisor = new ProcessSupervisor(started);
+    memory = options.limits().createMemoryBudget();
     NodeEnvironment environment =
         new NodeEnvironment(
             started.createLoop(),
@@ -222,7 +236,7 @@ public final class SimulatedServer {
             disk.mount(started),
             () -> freeDiskBytes,
             () -> freeDiskBytes,
-            options.limits().createMemoryBudget(),
+            memory,
             scheduler.getRandom().split(),
             customMachines != null
                 ? (customMachines.isChecked()
