@@ -8,11 +8,15 @@ exhausted the heaps.
 **Cause.** The results of silent clients left their pool until the state was at 125% of its limit, and the pools of all leaders
 then filled again. Such values also took twice their size (k251).
 
-**Fix.** Results stay in their pool during any shortage of heap. A related allowance had no ceiling: each channel with a taker
+**Fix.** Results stay in their pool during any shortage of heap. Alone, that made every call on a large object time out,
+deletions too, because it waited for releases that never came. So once absent clients fill the pool, calls run, and only those with
+large results are refused.
+
+A related allowance had no ceiling: each channel with a taker
 accepted one put of up to 4 MiB in a shortage. From 125%, the value itself must fit in the channel's 64 KiB.
 
-**Test.** `LeaderMemoryTest.resultsOfExitedClientsStayInThePoolDuringAShortage` and
-`ChannelBackPressureTest.criticalShortageOfHeapAdmitsNoLargePut`. Both failed without the fix.
+**Test.** `LeaderMemoryTest.resultsOfExitedClientsStayInThePoolDuringAShortage`, `exitedClientsBlockOnlyLargeResultsDuringAShortage` and
+`ChannelBackPressureTest.criticalShortageOfHeapAdmitsNoLargePut`. All failed without the fix.
 
-**Cost.** If the results of killed clients fill both the state and their pool, calls on objects of over 96 KiB wait until
+**Cost.** If the results of killed clients fill both the state and their pool, calls with results of over 96 KiB are refused until
 those sessions expire. Expiring them early would lose outcomes (k20).

@@ -14,6 +14,8 @@ public final class MemoryBudget {
     STATE(0),
     /** The sessions and retained results of the shards that the server leads; part of the state. */
     RESULTS(4),
+    /** The part of {@link #RESULTS} that belongs to absent clients, so no release frees it. */
+    ABSENT_RESULTS(RESULTS.heapPercent),
     /** The recent writes from which watches resume, on the same shards; part of the state. */
     WATCH_HISTORY(2),
     /** Frames and messages of clients that have not been handled. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
@@ -29,25 +28,29 @@ class HeapSharesTest {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
-  /** Allocates the sum of the heap's pools, in arrays whose size is the argument. */
+  /** Allocates all pools of the heap. The argument is the size of an encoded value. */
   static final class PoolFiller {
-    /** Parts of the state, and memory outside the heap. */
-    private static final List<Use> EXCLUDED_USES =
-        List.of(Use.RESULTS, Use.WATCH_HISTORY, Use.SOCKET_BUFFERS);
+    private static final int DECODED_OBJECT_BYTES = 1000;
 
     private PoolFiller() {}
 
     public static void main(String[] arguments) {
       MemoryBudget budget =
           ResourceLimits.createDefaults(Runtime.getRuntime().maxMemory()).createMemoryBudget();
-      long totalBytes =
-          Arrays.stream(Use.values())
-              .filter(use -> !EXCLUDED_USES.contains(use))
-              .mapToLong(use -> budget.getPool(use).getLimitBytes())
-              .sum();
-      int valueBytes = Integer.parseInt(arguments[0]);
-      byte[][] values = new byte[(int) (totalBytes / valueBytes)][valueBytes];
-      System.out.println("allocated " + values.length + " values");
+      List<byte[][]> pools = new ArrayList<>();
+      for (Use use : Use.values()) {
+        int arrayBytes =
+            switch (use) {
+              // These are part of the state, or outside the heap.
+              case RESULTS, ABSENT_RESULTS, WATCH_HISTORY, SOCKET_BUFFERS -> 0;
+              case CODE, COMPARATOR_CODE, DECODED_VALUES -> DECODED_OBJECT_BYTES;
+              default -> Integer.parseInt(arguments[0]);
+            };
+        if (arrayBytes > 0) {
+          pools.add(new byte[(int) (budget.getPool(use).getLimitBytes() / arrayBytes)][arrayBytes]);
+        }
+      }
+      System.out.println("allocated " + pools.size() + " pools");
     }
   }
 }

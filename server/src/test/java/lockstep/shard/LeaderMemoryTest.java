@@ -107,6 +107,24 @@ class LeaderMemoryTest {
   }
 
   @Test
+  void exitedClientsBlockOnlyLargeResultsDuringAShortage() {
+    fillPoolFromExitingClients();
+    fixture.shortages.put(0, new Shortage(1, Shortage.Resource.HEAP));
+    fixture.advanceTime(Duration.ofSeconds(8));
+
+    TestClient live = fixture.connect(0);
+    long large = writeLargeValue(live);
+    long shrinking = live.transact(List.of(key), run -> run.write(key, "small"));
+    fixture.settle();
+    assertThat(live.results).containsKeys(large, shrinking);
+    assertThat(live.getFailure(large)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(live.getReturned(shrinking)).isEqualTo("small");
+
+    fixture.advanceTime(Duration.ofMinutes(4));
+    assertThat(memory.getPool(Use.ABSENT_RESULTS).getUsedBytes()).isZero();
+  }
+
+  @Test
   void poolKeepsItsBoundAfterExitedClientsHaveExpired() {
     fillPoolFromExitingClients();
     fixture.advanceTime(Duration.ofMinutes(4));

@@ -35,6 +35,7 @@ final class LeaderMemory {
   final MemoryAccount grantedValues;
   final MemoryAccount watchEvents;
   private final MemoryAccount results;
+  private final MemoryAccount absentResults;
   private final MemoryAccount watchHistory;
   private final MemoryPool statePool;
   private final ShardState state;
@@ -49,6 +50,7 @@ final class LeaderMemory {
     grantedValues = budget.openAccount(Use.GRANTED_VALUES);
     watchEvents = budget.openAccount(Use.WATCH_EVENTS);
     results = budget.openAccount(Use.RESULTS);
+    absentResults = budget.openAccount(Use.ABSENT_RESULTS);
     watchHistory = budget.openAccount(Use.WATCH_HISTORY);
     statePool = budget.getPool(Use.STATE);
     measureState();
@@ -63,7 +65,7 @@ final class LeaderMemory {
   }
 
   void close() {
-    List.of(requests, transactionValues, grantedValues, watchEvents, results, watchHistory)
+    List.of(requests, transactionValues, grantedValues, watchEvents, results, absentResults, watchHistory)
         .forEach(MemoryAccount::close);
   }
 
@@ -120,7 +122,13 @@ final class LeaderMemory {
     long retainedBytes = session.getRetainedBytes();
     return ((retainedBytes > MIN_THROTTLED_BYTES || isOvercommitted())
             && results.isOverShare(retainedBytes))
-        || (results.getPool().isExhausted() && usesLargeObject(operation));
+        || (results.getPool().isExhausted() && usesLargeObject(operation)
+            && !(operation instanceof Operation.Transact && isFullOfAbsentResults()));
+  }
+
+  /** Returns whether waiting for a release is futile. A call then runs, unless its result is large. */
+  private boolean isFullOfAbsentResults() {
+    return absentResults.getPool().isExhausted();
   }
 
   /** The result of a swap or a watch is about as large as its object. */
@@ -138,10 +146,13 @@ final class LeaderMemory {
    * that they delay no other client until it returns or expires, provided that the state has room.
    */
   void setAbsent(LeaderSession session, boolean isAbsent, @Nullable Shortage shortage) {
-    long bytes = isAbsent ? SessionTable.estimateBytes(session.session) : 0;
+    long absentBytes = isAbsent ? SessionTable.estimateBytes(session.session) : 0;
+    long bytes = absentBytes;
     if (shortage != null && (shortage.isCritical() || shortage.resource() == Shortage.Resource.HEAP)) {
       bytes = Math.min(bytes, session.exemptBytes);
     }
+    absentResults.addBytes(absentBytes - bytes - session.absentPoolBytes);
+    session.absentPoolBytes = absentBytes - bytes;
     if (bytes != session.exemptBytes) {
       exemptBytes += bytes - session.exemptBytes;
       session.exemptBytes = bytes;
@@ -159,7 +170,9 @@ final class LeaderMemory {
 
   /** Returns why a result of {@code resultBytes} cannot be retained now, or null. */
   Result.@Nullable Failed findResultRefusal(int resultBytes) {
-    return resultBytes < MemoryAccount.GRANULE_BYTES || !isOvercommitted()
+    boolean isRefused = (resultBytes >= MemoryAccount.GRANULE_BYTES && isOvercommitted())
+        || (resultBytes > MIN_THROTTLED_BYTES && isFullOfAbsentResults());
+    return !isRefused
         ? null
         : new Result.Failed(
             FailureKind.LIMIT_EXCEEDED,

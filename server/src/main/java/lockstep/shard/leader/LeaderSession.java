@@ -56,6 +56,9 @@ final class LeaderSession {
   /** The memory of this session that {@link LeaderMemory} leaves out of the pool of results. */
   long exemptBytes;
 
+  /** The memory of this session that stays in that pool although its client is absent. */
+  long absentPoolBytes;
+
   /** The requests and abandons that wait, in order, for capacity or a bundle. */
   final WaitingMessages waitingMessages;
 
