@@ -3,6 +3,7 @@ package lockstep.cli;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import lockstep.sandbox.SandboxEvaluator;
@@ -49,10 +50,15 @@ final class ServerCommand implements Callable<Integer> {
       file.setValue(Setting.ALLOW_INSECURE_NETWORK.getKey(), "true");
     }
     ServerConfiguration configuration = ServerConfiguration.parse(file);
+    List<String> conflicts = configuration.findLimitConflicts();
     if (isCheckOnly) {
       configuration.createNetwork();
+      if (!conflicts.isEmpty()) {
+        throw file.createError(String.join("; ", conflicts));
+      }
       return ExitCode.OK;
     }
+    conflicts.forEach(LoggerFactory.getLogger(Server.class)::warn);
     SandboxEvaluator.startInitialization().join();
     Server server = Server.start(configuration, ServerCommand::haltProcess);
     // The hook only saves time: the server is built to be killed at any moment.

@@ -46,7 +46,8 @@ final class LogThrottle {
       long shareBytes = bytes / activeCount;
       excessBytes[shard] = Math.max(0, excessBytes[shard] - shareBytes);
       // The other entries get at most half of the share.
-      largeEntryBytes[shard] = Math.min(excessBytes[shard], Math.max(0, largeEntryBytes[shard] - shareBytes / 2));
+      largeEntryBytes[shard] =
+          Math.min(excessBytes[shard], Math.max(0, largeEntryBytes[shard] - shareBytes / 2));
     }
   }
 }

@@ -216,7 +216,8 @@ final class ResourceGuard {
     List<ReplicaSize> sizes = new ArrayList<>(getCapacity().replicas());
     List<Route> routes = services.routes().getRoutes();
     sizes.sort(
-        Comparator.comparing((ReplicaSize size) -> !routes.get(size.shard()).isLedBy(options.nodeId()))
+        Comparator.comparing(
+                (ReplicaSize size) -> !routes.get(size.shard()).isLedBy(options.nodeId()))
             .thenComparingLong(ReplicaSize::heapBytes));
     List<Integer> shards = new ArrayList<>();
     long freeBytes = services.memory().getStateCeilingBytes();

@@ -111,7 +111,8 @@ final class ReplicaState {
   void suspend(long heapBytes) {
     LOGGER.warn(
         "shard {}: this replica is unloaded, because the heap has no room for its {} MiB or more; enlarge the heap, or add a node",
-        shard, heapBytes >> 20);
+        shard,
+        heapBytes >> 20);
     discard();
     requiredHeapBytes = heapBytes;
   }
@@ -123,7 +124,8 @@ final class ReplicaState {
   boolean canResume() {
     MemoryBudget memory = context.getServices().memory();
     return isSuspended()
-        && requiredHeapBytes + memory.getStateCeilingBytes() / RESUME_MARGIN_DIVISOR < memory.getLoadableBytes();
+        && requiredHeapBytes + memory.getStateCeilingBytes() / RESUME_MARGIN_DIVISOR
+            < memory.getLoadableBytes();
   }
 
   /** Loads the state up to the first cached entry; all entries before that are committed. */
@@ -218,7 +220,8 @@ final class ReplicaState {
           if (foundIndex != snapshotIndex) {
             return Optional.empty();
           }
-          loaded = services.stateMachineFactory().restore(shard, shardCount, limit.limitStream(input));
+          loaded =
+              services.stateMachineFactory().restore(shard, shardCount, limit.limitStream(input));
           // Verifies the end of the file now, and not only when a peer depends on this copy.
           input.transferTo(OutputStream.nullOutputStream());
         }

@@ -162,7 +162,8 @@ public final class ConfigurationFile {
     return value;
   }
 
-  ConfigurationException createError(String problem) {
+  /** Returns an exception that names this file and {@code problem}. */
+  public ConfigurationException createError(String problem) {
     return new ConfigurationException(path + ": " + problem);
   }
 

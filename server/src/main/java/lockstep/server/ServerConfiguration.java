@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import lockstep.node.NodeOptions;
 import lockstep.node.ResourceLimits;
 import lockstep.sandbox.SandboxLimits;
@@ -58,6 +60,27 @@ public record ServerConfiguration(
   /** Returns the server's network. Throws if the credential file cannot be used. */
   public NettyNetwork createNetwork() throws IOException {
     return NettyNetwork.create(tlsCredentialFile, CredentialRole.NODE);
+  }
+
+  /**
+   * Returns a description of each limit that contradicts another. They do not prevent a start,
+   * because a server that has run with them must be able to restart.
+   */
+  public List<String> findLimitConflicts() {
+    ResourceLimits limits = nodeOptions.limits();
+    List<String> conflicts = new ArrayList<>();
+    if (limits.maxStateBytes() >= limits.heapBytes()) {
+      conflicts.add(
+          "max-state-size is %d MiB, but the maximum heap is %d MiB: remove the setting, or raise -Xmx in LOCKSTEP_JAVA_OPTS"
+              .formatted(limits.maxStateBytes() >> 20, limits.heapBytes() >> 20));
+    }
+    long minDiskBytes = limits.diskReserveBytes() + 2L * nodeOptions.walSegmentBytes();
+    if (diskQuotaBytes != null && diskQuotaBytes <= minDiskBytes) {
+      conflicts.add(
+          "disk-quota is %d MiB, but disk-reserve and two WAL segments take %d MiB, so no data can be added: raise disk-quota"
+              .formatted(diskQuotaBytes >> 20, minDiskBytes >> 20));
+    }
+    return conflicts;
   }
 
   private static NodeOptions parseNodeOptions(ConfigurationFile file)

@@ -118,6 +118,23 @@ class CommandLineTest {
   }
 
   @Test
+  void checkRefusesLimitsThatContradictEachOther() throws IOException {
+    String address = findFreeAddress();
+    runCommand(
+            "server",
+            "--check",
+            "--config",
+            writeConfiguration("a", 0, address, "max-state-size=100000GiB"))
+        .assertFailure(1, "but the maximum heap is");
+    runCommand(
+            "server",
+            "--check",
+            "--config",
+            writeConfiguration("b", 0, address, "disk-quota=100MiB"))
+        .assertFailure(1, "so no data can be added");
+  }
+
+  @Test
   void refusesADataDirectoryThatIsInUseOrForeign() throws IOException {
     startServer("a", 0);
     runCommand("server", "--config", writeConfiguration("a", 0, findFreeAddress()))

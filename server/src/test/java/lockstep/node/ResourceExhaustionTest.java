@@ -289,7 +289,9 @@ class ResourceExhaustionTest {
         LockstepClient worker = LockstepClient.connect(cluster.getServerList());
         LockstepClient reader = LockstepClient.connect(cluster.getServerList())) {
       RemoteChannel<Long> tasks =
-          worker.getChannels().openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+          worker
+              .getChannels()
+              .openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
       LongStream.range(0, 5).forEach(tasks::put);
       AtomHandle<Long> counter = worker.atom("counter");
       counter.create(0L);
@@ -303,7 +305,9 @@ class ResourceExhaustionTest {
           () -> findRefusal(() -> counter.reset(0L)) == null ? "a write succeeded" : null);
 
       List<CompletableFuture<String>> reads =
-          IntStream.range(0, 8).mapToObj(index -> reader.transactAsync(document::getValue)).toList();
+          IntStream.range(0, 8)
+              .mapToObj(index -> reader.transactAsync(document::getValue))
+              .toList();
       reads.get(0).join();
       for (int count = 0; count < 5; count++) {
         assertThat(counter.getValue()).isZero();

@@ -92,7 +92,8 @@ class LeaderMemoryTest {
 
   @ParameterizedTest
   @CsvSource({"HEAP, false", "HEAP, true", "DISK, true"})
-  void resultsOfExitedClientsStayInThePoolDuringAShortage(Shortage.Resource resource, boolean isCritical) {
+  void resultsOfExitedClientsStayInThePoolDuringAShortage(
+      Shortage.Resource resource, boolean isCritical) {
     fixture.shortages.put(0, new Shortage(1, resource, isCritical));
     for (int round = 0; round < 3; round++) {
       for (int index = 0; index < 12; index++) {

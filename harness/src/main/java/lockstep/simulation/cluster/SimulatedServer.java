@@ -14,9 +14,9 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import lockstep.checker.ViolationException;
 import lockstep.evaluation.StalledCalls;
+import lockstep.memory.MemoryBudget;
 import lockstep.node.Node;
 import lockstep.node.NodeEnvironment;
-import lockstep.memory.MemoryBudget;
 import lockstep.node.NodeOptions;
 import lockstep.node.ResourceLimits;
 import lockstep.shard.StateMachine;
@@ -100,7 +100,19 @@ public final class SimulatedServer {
 
   /** Sets the maximum heap of later starts. */
   public void setHeapBytes(long bytes) {
-    options = new NodeOptions(options.clusterName(), options.nodeId(), options.zone(), options.listenAddress(), options.failureTimeout(), options.replacementDelay(), options.walSegmentBytes(), options.minWalBytes(), options.logCacheBytes(), options.maxDirectClients(), ResourceLimits.createDefaults(bytes));
+    options =
+        new NodeOptions(
+            options.clusterName(),
+            options.nodeId(),
+            options.zone(),
+            options.listenAddress(),
+            options.failureTimeout(),
+            options.replacementDelay(),
+            options.walSegmentBytes(),
+            options.minWalBytes(),
+            options.logCacheBytes(),
+            options.maxDirectClients(),
+            ResourceLimits.createDefaults(bytes));
   }
 
   /** Returns the estimated heap of all replicas at the last tick. */

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import lockstep.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server whose replicas need more than its whole heap. */
 class StateCeilingTest {
@@ -57,7 +55,9 @@ class StateCeilingTest {
     server.startOutage(/* isPowerLoss= */ false);
     server.setHeapBytes(3L * VALUE_BYTES);
     server.endOutage();
-    assertThat(nodes.scheduler.runUntil(() -> server.getStateHeapBytes() > 3L * VALUE_BYTES, 10 * SECOND))
+    assertThat(
+            nodes.scheduler.runUntil(
+                () -> server.getStateHeapBytes() > 3L * VALUE_BYTES, 10 * SECOND))
         .as("the state exceeds the heap")
         .isFalse();
 

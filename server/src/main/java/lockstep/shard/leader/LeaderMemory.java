@@ -65,7 +65,14 @@ final class LeaderMemory {
   }
 
   void close() {
-    List.of(requests, transactionValues, grantedValues, watchEvents, results, absentResults, watchHistory)
+    List.of(
+            requests,
+            transactionValues,
+            grantedValues,
+            watchEvents,
+            results,
+            absentResults,
+            watchHistory)
         .forEach(MemoryAccount::close);
   }
 
@@ -122,11 +129,14 @@ final class LeaderMemory {
     long retainedBytes = session.getRetainedBytes();
     return ((retainedBytes > MIN_THROTTLED_BYTES || isOvercommitted())
             && results.isOverShare(retainedBytes))
-        || (results.getPool().isExhausted() && usesLargeObject(operation)
+        || (results.getPool().isExhausted()
+            && usesLargeObject(operation)
             && !(operation instanceof Operation.Transact && isFullOfAbsentResults()));
   }
 
-  /** Returns whether waiting for a release is futile. A call then runs, unless its result is large. */
+  /**
+   * Returns whether waiting for a release is futile. A call then runs, unless its result is large.
+   */
   private boolean isFullOfAbsentResults() {
     return absentResults.getPool().isExhausted();
   }
@@ -148,7 +158,8 @@ final class LeaderMemory {
   void setAbsent(LeaderSession session, boolean isAbsent, @Nullable Shortage shortage) {
     long absentBytes = isAbsent ? SessionTable.estimateBytes(session.session) : 0;
     long bytes = absentBytes;
-    if (shortage != null && (shortage.isCritical() || shortage.resource() == Shortage.Resource.HEAP)) {
+    if (shortage != null
+        && (shortage.isCritical() || shortage.resource() == Shortage.Resource.HEAP)) {
       bytes = Math.min(bytes, session.exemptBytes);
     }
     absentResults.addBytes(absentBytes - bytes - session.absentPoolBytes);
@@ -170,8 +181,9 @@ final class LeaderMemory {
 
   /** Returns why a result of {@code resultBytes} cannot be retained now, or null. */
   Result.@Nullable Failed findResultRefusal(int resultBytes) {
-    boolean isRefused = (resultBytes >= MemoryAccount.GRANULE_BYTES && isOvercommitted())
-        || (resultBytes > MIN_THROTTLED_BYTES && isFullOfAbsentResults());
+    boolean isRefused =
+        (resultBytes >= MemoryAccount.GRANULE_BYTES && isOvercommitted())
+            || (resultBytes > MIN_THROTTLED_BYTES && isFullOfAbsentResults());
     return !isRefused
         ? null
         : new Result.Failed(

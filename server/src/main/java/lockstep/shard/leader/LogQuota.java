@@ -20,7 +20,12 @@ final class LogQuota {
   private boolean wasResultLarge;
 
   /** Counts request {@code sequence}, which has {@code payloadBytes}, unless it has to wait. */
-  boolean tryAdmit(long sequence, int payloadBytes, boolean isThrottled, boolean isPreviousRunning, long nowNanos) {
+  boolean tryAdmit(
+      long sequence,
+      int payloadBytes,
+      boolean isThrottled,
+      boolean isPreviousRunning,
+      long nowNanos) {
     if (sequence == lastSequence) {
       return true;
     }

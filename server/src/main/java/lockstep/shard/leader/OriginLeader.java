@@ -121,7 +121,9 @@ final class OriginLeader {
    */
   boolean canAdmit(LeaderSession session, long exchangedBytes) {
     RunningTransaction previous = session.findTransaction(session.lastExchangeSequence);
-    return hasFreeMemory(exchangedBytes) || previous == null || !(previous.isCharged || awaitingMemory.contains(previous));
+    return hasFreeMemory(exchangedBytes)
+        || previous == null
+        || !(previous.isCharged || awaitingMemory.contains(previous));
   }
 
   private boolean hasFreeMemory(long exchangedBytes) {

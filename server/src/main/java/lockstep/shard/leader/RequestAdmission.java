@@ -317,8 +317,13 @@ final class RequestAdmission {
     if (!ShortageChecks.isDiskShort(log)) {
       return true;
     }
-    boolean isAdmitted = session.logQuota.tryAdmit(request.sequence(), request.operation().getPayloadBytes(),
-        log.context.isLogThrottled(), session.findTransaction(request.sequence() - 1) != null, log.context.nanoTime());
+    boolean isAdmitted =
+        session.logQuota.tryAdmit(
+            request.sequence(),
+            request.operation().getPayloadBytes(),
+            log.context.isLogThrottled(),
+            session.findTransaction(request.sequence() - 1) != null,
+            log.context.nanoTime());
     // The next tick retries the other sessions first.
     if (isAdmitted && waitingSessions.remove(session)) {
       waitingSessions.add(session);

@@ -56,9 +56,13 @@ final class ShortageChecks {
             || (operation instanceof Operation.ChannelCreation create
                 && log.state.channels.findChannel(create.channel()) == null);
     // Otherwise each of many channels could take one value of the largest size.
-    int addedBytes = shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP ? operation.getPayloadBytes() : 0;
+    int addedBytes =
+        shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP
+            ? operation.getPayloadBytes()
+            : 0;
     boolean isExempt =
-        operation instanceof Operation.ChannelOperation use && isBeingDrained(log, use.channel(), addedBytes);
+        operation instanceof Operation.ChannelOperation use
+            && isBeingDrained(log, use.channel(), addedBytes);
     return addsData && !isExempt ? createFailure(shortage, log.state.shard) : null;
   }
 
@@ -78,8 +82,8 @@ final class ShortageChecks {
   }
 
   /**
-   * Returns whether {@code name} has a taker, and is nearly empty even with {@code addedBytes}. A worker may have to put
-   * its result there before it acknowledges its task.
+   * Returns whether {@code name} has a taker, and is nearly empty even with {@code addedBytes}. A
+   * worker may have to put its result there before it acknowledges its task.
    */
   private static boolean isBeingDrained(LeaderLog log, ObjectName name, int addedBytes) {
     Channel channel = log.state.channels.findChannel(name);
