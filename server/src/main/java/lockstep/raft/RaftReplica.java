@@ -277,6 +277,10 @@ public final class RaftReplica {
       throw new IllegalStateException(
           "replicas " + state.replicaId + " and " + source.replicaId() + " lead term " + getTerm());
     }
+    if (!host.isNodeAlive(source.nodeId())) {
+      // The report of the failure overtook this message, which must not cancel the election.
+      return;
+    }
     FollowerRole follower = role instanceof FollowerRole current ? current : becomeFollower();
     undecidedVote = null;
     state.minElectionTerm = 0;

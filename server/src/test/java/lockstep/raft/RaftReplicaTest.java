@@ -8,6 +8,8 @@ import lockstep.raft.RaftGroup.Envelope;
 import lockstep.raft.RaftMessage.Append;
 import lockstep.raft.RaftMessage.AppendAccepted;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftReplicaTest {
   private static RaftGroup startGroup(int voterCount) {
@@ -39,6 +41,25 @@ class RaftReplicaTest {
     assertThat(group.get(1).getLeader()).isNotNull();
     assertThat(group.get(1).getTerm()).isEqualTo(2);
     assertThat(group.getPayloads(1)).containsExactly("a", "b");
+  }
+
+  /** The control loop reports a failure while the leader's last messages are still queued. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void lateEntryOfAFailedLeaderDoesNotDelayTheElection(int recipientCount) {
+    RaftGroup group = startGroup(3);
+    group.isolate(0);
+    group.propose(0, "a");
+    List<Envelope> lateMessages = List.copyOf(group.droppedMessages);
+    group.suspectedNodes.add(0);
+    group.get(1).handleNodeFailure(0);
+    group.get(2).handleNodeFailure(0);
+    lateMessages.stream()
+        .filter(envelope -> envelope.target() <= recipientCount)
+        .forEach(group::deliver);
+    group.settle();
+    assertThat(group.get(1).getLeader()).isNotNull();
+    assertThat(group.get(1).getTerm()).isEqualTo(2);
   }
 
   @Test
