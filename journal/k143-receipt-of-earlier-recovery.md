@@ -5,8 +5,8 @@
 **Cause.** Two recoveries with one epoch have equal terms, so a receipt from the first looked like proof that the second had lost writes.
 
 **Fix.** A receipt names its recovery, and one from an earlier recovery counts as an accepted loss. The recovery gate now recognizes a later recovery by
-replica ids alone, because accepting a loss can move a term into a later epoch. That second change comes from reading the code, and has no test of its own.
+replica ids alone, because accepting a loss can move a term into a later epoch.
 
-**Test.** `RepeatedForceTest.clientOfTheEarlierRecoveryContinuesOnTheLater` fails without the fix.
+**Test.** `RepeatedForceTest.clientOfTheEarlierRecoveryContinuesOnTheLater` fails without the first change, and `originalGroupRestartsAfterItHasAcceptedTheLossOfARecovery` without the second.
 
 **Cost.** One byte per receipt, and five on a forced shard.

@@ -143,6 +143,8 @@ public final class LoopPort {
     WireWriter chunk = input.poll();
     if (chunk != null) {
       reader = new WireReader(chunk.getBuffer(), 0, chunk.size());
+      // The chunk may have arrived after the last reading, and a delay must not start before that.
+      receiver.readClock();
     }
     return chunk != null;
   }

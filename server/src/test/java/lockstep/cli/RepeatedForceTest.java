@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +49,39 @@ class RepeatedForceTest {
       try (SampleClient client = new SampleClient(cluster)) {
         assertThat(client.call("read-counters", 1)).isEqualTo(List.of(1L));
       }
+    }
+  }
+
+  @Test
+  void originalGroupRestartsAfterItHasAcceptedTheLossOfARecovery() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(options -> options.setNodeCount(3).setShardCount(1));
+        SampleClient client = new SampleClient(cluster)) {
+      client.call("create-counters!", 3);
+      cluster.awaitHealthy();
+      cluster.kill(1);
+      cluster.kill(2);
+      RolledBackDiskTest.awaitStatusText(cluster, "no majority");
+      RolledBackDiskTest.forceLeader(cluster);
+      client.call("increment-counters!");
+      cluster.kill(0);
+      cluster.restart(1);
+      cluster.restart(2);
+      // The client's receipt stops the shard, and accepting that loss moves its term to epoch 1.
+      CompletableFuture<Object> counters;
+      do {
+        counters = CompletableFuture.supplyAsync(() -> client.call("read-counters", 1));
+        while (!counters.isDone()) {
+          RolledBackDiskTest.forceLeader(cluster);
+        }
+      } while (counters.isCompletedExceptionally());
+      assertThat(counters.join()).isEqualTo(List.of(0L));
+
+      cluster.kill(1);
+      cluster.restart(1);
+      RolledBackDiskTest.forceLeader(cluster);
+      client.call("increment-counters!");
+      assertThat(client.call("read-counters", 1)).isEqualTo(List.of(1L));
     }
   }
 
