@@ -24,3 +24,5 @@ Two tests of `lockstep.async.order-test` failed without the fix. `TakersTest` an
 deterministically, and the simulator withdraws takes in every mode.
 
 A timeout or an interrupt now takes one more round trip, or up to 2 s once per outage. Each held delivery takes 8 more bytes.
+
+[A withdrawal now waits without a limit, and a cancellation waits too](k187-late-withdrawals.md).

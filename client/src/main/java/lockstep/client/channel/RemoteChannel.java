@@ -227,7 +227,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return take(Duration.ofNanos(Long.MAX_VALUE));
   }
 
-  /** Like {@link #take()}, but also returns null after {@code timeout}. */
+  /** Like {@link #take()}, but also returns null after {@code timeout}, once the shard has confirmed that no value is under way. */
   public @Nullable Delivery<T> take(Duration timeout) throws InterruptedException {
     return channels.getHeldDeliveries().assignToCallingThread(accept(awaitTake(timeout)));
   }
@@ -268,32 +268,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
     }
   }
 
-  /** Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take. */
+  /** Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take, which waits for the shard. If {@code cancel} returns false, the future has a result to handle. */
   public CompletableFuture<@Nullable Delivery<T>> takeAsync() {
     return TakeFuture.startTake(this);
-  }
-
-  void complete(
-      CompletableFuture<@Nullable Delivery<T>> future, TakeOutcome outcome, Runnable abandonTake) {
-    Delivery<T> delivery = future.isDone() ? null : acceptWithoutAutoAck(outcome);
-    if (delivery == null) {
-      if (!future.complete(null)) {
-        abandonTake.run();
-      }
-      return;
-    }
-    // Stages run in reverse order, so the application's callbacks cannot delay this one.
-    var unused =
-        future.whenComplete(
-            (received, error) -> {
-              if (delivery.equals(received)) {
-                acknowledgeIfAutoAck(delivery);
-              } else {
-                channels.getHeldDeliveries().markAcknowledged(delivery);
-                abandonTake.run();
-              }
-            });
-    future.complete(delivery);
   }
 
   Withdrawable startTake(Consumer<TakeOutcome> receiver) {
@@ -321,7 +298,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return delivery == null ? null : acknowledgeIfAutoAck(delivery);
   }
 
-  private @Nullable Delivery<T> acceptWithoutAutoAck(TakeOutcome outcome) {
+  @Nullable Delivery<T> acceptWithoutAutoAck(TakeOutcome outcome) {
     if (outcome instanceof TakeOutcome.Failed failed) {
       throw ClientRuntime.createException(failed.failure(), describeTake());
     }
@@ -347,7 +324,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return acknowledgeIfAutoAck(createDelivery(taken, /* isHandled= */ false));
   }
 
-  private Delivery<T> acknowledgeIfAutoAck(Delivery<T> delivery) {
+  Delivery<T> acknowledgeIfAutoAck(Delivery<T> delivery) {
     if (isAutoAck && !delivery.getId().isPromised()) {
       submitUnanswered(new Operation.Ack(delivery.getId()));
     }

@@ -247,7 +247,6 @@ final class ClientSession {
       return;
     }
     hasRecentReply = true;
-    takers.unseenValues.recordReply();
     if (window.isReleaseDue()) {
       sendRelease();
     }

@@ -54,7 +54,7 @@ final class Takers {
     this.memory = memory;
     this.session = session;
     this.scheduler = scheduler;
-    unseenValues = new UnseenValues(session, scheduler);
+    unseenValues = new UnseenValues(session);
   }
 
   long getLastDeliveryNumber() {
@@ -81,9 +81,16 @@ final class Takers {
     sendDemand();
     Taker taker = takers.get(take.channel);
     if (taker != null && taker.takes.remove(take)) {
-      taker.withdrawnTakes.addTake(take);
+      if (session.getId() != 0 && take.firstSequence < session.getNextSequence()) {
+        taker.withdrawnTakes.addTake(take);
+      } else {
+        // Nothing was sent since the take started, so the shard cannot have matched it.
+        if (taker.takes.size() < taker.demand && unseenValues.tryReduceUnsentDemand(take.channel)) {
+          taker.demand--;
+        }
+        take.complete(TakeHandler::handleEmpty);
+      }
       markChanged(taker);
-      unseenValues.startTimeout(take);
       sendDemand();
     }
   }

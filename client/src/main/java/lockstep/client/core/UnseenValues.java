@@ -1,7 +1,7 @@
 package lockstep.client.core;
 
+import lockstep.protocol.ObjectName;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -13,39 +13,30 @@ import org.jspecify.annotations.Nullable;
  * its take gets it after all, and if that has ended, it returns with a higher delivery count.
  */
 final class UnseenValues {
-  /** Longer than a failover. */
-  private static final long WITHDRAWAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   /** {@code take} is null if no take can get the value any more. */
   record Match(@Nullable Take take, DeliveredValue delivery, TakerEpoch epoch) {}
 
   private final ClientSession session;
-  private final ClientScheduler scheduler;
 
-  /** Whether a withdrawal has timed out since the last reply, so that further ones do not wait. */
-  private boolean isShardUnresponsive;
-
-  UnseenValues(ClientSession session, ClientScheduler scheduler) {
+  UnseenValues(ClientSession session) {
     this.session = session;
-    this.scheduler = scheduler;
   }
 
-  /** Bounds the time for which the withdrawn {@code take} waits for the shard. */
-  void startTimeout(Take take) {
-    if (isShardUnresponsive || take.withdrawalMode == Withdrawable.Mode.ABANDON) {
-      take.complete(TakeHandler::handleEmpty);
-      return;
+  /** Removes one unit of the last unsent demand on {@code channel}; false if there is none. */
+  boolean tryReduceUnsentDemand(ObjectName channel) {
+    List<Request> unsent = session.getWindow().listUnsent();
+    for (int index = unsent.size() - 1; index >= 0; index--) {
+      Request request = unsent.get(index);
+      if (request.operation instanceof Operation.AddDemand demand && demand.channel().equals(channel)) {
+        if (demand.count() == 1) {
+          session.cancel(request);
+        } else {
+          request.operation = new Operation.AddDemand(channel, demand.takerEpoch(), demand.count() - 1);
+        }
+        return true;
+      }
     }
-    scheduler.loop.schedule(
-        WITHDRAWAL_TIMEOUT_NANOS,
-        () -> {
-          isShardUnresponsive |= take.isPending();
-          take.complete(TakeHandler::handleEmpty);
-        });
-  }
-
-  void recordReply() {
-    isShardUnresponsive = false;
+    return false;
   }
 
   /** {@code matches} are of one channel, in the order of their delivery. */

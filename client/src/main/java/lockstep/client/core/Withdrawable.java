@@ -15,14 +15,13 @@ public interface Withdrawable extends Cancellable {
 
     /**
      * It ends at once and gives the value back, even one that its handler already has. If a later
-     * value has been delivered, that counts as a failed delivery.
+     * value has been delivered, it returns with a higher delivery count.
      */
     ABANDON
   }
 
   /**
-   * Ends the take without reordering its channel. If the shard does not answer within 2 s, {@code
-   * mode} becomes {@link Mode#ABANDON}. Thread-safe and idempotent.
+   * Ends the take as {@code mode} says. Except for {@link Mode#ABANDON}, this waits for the shard if the demand of the take was sent. Thread-safe and idempotent.
    */
   void withdraw(Mode mode);
 }

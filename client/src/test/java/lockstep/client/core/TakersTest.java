@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
@@ -334,14 +335,59 @@ class TakersTest {
     assertThat(leader.drainOperations()).isEmpty();
   }
 
-  @Test
-  void withdrawalThatTimesOutCountsAnOvertakenValueAsFailed() {
-    startWithdrawal(Withdrawable.Mode.ACCEPT);
+  @ParameterizedTest
+  @EnumSource(names = {"ACCEPT", "ACCEPT_IF_OVERTAKEN"})
+  void withdrawnTakeGetsAnOvertakenValueFromALateShard(Withdrawable.Mode mode) {
+    startWithdrawal(mode);
     cluster.advanceMillis(2000);
+    assertThat(handler.events).isEmpty();
+    leader.send(createDelivered(1));
+    leader.reply(3, new Result.WouldBlock());
+    assertThat(handler.events).containsExactly("value 1");
+  }
+
+  @Test
+  void abandonedTakeGivesAnOvertakenValueBack() {
+    startWithdrawal(Withdrawable.Mode.ABANDON);
     assertThat(handler.events).containsExactly("empty");
     leader.send(createDelivered(1));
     leader.reply(3, new Result.WouldBlock());
     assertThat(leader.drainOperations()).containsExactly(createUndo(1), createGiveBack(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takeWhoseDemandIsUnsentEndsWithoutTheShard(boolean isDemandMerged) {
+    client.take(CHANNEL, new RecordingHandler());
+    if (!isDemandMerged) {
+      cluster.advanceMillis(0);
+    }
+    client.take(CHANNEL, handler).withdraw(Withdrawable.Mode.ACCEPT);
+    cluster.advanceMillis(0);
+    assertThat(handler.events).containsExactly("empty");
+    leader.acceptAttach();
+    assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  @Test
+  void closingTheClientEndsAnUnansweredWithdrawal() {
+    startWithdrawal(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
+    var unused = client.close();
+    cluster.advanceMillis(3000);
+    assertThat(handler.events).containsExactly("empty");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the value of an alts! or poll! that timed out is delivered after later values",
+      withExceptions = AssertionError.class)
+  void pollThatTimesOutKeepsTheOrder() {
+    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), handler);
+    leader.acceptAttach();
+    cluster.advanceMillis(1500);
+    leader.reply(1, new Result.Taken(createValue(1, 1)));
+    leader.reply(2, new Result.WouldBlock());
+    assertThat(leader.drainOperations()).doesNotContain(createGiveBack(1));
   }
 
   @Test

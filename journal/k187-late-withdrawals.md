@@ -1,0 +1,32 @@
+# A late or cancelled withdrawal reordered its channel
+
+**Found by** a model that wrote none of the code, comparing the manual with the guarantees.
+
+**Cause.** [The first fix](k50-withdrawn-takes-reorder.md) waited at most 2 s for the shard, and not at all for a cancelled future. An overtaken value then
+came back out of order. The manual called that a failed taker, although the guarantees count only silence and a closed connection.
+
+**Fix.**
+
+- A timeout or an interrupt waits for the shard without a limit. If nothing was sent since the take started, its demand is removed from the queue and it ends at once.
+- `cancel`, `complete` and `completeExceptionally` block until the take holds no value, and return false if it keeps one. Returning at once and cancelling later
+  was rejected, because `Future` promises `isDone` after `cancel`. `completeOnTimeout` takes effect later, like `orTimeout`, since it must not block the JDK's timer thread.
+- `obtrudeValue`, `obtrudeException` and `completeAsync` bypass those methods, and still abandon the take.
+
+**Tests.** `TakersTest.withdrawnTakeGetsAnOvertakenValueFromALateShard`, `takeWhoseDemandIsUnsentEndsWithoutTheShard` and all cases of `WithdrawnTakeTest` failed without the fix.
+
+**Cost.** A take that was sent before an outage ignores its timeout and interrupts until the shard returns or the client is closed. `cancel` blocks as long, and otherwise for one to three round trips.
+A caller that ignores a false result holds the value until its client closes, or loses it with auto-ack. That race existed before, but lasted only while the future completed.
+
+## Open: a poll that times out
+
+`poll!` ends at the client's timeout, and a take of `alts!` after 2 s, so that a timeout clause or another channel can win. A client without an answer cannot tell these runs apart:
+
+1. The shard stopped before the poll arrived.
+2. The shard gave value 1 to the poll and value 2 to another client, and stopped before the first reply left.
+
+A prompt call must end without a value in the first run, so it does in the second too. There, value 1 can then only be lost, or delivered after value 2.
+
+The second run is excluded only if the shard delivers nothing until the last poll has confirmed its value. That limits a channel to one polled value per round trip and commit,
+and lets one frozen client stop every taker for 5 s. It was not built. Waiting without a limit would let one lost shard block every clause of an `alts!`, including its timeout.
+
+The value is not lost. It returns with a higher delivery count, and uses no attempt. `TakersTest.pollThatTimesOutKeepsTheOrder` is expected to fail.
