@@ -38,7 +38,8 @@ class WithdrawnTakeTest {
   @ParameterizedTest
   @ValueSource(strings = {"cancel", "complete", "completeExceptionally", "completeOnTimeout"})
   void takeKeepsAValueThatWasOvertaken(String method) throws Exception {
-    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1).setShardCount(1));
+    try (TestCluster cluster =
+            TestCluster.start(options -> options.setNodeCount(1).setShardCount(1));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       RemoteChannel<Object> channel =
           client.getChannels().openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 2));

@@ -227,7 +227,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return take(Duration.ofNanos(Long.MAX_VALUE));
   }
 
-  /** Like {@link #take()}, but also returns null after {@code timeout}, once the shard has confirmed that no value is under way. */
+  /**
+   * Like {@link #take()}, but also returns null after {@code timeout}, once the shard has confirmed
+   * that no value is under way.
+   */
   public @Nullable Delivery<T> take(Duration timeout) throws InterruptedException {
     return channels.getHeldDeliveries().assignToCallingThread(accept(awaitTake(timeout)));
   }
@@ -268,7 +271,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
     }
   }
 
-  /** Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take, which waits for the shard. If {@code cancel} returns false, the future has a result to handle. */
+  /**
+   * Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take, which
+   * waits for the shard. If {@code cancel} returns false, the future has a result to handle.
+   */
   public CompletableFuture<@Nullable Delivery<T>> takeAsync() {
     return TakeFuture.startTake(this);
   }

@@ -33,7 +33,9 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
   private volatile @Nullable Runnable timeoutAction;
 
   private TakeFuture(RemoteChannel<T> channel) {
-    super(channel.channels.runtime.getCallbackExecutor(), channel.channels.core.getBudget().deliveries);
+    super(
+        channel.channels.runtime.getCallbackExecutor(),
+        channel.channels.core.getBudget().deliveries);
     this.channel = channel;
     take = channel.startTake(outcome::complete);
   }
@@ -43,7 +45,9 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
     var unused = future.whenComplete((delivery, error) -> future.abandonIfUnclaimed());
     var unusedCompletion =
         future.outcome.thenAccept(
-            result -> future.scheduleCompletion(() -> future.finishTake(result), result.countPayloadBytes()));
+            result ->
+                future.scheduleCompletion(
+                    () -> future.finishTake(result), result.countPayloadBytes()));
     return future;
   }
 
@@ -95,7 +99,8 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
     timeoutAction = action;
     if (isClaimed.compareAndSet(false, true)) {
       take.withdraw(Withdrawable.Mode.ACCEPT);
-      var unused = outcome.thenAccept(result -> wasWithdrawn.complete(result instanceof TakeOutcome.Empty));
+      var unused =
+          outcome.thenAccept(result -> wasWithdrawn.complete(result instanceof TakeOutcome.Empty));
     }
   }
 
@@ -103,7 +108,8 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
   private void awaitWithdrawal() {
     if (isClaimed.compareAndSet(false, true)) {
       take.withdraw(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
-      if (outcome.join() instanceof TakeOutcome.Taken taken && !taken.delivered().id().isPromised()) {
+      if (outcome.join() instanceof TakeOutcome.Taken taken
+          && !taken.delivered().id().isPromised()) {
         undoDelivery(taken);
       } else {
         wasWithdrawn.complete(true);
@@ -159,7 +165,8 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
   @Override
   public CompletableFuture<@Nullable Delivery<T>> completeOnTimeout(
       @Nullable Delivery<T> value, long timeout, TimeUnit unit) {
-    CompletableFuture<Boolean> timer = new CompletableFuture<Boolean>().completeOnTimeout(true, timeout, unit);
+    CompletableFuture<Boolean> timer =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, timeout, unit);
     var unused = timer.thenRun(() -> startTimeout(() -> super.complete(value)));
     var unusedCleanup = whenComplete((delivery, error) -> timer.cancel(false));
     return this;

@@ -110,7 +110,8 @@ public final class ClientCore {
     String excess = describeExcess(operation, bundle);
     if (excess != null) {
       commands.refuse(request, excess);
-    } else if (operation instanceof Operation.Settlement || operation instanceof Operation.UndoDeliveries) {
+    } else if (operation instanceof Operation.Settlement
+        || operation instanceof Operation.UndoDeliveries) {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
     } else if (operation.isPut() || operation instanceof Operation.PutAll) {

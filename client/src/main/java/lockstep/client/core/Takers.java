@@ -81,14 +81,10 @@ final class Takers {
     sendDemand();
     Taker taker = takers.get(take.channel);
     if (taker != null && taker.takes.remove(take)) {
-      if (session.getId() != 0 && take.firstSequence < session.getNextSequence()) {
-        taker.withdrawnTakes.addTake(take);
-      } else {
-        // Nothing was sent since the take started, so the shard cannot have matched it.
-        if (taker.takes.size() < taker.demand && unseenValues.tryReduceUnsentDemand(take.channel)) {
-          taker.demand--;
-        }
+      if (taker.tryRemoveUnsentDemand(take)) {
         take.complete(TakeHandler::handleEmpty);
+      } else {
+        taker.withdrawnTakes.addTake(take);
       }
       markChanged(taker);
       sendDemand();
@@ -182,6 +178,7 @@ final class Takers {
         giveBack(delivery);
         return;
       } else if (taker.withdrawnTakes.tryMatch(delivery, deliveryEpoch, taker.takes.peek())) {
+        taker.hasMatchedWithdrawal = true;
         markChanged(taker);
         return;
       }
@@ -297,6 +294,9 @@ final class Takers {
     /** The units of each unanswered {@link Operation.ReduceDemand}. */
     int withdrawnCount;
 
+    /** Whether a withdrawn take got a value since {@link #withdrawnCount} was last 0. */
+    boolean hasMatchedWithdrawal;
+
     long resetCount;
 
     /**
@@ -327,7 +327,19 @@ final class Takers {
       this.channel = channel;
     }
 
+    /** Returns false if the shard may have matched {@code take}, which has left {@link #takes}. */
+    boolean tryRemoveUnsentDemand(Take take) {
+      if (session.getId() != 0 && take.firstSequence < session.getNextSequence()) {
+        return false;
+      }
+      if (takes.size() < demand && unseenValues.tryReduceUnsentDemand(channel)) {
+        demand--;
+      }
+      return takes.size() >= demand;
+    }
+
     void adjustDemand() {
+      hasMatchedWithdrawal &= withdrawnCount > 0;
       int activeDemand = Math.min(takes.size(), Math.max(demand, 0));
       withdrawnTakes.resolveTakes(demand + withdrawnCount - activeDemand, unseenValues, dueActions);
       if (isCancelling) {
@@ -341,11 +353,15 @@ final class Takers {
         // The result of the withdrawal follows the deliveries that it missed.
         return;
       } else if (takes.size() > demand) {
-        int expectedDemand = (int) Math.min(takes.size(), memory.countFreeItems(lastValueBytes));
+        // These units remain for the active takes if their withdrawal misses.
+        int spareCount =
+            hasMatchedWithdrawal ? Math.max(withdrawnCount - withdrawnTakes.getSize(), 0) : 0;
+        int expectedDemand =
+            (int) Math.min(takes.size() - spareCount, memory.countFreeItems(lastValueBytes));
         while (expectedDemand > demand) {
           addDemand(Math.min(expectedDemand - demand, MAX_DEMAND_PER_REQUEST));
         }
-        if (demand == 0) {
+        if (demand == 0 && spareCount == 0) {
           awaitBudget();
         }
       } else if (takes.isEmpty()

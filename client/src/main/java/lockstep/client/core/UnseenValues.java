@@ -1,8 +1,8 @@
 package lockstep.client.core;
 
-import lockstep.protocol.ObjectName;
 import java.util.List;
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +27,13 @@ final class UnseenValues {
     List<Request> unsent = session.getWindow().listUnsent();
     for (int index = unsent.size() - 1; index >= 0; index--) {
       Request request = unsent.get(index);
-      if (request.operation instanceof Operation.AddDemand demand && demand.channel().equals(channel)) {
+      if (request.operation instanceof Operation.AddDemand demand
+          && demand.channel().equals(channel)) {
         if (demand.count() == 1) {
           session.cancel(request);
         } else {
-          request.operation = new Operation.AddDemand(channel, demand.takerEpoch(), demand.count() - 1);
+          request.operation =
+              new Operation.AddDemand(channel, demand.takerEpoch(), demand.count() - 1);
         }
         return true;
       }

@@ -21,7 +21,8 @@ public interface Withdrawable extends Cancellable {
   }
 
   /**
-   * Ends the take as {@code mode} says. Except for {@link Mode#ABANDON}, this waits for the shard if the demand of the take was sent. Thread-safe and idempotent.
+   * Ends the take as {@code mode} says. Except for {@link Mode#ABANDON}, this waits for the shard
+   * if the demand of the take was sent. Thread-safe and idempotent.
    */
   void withdraw(Mode mode);
 }

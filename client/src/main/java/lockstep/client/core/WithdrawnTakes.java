@@ -33,6 +33,11 @@ final class WithdrawnTakes {
     addedCount++;
   }
 
+  /** Returns the count of takes that have no value. */
+  int getSize() {
+    return takes.size();
+  }
+
   /** Runs {@code action} once the present takes have ended or asked to undo their deliveries. */
   void deferAction(Runnable action) {
     deferredActions.add(new DeferredAction(addedCount, action));

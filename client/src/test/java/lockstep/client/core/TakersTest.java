@@ -1,11 +1,11 @@
 package lockstep.client.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
@@ -344,6 +345,18 @@ class TakersTest {
     leader.send(createDelivered(1));
     leader.reply(3, new Result.WouldBlock());
     assertThat(handler.events).containsExactly("value 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void valueOfAWithdrawnTakeCausesNoDemandWithoutATake(int reducedCount) {
+    client.take(CHANNEL, new RecordingHandler());
+    startWithdrawal(Withdrawable.Mode.ACCEPT);
+    leader.send(createDelivered(1));
+    assertThat(leader.drainOperations()).isEmpty();
+    leader.reply(2, new Result.DemandReduced(reducedCount));
+    assertThat(leader.drainOperations())
+        .isEqualTo(Collections.nCopies(reducedCount, new Operation.AddDemand(CHANNEL, 1, 1)));
   }
 
   @Test
