@@ -137,14 +137,15 @@ final class Calls {
   }
 
   /**
-   * Returns this thread's bindings for {@link #callWithBindings}. Unless {@code isBlocking}, they
-   * are a copy, because the caller can {@code set!} its own before the call ends.
+   * Returns this thread's bindings for {@link #callWithBindings}. Unless {@code isBlocking}, those
+   * of application Vars are a copy, because the caller can {@code set!} its own before the call
+   * ends.
    */
   static Object captureBindingFrame(boolean isBlocking) {
     if (isBlocking) {
       return Var.getThreadBindingFrame();
     }
-    Var.pushThreadBindings(Var.getThreadBindings());
+    Var.pushThreadBindings(CallEncoder.getApplicationBindings());
     Object frame = Var.getThreadBindingFrame();
     Var.popThreadBindings();
     return frame;

@@ -5,9 +5,11 @@ import clojure.lang.APersistentSet;
 import clojure.lang.APersistentVector;
 import clojure.lang.DynamicClassLoader;
 import clojure.lang.IPersistentCollection;
+import clojure.lang.IPersistentMap;
 import clojure.lang.IPersistentVector;
 import clojure.lang.Keyword;
 import clojure.lang.Namespace;
+import clojure.lang.PersistentArrayMap;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import clojure.lang.Var;
@@ -151,6 +153,15 @@ public final class CallEncoder {
     return binding != null
         && Reflection.getValue(Reflection.getField(binding.getClass(), "thread"), binding)
             == Thread.currentThread();
+  }
+
+  /** Returns the current values of this thread's bindings of application Vars. */
+  public static IPersistentMap getApplicationBindings() {
+    IPersistentMap bindings = PersistentArrayMap.EMPTY;
+    for (Var var : OmittedBindings.listBoundVars()) {
+      bindings = bindings.assoc(var, var.deref());
+    }
+    return bindings;
   }
 
   /** As {@link #encode}. With {@code canSetBindings}, it marks the bindings of this thread. */

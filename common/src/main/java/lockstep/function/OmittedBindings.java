@@ -60,7 +60,8 @@ final class OmittedBindings {
     return null;
   }
 
-  private static List<Var> listBoundVars() {
+  /** Returns the named Vars outside Clojure's own namespaces that this thread binds. */
+  static List<Var> listBoundVars() {
     List<Var> vars = new ArrayList<>();
     for (Object entry :
         (Iterable<?>)
