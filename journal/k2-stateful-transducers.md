@@ -7,12 +7,19 @@ A put through `partition-all` returned true, and its value never reached the cha
 
 **Fix.** `TransducerRegistry` puts the final outputs when the client is closed, when any of its handles closes the channel, and after the handle has been collected.
 
-The inputs are still lost if the process ends first, if another client closes the channel, or if the client closes while their output waits for room. No fix within this design was found:
+A model that wrote none of the code showed that two more triggers had a fix. Both apply only to transducers that can hold inputs (`ReducerSteps`):
+
+- The client closed while an output waited for room. It now has the shard admit those outputs, in order.
+- Another client closed the channel. The producer now parks an `AwaitClose`. A close turns that into a reservation, and waits until the producer has put its final outputs or has failed.
+  The producer's puts are accepted until then: an input that has entered the transducer cannot be refused without the earlier ones.
+
+The inputs are still lost if the producer fails first (`OpenDeliveryIssuesTest`). Each way to make them durable breaks valid programs:
 
 - The put cannot wait for its output, since `(run! #(>!! channel %) values)` would wait for good at the first value.
-- It cannot be refused, because a transducer that keeps an input looks like `filter`, which drops it.
-- Storing the input needs another process to finish the transducer, whose state is a closure over mutable objects that cannot be shipped. That takes one transducer per channel, on its shard.
+- Storing with each put what a copy of the transducer would emit on completion runs the later steps on partitions that never exist.
+  `(comp (partition-all 100) (map write-batch!))` would write 100 times as often.
+- Storing the input needs another process to finish the transducer, which may do I/O or capture objects of its own process.
 
-**Test.** `failure_test.clj`: `closing-puts-the-inputs-that-a-transducer-holds`. Seen to fail without the fix.
+**Test.** `failure_test.clj`: `closing-puts-the-inputs-that-a-transducer-holds`. `transducer_test.clj`: `closing-the-client-puts-outputs-that-wait-for-room`, `close-by-another-client-puts-the-final-outputs` and the race after it. Seen to fail without the fixes. `FinalOutputTest` covers the shard.
 
-**Cost.** A registry entry for each handle with a transducer. `OpenDeliveryIssuesTest` shows what remains.
+**Cost.** A registry entry for each handle with a transducer, and a parked request if it can hold inputs. `close!` waits one round trip for such a producer, or 5 s for a silent one.

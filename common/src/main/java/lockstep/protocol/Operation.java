@@ -20,7 +20,7 @@ public sealed interface Operation {
   default boolean isPut() {
     return this instanceof Put
         || this instanceof PutReserved
-        || (this instanceof PutAll put && !put.values().isEmpty());
+        || (this instanceof BatchPut put && !put.values().isEmpty());
   }
 
   /** Returns the size of the call or the channel value that this operation carries. */
@@ -148,29 +148,71 @@ public sealed interface Operation {
   }
 
   /**
-   * Adds all {@code values} once there is room for one, as core.async does with the outputs of a
+   * Adds all values once there is room for one, as core.async does with the outputs of a
    * transducer. Without values it never parks. Results as for {@link Put}.
-   *
-   * @param reservationSequence as in {@link PutReserved}, or 0
-   * @param isContinuation whether the session's previous put has the same input, so that this one
-   *     only waits for the session's parked puts, and not for room
    */
-  @Tag(40)
-  record PutAll(
-      ObjectName channel, List<byte[]> values, long reservationSequence, boolean isContinuation)
-      implements ChannelOperation {
+  sealed interface BatchPut extends ChannelOperation {
     /** The heap overhead of a value, which the payload includes for each one after the first. */
-    public static final int FURTHER_VALUE_BYTES = 32;
+    int FURTHER_VALUE_BYTES = 32;
+
+    List<byte[]> values();
+
+    /** As in {@link PutReserved}, or 0. */
+    long reservationSequence();
+
+    /** Whether this only waits for the session's parked puts, and not for room. */
+    boolean isContinuation();
 
     @Override
-    public boolean canPark() {
-      return reservationSequence == 0 && !values.isEmpty();
+    default boolean canPark() {
+      return reservationSequence() == 0 && !values().isEmpty();
     }
 
     @Override
-    public int getPayloadBytes() {
-      return values.stream().mapToInt(value -> value.length).sum()
-          + FURTHER_VALUE_BYTES * Math.max(0, values.size() - 1);
+    default int getPayloadBytes() {
+      return values().stream().mapToInt(value -> value.length).sum()
+          + FURTHER_VALUE_BYTES * Math.max(0, values().size() - 1);
+    }
+  }
+
+  /** The outputs for one input. */
+  @Tag(40)
+  record PutAll(
+      ObjectName channel, List<byte[]> values, long reservationSequence, boolean isContinuation)
+      implements BatchPut {}
+
+  /**
+   * Outputs that may contain the inputs of earlier puts.
+   *
+   * @param channelId the id of the channel that accepted those, or 0 for any. The result is {@link
+   *     Result.ChannelIdentified}, and nothing is put, if the channel has another id, or if this is
+   *     0 and there are no values
+   * @param flushesOutputs whether the session's parked requests of this type first enter the
+   *     buffer, even if it is full
+   */
+  @Tag(141)
+  record PutAccumulated(
+      ObjectName channel,
+      List<byte[]> values,
+      long reservationSequence,
+      boolean isContinuation,
+      long channelId,
+      boolean flushesOutputs)
+      implements BatchPut {}
+
+  /**
+   * Waits until another session closes the channel, and then has the result {@link Result.Closed}.
+   * This session then holds the reservation {@link #RESERVATION_SEQUENCE}. Until that ends, the
+   * close waits, and the channel accepts the session's {@link PutAccumulated}s. After any other
+   * close, or a deletion, the result is {@link Result.Done}.
+   */
+  @Tag(143)
+  record AwaitClose(ObjectName channel) implements ChannelOperation {
+    public static final long RESERVATION_SEQUENCE = Long.MAX_VALUE - 1;
+
+    @Override
+    public boolean canPark() {
+      return true;
     }
   }
 

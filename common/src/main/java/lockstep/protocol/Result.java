@@ -101,6 +101,10 @@ public sealed interface Result {
   @Tag(7)
   record ChannelOpened(ChannelBuffer buffer) implements Result {}
 
+  /** {@code channelId} distinguishes a channel from earlier and later ones with the same name. */
+  @Tag(142)
+  record ChannelIdentified(long channelId) implements Result {}
+
   /** Answers {@link Operation.GetStatistics}. */
   @Tag(26)
   record Statistics(ChannelStatistics statistics) implements Result {}

@@ -12,6 +12,7 @@ class AsyncApiTest {
         "port",
         "alts",
         "failure",
+        "transducer",
         "consume",
         "attempt",
         "identity",

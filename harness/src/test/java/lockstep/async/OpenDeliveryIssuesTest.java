@@ -2,10 +2,12 @@ package lockstep.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import clojure.java.api.Clojure;
 import clojure.lang.IFn;
 import clojure.lang.Keyword;
+import java.io.File;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -14,6 +16,7 @@ import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.handle.LockstepException;
+import lockstep.project.ClojureProcess;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -49,11 +52,18 @@ class OpenDeliveryIssuesTest {
   @ExpectedToFail(
       value =
           "the inputs that a stateful transducer holds are lost if its process ends without closing"
-              + " the client, or another client closes the channel",
+              + " the client",
       withExceptions = AssertionError.class)
   void putThroughAStatefulTransducerIsDurable() throws Exception {
-    IFn partitionPairs = (IFn) Clojure.var("clojure.core/partition-all").invoke(2L);
-    openChannel(client, "pairs").withTransducer(partitionPairs, null).put("first");
+    ClojureProcess.runMain(
+        ClojureProcess.TEST_CLASS_PATH,
+        "-e",
+        """
+        (require '[lockstep.core :as ls] '[lockstep.async :as lsa])
+        (lsa/put! (lsa/chan (ls/connect "%s") "pairs" 1 (partition-all 2)) :first)
+        (.halt (Runtime/getRuntime) 0)
+        """
+            .formatted(cluster.getServerList()));
     RemoteChannel<Object> channel = openChannel(otherClient, "pairs");
     channel.close();
     assertThat(channel.take()).isNotNull();
@@ -62,16 +72,19 @@ class OpenDeliveryIssuesTest {
   @Test
   @ExpectedToFail(
       value =
-          "the inputs that a stateful transducer holds enter a channel that was created again after"
-              + " another client or a TTL deleted it",
+          "earlier inputs are lost with an invalid output of a transducer whose last step is not"
+              + " partition-all or partition-by",
       withExceptions = AssertionError.class)
-  void inputsOfATransducerAreDeletedWithTheirChannel() throws Exception {
-    IFn partitionPairs = (IFn) Clojure.var("clojure.core/partition-all").invoke(2L);
-    openChannel(client, "recreated").withTransducer(partitionPairs, null).put("deleted");
-    openChannel(otherClient, "recreated").delete();
-    RemoteChannel<Object> channel = openChannel(client, "recreated");
+  void invalidOutputDiscardsNoEarlierInput() throws Exception {
+    IFn transducer =
+        (IFn)
+            Clojure.var("clojure.core/eval")
+                .invoke(Clojure.read("(comp (partition-all 2) (map set))"));
+    RemoteChannel<Object> channel = openChannel(client, "sets").withTransducer(transducer, null);
+    channel.put("valid");
+    var unused = catchThrowable(() -> channel.put(new File("invalid")));
     channel.close();
-    assertThat(channel.take()).isNull();
+    assertThat(channel.take()).isNotNull();
   }
 
   @Test

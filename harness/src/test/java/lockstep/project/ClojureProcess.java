@@ -9,13 +9,13 @@ import java.util.List;
 import lockstep.local.JavaExecutable;
 
 /** Runs {@code clojure.main} in another JVM. */
-final class ClojureProcess {
-  static final String TEST_CLASS_PATH = System.getProperty("java.class.path");
+public final class ClojureProcess {
+  public static final String TEST_CLASS_PATH = System.getProperty("java.class.path");
 
   private ClojureProcess() {}
 
   /** Requires the exit status 0, and returns the standard output and error. */
-  static String runMain(String classPath, String... arguments)
+  public static String runMain(String classPath, String... arguments)
       throws IOException, InterruptedException {
     return runMain(List.of(), classPath, arguments);
   }

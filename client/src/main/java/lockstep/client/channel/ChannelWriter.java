@@ -1,11 +1,8 @@
 package lockstep.client.channel;
 
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,30 +49,39 @@ final class ChannelWriter {
   private final Channels channels;
   private final ClientRuntime runtime;
   private final ObjectName name;
-  final @Nullable PutTransducer transducer;
+  final @Nullable TransformedPuts transducer;
 
   /** Whether the channel was closed when this handle last heard. It may have been recreated. */
-  private volatile boolean wasClosed;
+  private final AtomicBoolean wasClosed;
 
   ChannelWriter(Channels channels, ObjectName name, @Nullable PutTransducer transducer) {
+    this(channels, name, transducer, new AtomicBoolean());
+  }
+
+  private ChannelWriter(
+      Channels channels, ObjectName name, @Nullable PutTransducer state, AtomicBoolean wasClosed) {
     this.channels = channels;
     this.runtime = channels.runtime;
     this.name = name;
-    this.transducer = transducer;
-  }
-
-  /** Returns a writer that shares the state of the transducer. */
-  ChannelWriter copyWriter() {
-    return new ChannelWriter(channels, name, transducer);
+    this.wasClosed = wasClosed;
+    if (state == null) {
+      transducer = null;
+    } else {
+      // The registry must not keep this writer reachable.
+      ChannelWriter plainWriter = new ChannelWriter(channels, name, null, wasClosed);
+      transducer =
+          channels.transducers.addTransducer(
+              name, this, lock -> new TransformedPuts(channels, plainWriter, name, lock, state));
+    }
   }
 
   /** Returns whether this handle has seen the channel closed, and the shard confirms that. */
   boolean isKnownClosed() {
     try {
-      return wasClosed && probeClosed();
+      return wasClosed.get() && probeClosed();
     } catch (LockstepException e) {
       // The probe has no value, so its outcome must not be reported as that of a put.
-      wasClosed = false;
+      wasClosed.set(false);
       return false;
     }
   }
@@ -90,7 +96,7 @@ final class ChannelWriter {
     }
   }
 
-  private byte[] encode(Object value, PutOptions options) {
+  byte[] encode(Object value, PutOptions options) {
     requireValue(value);
     byte[] encoded = runtime.encodeValue(value, this::describePut);
     if (!options.isDefault()) {
@@ -161,7 +167,7 @@ final class ChannelWriter {
     if (transducer == null) {
       return submit(new Operation.Put(name, encode(value, options)), createHandler(listener));
     }
-    putTransformed(transducer, value, options, null, listener);
+    transducer.putValue(value, options, null, listener);
     // The outputs may hold the values of earlier puts.
     return () -> {};
   }
@@ -177,7 +183,7 @@ final class ChannelWriter {
     return pending.await();
   }
 
-  private Cancellable submit(Operation operation, ResultHandler handler) {
+  Cancellable submit(Operation operation, ResultHandler handler) {
     return channels.core.submit(operation, null, ClientCore.NO_TIMEOUT, handler);
   }
 
@@ -185,12 +191,12 @@ final class ChannelWriter {
   ReservedPut prepareReservedPut(Object value) {
     requireValue(value);
     requireAdmission(/* isCallerWaiting= */ true);
-    PutTransducer putTransducer = transducer;
+    TransformedPuts putTransducer = transducer;
     if (putTransducer != null) {
       return new ReservedPut(
           null,
           (reservation, listener) ->
-              putTransformed(putTransducer, value, PutOptions.DEFAULTS, reservation, listener));
+              putTransducer.putValue(value, PutOptions.DEFAULTS, reservation, listener));
     }
     byte[] encoded = encode(value, PutOptions.DEFAULTS);
     return new ReservedPut(
@@ -202,92 +208,10 @@ final class ChannelWriter {
     submit(new Operation.Put(name, encoded), createHandler(listener));
   }
 
-  private void putTransformed(
-      PutTransducer putTransducer,
-      Object value,
-      PutOptions options,
-      @Nullable PutReservation reservation,
-      PutListener listener) {
-    try {
-      if (options.key() != null) {
-        // Rejects an invalid key before the transducer retains the input and its options.
-        var unused = encode(true, options);
-      }
-      synchronized (putTransducer) {
-        if (!putTransducer.isComplete()) {
-          putAll(
-              encodeAll(putTransducer.transform(value, options), options), reservation, listener);
-          return;
-        }
-      }
-    } finally {
-      if (reservation != null) {
-        reservation.cancel();
-      }
-      closeIfTerminated(putTransducer);
-    }
-    putAll(List.of(), null, outcome -> listener.handleOutcome(() -> requireClosed(outcome)));
-  }
-
-  /**
-   * Closes the channel once after early termination. Every put calls this, so that none overtakes
-   * the close.
-   */
-  private void closeIfTerminated(PutTransducer putTransducer) {
-    if (!putTransducer.isClosePending()) {
-      return;
-    }
-    // Holding the monitor of putTransducer here could deadlock with another handle's termination.
-    boolean hasOtherOutputs = channels.transducers.flushChannel(name, putTransducer);
-    synchronized (putTransducer) {
-      if (putTransducer.isClosePending()) {
-        wasClosed = true;
-        submit(
-            new Operation.CloseChannel(name, hasOtherOutputs), createHandler(this::reportIfFailed));
-        putTransducer.clearPendingClose();
-      }
-    }
-  }
-
-  private List<byte[]> encodeAll(List<Object> outputs, PutOptions options) {
-    return outputs.stream().map(output -> encode(output, options)).toList();
-  }
-
-  private boolean requireClosed(Supplier<Boolean> isOpen) {
-    if (isOpen.get()) {
-      throw new IllegalStateException(
-          describePut()
-              + " failed with no effect: the channel is open, but the transducer of this handle has"
-              + " completed; get a new handle from lsa/chan");
-    }
-    return false;
-  }
-
-  /** Puts {@code outputs} in order, once there is room for one. Without any it does not wait. */
-  private void putAll(
-      List<byte[]> outputs, @Nullable PutReservation reservation, PutListener listener) {
-    List<List<byte[]>> batches = PutBatches.split(outputs);
-    ResultHandler handler = createHandler(combineOutcomes(batches.size(), listener));
-    if (reservation == null) {
-      submit(new Operation.PutAll(name, batches.get(0), 0, false), handler);
-    } else {
-      reservation.putAll(batches.get(0), handler);
-    }
-    for (List<byte[]> batch : batches.subList(1, batches.size())) {
-      submit(new Operation.PutAll(name, batch, 0, true), handler);
-    }
-  }
-
-  /** Returns a listener that tells {@code listener} whether all of {@code count} puts succeeded. */
-  private static PutListener combineOutcomes(int count, PutListener listener) {
-    Queue<Supplier<Boolean>> outcomes = new ConcurrentLinkedQueue<>();
-    AtomicInteger remainingCount = new AtomicInteger(count);
-    return outcome -> {
-      outcomes.add(outcome);
-      if (remainingCount.decrementAndGet() == 0) {
-        listener.handleOutcome(() -> outcomes.stream().allMatch(Supplier::get));
-      }
-    };
+  /** Closes the channel after the early termination of a transducer. */
+  void closeInBackground(boolean flushesPuts) {
+    wasClosed.set(true);
+    submit(new Operation.CloseChannel(name, flushesPuts), createHandler(this::reportIfFailed));
   }
 
   /** Ends a put that has no caller to tell that its value is not in the channel. */
@@ -310,25 +234,15 @@ final class ChannelWriter {
     }
   }
 
-  private void reportError(Throwable error) {
+  void reportError(Throwable error) {
     runtime.getPortExecutor().execute(() -> UncaughtErrors.reportError(error));
   }
 
   ResultHandler createHandler(PutListener listener) {
-    return createHandler(listener, /* isFinalOutput= */ false);
-  }
-
-  private ResultHandler createHandler(PutListener listener, boolean isFinalOutput) {
     return new ResultHandler() {
       @Override
-      public boolean isAwaitedOnClose() {
-        return isFinalOutput;
-      }
-
-      @Override
       public boolean acceptsRefusal() {
-        // A transducer's outputs must not be put in part.
-        return listener instanceof RefusalListener && transducer == null;
+        return listener instanceof RefusalListener;
       }
 
       @Override
@@ -346,9 +260,9 @@ final class ChannelWriter {
     };
   }
 
-  private boolean isAccepted(Result result) {
+  boolean isAccepted(Result result) {
     if (RemoteChannel.isClosedResult(result)) {
-      wasClosed = true;
+      wasClosed.set(true);
       return false;
     }
     return runtime.requireSuccess(result) instanceof Result.Done;
@@ -438,52 +352,24 @@ final class ChannelWriter {
   boolean probeClosed() {
     Operation emptyPut = new Operation.PutAll(name, List.of(), 0, false);
     boolean isClosed = execute(emptyPut, this::describePut, RemoteChannel::isClosedResult).await();
-    wasClosed = isClosed;
+    wasClosed.set(isClosed);
     return isClosed;
-  }
-
-  /**
-   * Puts the transducer's final outputs, even if the buffer is full, and restarts it. Returns
-   * whether there were any.
-   */
-  boolean flushTransducer() {
-    PutTransducer putTransducer = Objects.requireNonNull(transducer);
-    synchronized (putTransducer) {
-      try {
-        List<byte[]> outputs = encodeAll(putTransducer.restart(), putTransducer.getLastOptions());
-        if (!outputs.isEmpty()) {
-          for (List<byte[]> batch : PutBatches.split(outputs)) {
-            submit(
-                new Operation.PutAll(name, batch, 0, true),
-                createHandler(this::reportIfDropped, /* isFinalOutput= */ true));
-          }
-        }
-        return !outputs.isEmpty();
-      } catch (RuntimeException e) {
-        reportError(e);
-        return false;
-      }
-    }
   }
 
   /** Puts the final outputs of this client's transducers, and closes the channel. */
   PendingResult<@Nullable Void> close() {
     channels.parkedClauses.removeInactive(name);
-    boolean hasOtherOutputs = channels.transducers.flushChannel(name, transducer);
-    if (transducer == null) {
-      return submitClose(hasOtherOutputs);
-    }
-    synchronized (transducer) {
-      List<byte[]> outputs = encodeAll(transducer.complete(), transducer.getLastOptions());
-      if (!outputs.isEmpty()) {
-        putAll(outputs, null, this::reportIfDropped);
-      }
-      return submitClose(hasOtherOutputs || !outputs.isEmpty());
-    }
+    return channels.transducers.callExclusively(
+        name,
+        () -> {
+          boolean hasOtherOutputs = channels.transducers.flushChannel(name, transducer);
+          return submitClose(
+              (transducer != null && transducer.completeTransducer()) || hasOtherOutputs);
+        });
   }
 
   private PendingResult<@Nullable Void> submitClose(boolean flushesPuts) {
-    wasClosed = true;
+    wasClosed.set(true);
     return execute(
         new Operation.CloseChannel(name, flushesPuts),
         () -> "closing " + Handles.describe(ObjectKind.CHANNEL, name),

@@ -3,6 +3,7 @@ package lockstep.client.channel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
@@ -26,6 +27,7 @@ public final class Channels {
   final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
   final TransducerRegistry transducers = new TransducerRegistry();
+  final Semaphore closeWatcherPermits = new Semaphore(CloseWatcher.MAX_WATCHER_COUNT);
   final Object token = new Object();
   private final HeldDeliveries heldDeliveries;
   private final OrderedExecutor orderedExecutor;

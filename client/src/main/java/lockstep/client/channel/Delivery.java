@@ -138,7 +138,7 @@ public final class Delivery<T> {
   }
 
   boolean hasEqualValue(RemoteChannel<?> source, Object other) {
-    return channel.equals(source) && Util.equiv(value, other);
+    return channel.hasSameName(source) && Util.equiv(value, other);
   }
 
   /** Returns whether the value is shared, or is a number, which loses its identity if unboxed. */

@@ -56,7 +56,7 @@ final class DeliveryProcessor<T> {
         options.timeout() == null
             ? null
             : new HandlerTimer(channel.channels.core, options.timeout());
-    if (channel.equals(options.findDeadLetterChannel())) {
+    if (channel.hasSameName(options.findDeadLetterChannel())) {
       throw new IllegalArgumentException(
           channel + " cannot be its own dead-letter channel; use another, or unlimited attempts");
     }

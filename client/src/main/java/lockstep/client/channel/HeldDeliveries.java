@@ -182,7 +182,7 @@ public final class HeldDeliveries {
     if (delivery != null && !delivery.isSettled) {
       CallerContext.ThreadState thread = CallerContext.getThreadState();
       Delivery<?> selected = thread.selectedDelivery;
-      if (selected != null && selected.getChannel().equals(delivery.getChannel())) {
+      if (selected != null && selected.getChannel().hasSameName(delivery.getChannel())) {
         thread.selectedDelivery = null;
       }
       updateDelivery(delivery, () -> delivery.taker = thread);

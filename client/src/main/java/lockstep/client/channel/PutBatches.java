@@ -5,7 +5,7 @@ import java.util.List;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
 
-/** Splits the outputs of a transducer into the values of {@link Operation.PutAll}s. */
+/** Splits the outputs of a transducer into the values of {@link Operation.BatchPut}s. */
 final class PutBatches {
   private PutBatches() {}
 
@@ -20,7 +20,7 @@ final class PutBatches {
         start = index;
         byteCount = 0;
       }
-      byteCount += values.get(index).length + Operation.PutAll.FURTHER_VALUE_BYTES;
+      byteCount += values.get(index).length + Operation.BatchPut.FURTHER_VALUE_BYTES;
     }
     batches.add(List.copyOf(values.subList(start, values.size())));
     return batches;

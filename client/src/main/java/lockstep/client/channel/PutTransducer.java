@@ -10,9 +10,7 @@ import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.PutOptions;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The state of a transducer that a channel handle applies to its puts. Callers hold its monitor.
- */
+/** The state of a transducer that a channel handle applies to its puts. Not thread-safe. */
 final class PutTransducer {
   private final IFn transducer;
   private IFn reducer;
@@ -20,7 +18,6 @@ final class PutTransducer {
   private final List<Object> outputs = new ArrayList<>();
   private boolean isComplete;
   private boolean hasInput;
-  private volatile boolean isClosePending;
   private PutOptions lastOptions = PutOptions.DEFAULTS;
 
   PutTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
@@ -29,38 +26,39 @@ final class PutTransducer {
     this.reducer = createReducer();
   }
 
-  private IFn createReducer() {
-    return (IFn)
-        transducer.invoke(
-            new AFn() {
-              @Override
-              public Object invoke(Object result) {
-                return result;
-              }
+  private final class OutputCollector extends AFn {
+    @Override
+    public Object invoke(Object result) {
+      return result;
+    }
 
-              @Override
-              public Object invoke(Object result, @Nullable Object output) {
-                if (output == null) {
-                  throw new AssertionError("a transducer cannot put nil on a channel");
-                }
-                outputs.add(output);
-                return result;
-              }
-            });
+    @Override
+    public Object invoke(Object result, @Nullable Object output) {
+      if (output == null) {
+        throw new AssertionError("a transducer cannot put nil on a channel");
+      }
+      outputs.add(output);
+      return result;
+    }
+  }
+
+  private IFn createReducer() {
+    return (IFn) transducer.invoke(new OutputCollector());
+  }
+
+  /** Returns false if no output can contain an earlier input. */
+  boolean canHoldInputs() {
+    return ReducerSteps.canHoldInputs(reducer, OutputCollector.class);
+  }
+
+  /** Returns whether the last step is {@code partition-all} or {@code partition-by}. */
+  boolean emitsPartitions() {
+    return ReducerSteps.endsWithPartition(reducer, OutputCollector.class);
   }
 
   /** Returns whether the transducer has terminated early or been completed. */
   boolean isComplete() {
     return isComplete;
-  }
-
-  /** Returns whether it has terminated early and no close has been submitted. Needs no monitor. */
-  boolean isClosePending() {
-    return isClosePending;
-  }
-
-  void clearPendingClose() {
-    isClosePending = false;
   }
 
   /** Returns the options of the last input, which apply to the final outputs. */
@@ -73,7 +71,6 @@ final class PutTransducer {
     lastOptions = options;
     hasInput = true;
     if (RT.isReduced(runStep(() -> reducer.invoke(outputs, input)))) {
-      isClosePending = true;
       return complete();
     }
     return removeOutputs();
@@ -99,7 +96,7 @@ final class PutTransducer {
   }
 
   /** Continues with a new state, because the channel was deleted with its values. */
-  synchronized void discardInputs() {
+  void discardInputs() {
     if (!isComplete && hasInput) {
       resetState();
     }

@@ -43,8 +43,8 @@ import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A handle to a channel in the cluster. Handles are equal by name, and can be stored in atoms or
- * sent on channels. Thread-safe.
+ * A handle to a channel in the cluster. Handles are equal by name and transducer, and can be stored
+ * in atoms or sent on channels. Thread-safe.
  *
  * <p>{@link #put} and {@link #take} wait without a timeout, also while the shard is unavailable.
  * The other operations have the client's timeout, and throw {@link LockstepException}.
@@ -89,7 +89,6 @@ public final class RemoteChannel<T> implements ChannelHandle {
   public RemoteChannel<T> withTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
     ChannelWriter transducing =
         new ChannelWriter(channels, name, new PutTransducer(transducer, exceptionHandler));
-    channels.transducers.addWriter(name, transducing);
     return new RemoteChannel<>(channels, name, transducing, isAutoAck);
   }
 
@@ -143,11 +142,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
     // A later delivery may belong to a channel that has been created again.
     HeldDeliveries held = channels.getHeldDeliveries();
     List<Delivery<?>> deliveries = held.listDeliveries(name);
-    List<PutTransducer> transducers = channels.transducers.listTransducers(name);
+    List<TransformedPuts> transducers = channels.transducers.listTransducers(name);
     Function<Result, @Nullable Void> decoder =
         result -> {
           deliveries.forEach(held::dropUnlessClaimed);
-          transducers.forEach(PutTransducer::discardInputs);
+          transducers.forEach(TransformedPuts::discardInputs);
           return null;
         };
     execute(new Operation.DeleteChannel(name), "deleting ", decoder);
@@ -465,9 +464,15 @@ public final class RemoteChannel<T> implements ChannelHandle {
         || (result instanceof Result.Failed failed && failed.kind() == FailureKind.NOT_FOUND);
   }
 
+  boolean hasSameName(@Nullable RemoteChannel<?> other) {
+    return other != null && name.equals(other.name);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RemoteChannel<?> channel && name.equals(channel.name);
+    return other instanceof RemoteChannel<?> channel
+        && hasSameName(channel)
+        && Objects.equals(writer.transducer, channel.writer.transducer);
   }
 
   @Override

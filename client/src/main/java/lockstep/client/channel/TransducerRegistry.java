@@ -3,13 +3,17 @@ package lockstep.client.channel;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -18,40 +22,72 @@ import org.jspecify.annotations.Nullable;
  * its final outputs are put before its channel or the client is closed. Thread-safe.
  */
 final class TransducerRegistry {
-  /** Refers weakly to the writer of a handle, and strongly to a copy with the same transducer. */
-  private static final class Entry extends WeakReference<ChannelWriter> {
-    final ObjectName channel;
-    final ChannelWriter copy;
+  /** Refers weakly to the token of a handle, and strongly to its puts. */
+  private static final class Entry extends WeakReference<Object> {
+    final TransformedPuts puts;
 
-    Entry(ObjectName channel, ChannelWriter writer, ReferenceQueue<ChannelWriter> queue) {
-      super(writer, queue);
-      this.channel = channel;
-      this.copy = writer.copyWriter();
+    Entry(Object handleToken, TransformedPuts puts, ReferenceQueue<Object> queue) {
+      super(handleToken, queue);
+      this.puts = puts;
     }
   }
 
-  private final ReferenceQueue<ChannelWriter> collectedWriters = new ReferenceQueue<>();
-  private final Map<ObjectName, Set<Entry>> entriesByChannel = new HashMap<>();
+  /** A close holds {@code lock} from its flush to its submission, so no put comes between them. */
+  private record ChannelEntries(Object lock, Set<Entry> entries) {}
 
-  /** Also flushes and removes the transducers whose handles are no longer reachable. */
-  void addWriter(ObjectName channel, ChannelWriter writer) {
-    synchronized (this) {
-      entriesByChannel
-          .computeIfAbsent(channel, name -> new LinkedHashSet<>())
-          .add(new Entry(channel, writer, collectedWriters));
-    }
+  private final ReferenceQueue<Object> collectedTokens = new ReferenceQueue<>();
+  private final Map<ObjectName, ChannelEntries> entriesByChannel = new HashMap<>();
+
+  /** The entries of unreachable handles. Each stays until its outputs have entered the channel. */
+  private final Queue<Entry> flushedEntries = new ArrayDeque<>();
+
+  /**
+   * Adds what {@code factory} returns for the lock of {@code channel}, until {@code handleToken} is
+   * unreachable. Also flushes the transducers whose handles are no longer reachable.
+   */
+  TransformedPuts addTransducer(
+      ObjectName channel, Object handleToken, Function<Object, TransformedPuts> factory) {
     Reference<?> reference;
-    while ((reference = collectedWriters.poll()) != null) {
+    while ((reference = collectedTokens.poll()) != null) {
       Entry entry = (Entry) reference;
-      entry.copy.flushTransducer();
-      removeEntry(entry);
+      entry.puts.flushTransducer();
+      entry.puts.closeWatcher.stopWatching();
+      retireEntry(entry);
+    }
+    synchronized (this) {
+      ChannelEntries group =
+          entriesByChannel.computeIfAbsent(
+              channel, name -> new ChannelEntries(new Object(), new LinkedHashSet<>()));
+      TransformedPuts puts = factory.apply(group.lock());
+      group.entries().add(new Entry(handleToken, puts, collectedTokens));
+      return puts;
     }
   }
 
-  private synchronized void removeEntry(Entry entry) {
-    Set<Entry> entries = entriesByChannel.get(entry.channel);
-    if (entries != null && entries.remove(entry) && entries.isEmpty()) {
-      entriesByChannel.remove(entry.channel);
+  private synchronized void retireEntry(Entry flushed) {
+    flushedEntries.add(flushed);
+    for (int count = Math.min(flushedEntries.size(), 2); count > 0; count--) {
+      Entry entry = flushedEntries.remove();
+      Set<Entry> entries = Objects.requireNonNull(entriesByChannel.get(entry.puts.name)).entries();
+      if (entry.puts.hasPendingOutputs()) {
+        flushedEntries.add(entry);
+      } else if (entries.remove(entry) && entries.isEmpty()) {
+        entriesByChannel.remove(entry.puts.name);
+      }
+    }
+  }
+
+  /** Calls {@code action} while no put passes through a transducer of {@code channel}. */
+  <R> R callExclusively(ObjectName channel, Supplier<R> action) {
+    ChannelEntries group;
+    synchronized (this) {
+      group = entriesByChannel.get(channel);
+      if (group == null) {
+        return action.get();
+      }
+    }
+    synchronized (group.lock()) {
+      return action.get();
     }
   }
 
@@ -59,23 +95,17 @@ final class TransducerRegistry {
    * Flushes the transducers of {@code channel} other than {@code excluded}, and returns whether one
    * had outputs.
    */
-  boolean flushChannel(ObjectName channel, @Nullable PutTransducer excluded) {
-    List<Entry> entries;
-    synchronized (this) {
-      entries = List.copyOf(entriesByChannel.getOrDefault(channel, Set.of()));
-    }
+  boolean flushChannel(ObjectName channel, @Nullable TransformedPuts excluded) {
     boolean hasOutputs = false;
-    for (Entry entry : entries) {
-      hasOutputs |=
-          !Objects.equals(entry.copy.transducer, excluded) && entry.copy.flushTransducer();
+    for (TransformedPuts puts : listTransducers(channel)) {
+      hasOutputs |= !puts.equals(excluded) && puts.flushTransducer();
     }
     return hasOutputs;
   }
 
-  synchronized List<PutTransducer> listTransducers(ObjectName channel) {
-    return entriesByChannel.getOrDefault(channel, Set.of()).stream()
-        .map(entry -> Objects.requireNonNull(entry.copy.transducer))
-        .toList();
+  synchronized List<TransformedPuts> listTransducers(ObjectName channel) {
+    ChannelEntries group = entriesByChannel.get(channel);
+    return group == null ? List.of() : group.entries().stream().map(entry -> entry.puts).toList();
   }
 
   void flushAllChannels() {
@@ -83,6 +113,8 @@ final class TransducerRegistry {
     synchronized (this) {
       channels = new ArrayList<>(entriesByChannel.keySet());
     }
-    channels.forEach(channel -> flushChannel(channel, null));
+    for (ObjectName channel : channels) {
+      listTransducers(channel).forEach(TransformedPuts::handleClientClose);
+    }
   }
 }

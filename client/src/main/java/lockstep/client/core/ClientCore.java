@@ -114,7 +114,7 @@ public final class ClientCore {
         || operation instanceof Operation.UndoDeliveries) {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
-    } else if (operation.isPut() || operation instanceof Operation.PutAll) {
+    } else if (operation.isPut() || operation instanceof Operation.BatchPut) {
       commands.addPut(request, request.encodedBytes);
     } else {
       commands.addBounded(request, request.encodedBytes);

@@ -329,6 +329,15 @@ final class ClientSession {
     } else if (request.operation instanceof Operation.PutAll put) {
       request.operation =
           new Operation.PutAll(put.channel(), put.values(), 0, put.isContinuation());
+    } else if (request.operation instanceof Operation.PutAccumulated put) {
+      request.operation =
+          new Operation.PutAccumulated(
+              put.channel(),
+              put.values(),
+              0,
+              put.isContinuation(),
+              put.channelId(),
+              put.flushesOutputs());
     }
     window.add(request);
   }

@@ -1,6 +1,5 @@
 package lockstep.client.core;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import lockstep.protocol.ObjectName;
@@ -103,12 +102,8 @@ public final class PutReservation implements Cancellable {
     submit(sequence -> new Operation.PutReserved(channel, sequence, value), handler);
   }
 
-  /** Like {@link #put}, for any number of {@code values}. */
-  public void putAll(List<byte[]> values, ResultHandler handler) {
-    submit(sequence -> new Operation.PutAll(channel, values, sequence, false), handler);
-  }
-
-  private void submit(LongFunction<Operation> putFactory, ResultHandler handler) {
+  /** Like {@link #put}. {@code putFactory} gets the reservation's sequence number, or 0. */
+  public void submit(LongFunction<Operation> putFactory, ResultHandler handler) {
     commands.add(
         new ClientCommand(ClientScheduler.NEVER) {
           @Override

@@ -28,6 +28,10 @@ final class QueuedCloses {
       if (hasTimeout && session.getWindow().isLastQueuedWrite(write)) {
         session.putBarriers.runIfBlocked(write, () -> unblockClose(write, close));
       }
+    } else if (followsFinalOutputs(write.operation)) {
+      if (session.getWindow().isLastQueuedWrite(write)) {
+        session.putBarriers.runIfBlocked(write, () -> flushPutsBefore(write));
+      }
     } else if (hasTimeout && write.operation instanceof Operation.PutAll put && !put.isPut()) {
       if (session.getWindow().isLastQueuedWrite(write)) {
         resubmitAhead(write, PutBarriers.createBarrier(put.channel()));
@@ -37,15 +41,29 @@ final class QueuedCloses {
     }
   }
 
+  /** Returns whether the close of this client, or another's of the channel, awaits it. */
+  private static boolean followsFinalOutputs(Operation operation) {
+    return operation instanceof Operation.PutAccumulated accumulated
+        ? accumulated.flushesOutputs()
+        : operation instanceof Operation.PutAll put
+            && put.reservationSequence() == Operation.AwaitClose.RESERVATION_SEQUENCE;
+  }
+
+  private void flushPutsBefore(Request request) {
+    session.submitInternal(
+        new Operation.FlushPuts(request.getChannel()),
+        ClientScheduler.NEVER,
+        ClientSession.IGNORING_HANDLER);
+    if (!session.isClosing()) {
+      session.putBarriers.runIfBlocked(request, () -> flushPutsBefore(request));
+    }
+  }
+
   private void unblockClose(Request request, Operation.CloseChannel close) {
     ObjectName channel = close.channel();
     if (close.flushesPuts()) {
       // Its result promises that the puts outlive this client, so all of them must be sent first.
-      session.submitInternal(
-          new Operation.FlushPuts(channel), ClientScheduler.NEVER, ClientSession.IGNORING_HANDLER);
-      if (!session.isClosing()) {
-        session.putBarriers.runIfBlocked(request, () -> unblockClose(request, close));
-      }
+      flushPutsBefore(request);
       return;
     }
     Request earlierFinish = finishRequests.get(channel);

@@ -66,7 +66,7 @@ public final class ChannelRequests {
       Channel channel, Session session, long sequence, Operation.ChannelOperation operation) {
     if (operation instanceof Operation.Put put) {
       return putValue(channel, session, sequence, put);
-    } else if (operation instanceof Operation.PutAll put) {
+    } else if (operation instanceof Operation.BatchPut put) {
       return putValues(channel, session, sequence, put);
     } else if (operation instanceof Operation.Settlement settlement) {
       return endDelivery(channel, session, settlement);
@@ -118,7 +118,12 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.FlushPuts) {
       table.matcher.flushParkedPuts(channel, session.getId());
       return DONE;
+    } else if (operation instanceof Operation.AwaitClose) {
+      return channel.isClosed ? DONE : parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.CloseChannel close) {
+      if (!channel.isClosed) {
+        table.matcher.announceClose(channel, session.getId());
+      }
       channel.isClosed = true;
       if (close.flushesPuts()) {
         table.matcher.flushParkedPuts(channel, session.getId());
@@ -156,14 +161,26 @@ public final class ChannelRequests {
   }
 
   private @Nullable Result putValues(
-      Channel channel, Session session, long sequence, Operation.PutAll put) {
-    if (!endReservation(channel, session, put.reservationSequence())) {
+      Channel channel, Session session, long sequence, Operation.BatchPut put) {
+    boolean hasReservation = endReservation(channel, session, put.reservationSequence());
+    boolean isClosed = refusesPuts(channel, session);
+    if (put instanceof Operation.PutAccumulated accumulated) {
+      Subscription subscription = channel.subscriptions.get(session.getId());
+      isClosed &= subscription == null || !subscription.delaysClose();
+      if (accumulated.flushesOutputs()) {
+        table.matcher.flushAccumulatedPuts(channel, session.getId());
+      }
+      if (accumulated.channelId() == 0 ? !put.isPut() : accumulated.channelId() != channel.id) {
+        return isClosed ? CLOSED : new Result.ChannelIdentified(channel.id);
+      }
+    }
+    if (!hasReservation) {
       boolean mustWait =
           put.isContinuation()
               ? channel.parkedWrites.stream()
                   .anyMatch(parked -> parked.session.equals(session) && parked.operation.isPut())
               : !canAdmitWrite(channel, false);
-      if (refusesPuts(channel, session)) {
+      if (isClosed) {
         return CLOSED;
       } else if (mustWait && put.isPut()) {
         return parkRequest(channel, session, sequence, put);

@@ -7,7 +7,7 @@ import lockstep.protocol.Result;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 
-/** A put, an offer, a reservation, a wait for a value or a close that waits in a channel. */
+/** A put, an offer, a reservation, a close, or a wait for a value or a close, in a channel. */
 final class ParkedRequest implements PendingRequest {
   private static final int OVERHEAD_BYTES = 16;
 
@@ -61,7 +61,7 @@ final class ParkedRequest implements PendingRequest {
 
   /** Returns whether this has further outputs of the input of its session's previous put. */
   boolean isContinuation() {
-    return operation instanceof Operation.PutAll put && put.isContinuation();
+    return operation instanceof Operation.BatchPut put && put.isContinuation();
   }
 
   /** Returns the parked requests that are admitted or cancelled together with this one. */
@@ -120,7 +120,7 @@ final class ParkedRequest implements PendingRequest {
     } else if (operation instanceof Operation.Offer offer) {
       return List.of(offer.value());
     }
-    return operation instanceof Operation.PutAll put ? put.values() : List.of();
+    return operation instanceof Operation.BatchPut put ? put.values() : List.of();
   }
 
   private boolean isAwait() {
@@ -131,7 +131,7 @@ final class ParkedRequest implements PendingRequest {
     if (isAwait()) {
       return channel.parkedAwaits;
     }
-    return operation instanceof Operation.CloseChannel
+    return operation instanceof Operation.CloseChannel || operation instanceof Operation.AwaitClose
         ? channel.parkedCloses
         : channel.parkedWrites;
   }

@@ -3,6 +3,7 @@ package lockstep.shard.channel;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.protocol.Operation;
 
 /** What one session has outstanding on one channel. It exists only while that is something. */
 final class Subscription {
@@ -98,6 +99,11 @@ final class Subscription {
   void addReservation(long sequence) {
     reservations.add(sequence);
     channel.sessionReservationCount++;
+  }
+
+  /** Returns whether the close of the channel waits for the session's final outputs. */
+  boolean delaysClose() {
+    return reservations.contains(Operation.AwaitClose.RESERVATION_SEQUENCE);
   }
 
   boolean removeReservation(long sequence) {

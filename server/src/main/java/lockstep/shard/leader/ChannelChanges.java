@@ -148,7 +148,7 @@ final class ChannelChanges {
     return isChange(operation)
         || operation instanceof Operation.FinishClose
         || operation.isPut()
-        || operation instanceof Operation.PutAll
+        || operation instanceof Operation.BatchPut
         || operation instanceof Operation.Offer
         || operation instanceof Operation.Reserve;
   }

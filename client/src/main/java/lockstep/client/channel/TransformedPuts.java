@@ -1,0 +1,351 @@
+package lockstep.client.channel;
+
+import clojure.lang.Util;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import lockstep.client.channel.ChannelWriter.PutListener;
+import lockstep.client.core.PutReservation;
+import lockstep.client.core.RequestFailure;
+import lockstep.client.core.ResultHandler;
+import lockstep.handle.PutOptions;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The puts through the transducer of one handle. If it can hold inputs, its outputs may contain
+ * those of puts that have succeeded. They are then put even if the client or the channel closes,
+ * and only on the channel that accepted those inputs, not on one created again. Thread-safe.
+ */
+final class TransformedPuts {
+  private static final long ANY_CHANNEL_ID = 0;
+  private static final long NO_CHANNEL_ID = -1;
+
+  private final Channels channels;
+  private final ChannelWriter writer;
+  final ObjectName name;
+
+  /** Shared by the client's transducers of this channel. The event loop never takes it. */
+  private final Object channelLock;
+
+  /** Guarded by {@link #channelLock}. */
+  private final PutTransducer transducer;
+
+  private final boolean canHoldInputs;
+  final CloseWatcher closeWatcher;
+
+  // Guarded by this object's monitor, under which no code of the application runs.
+  private final Set<Batch> pendingBatches = new LinkedHashSet<>();
+  private long batchCount;
+
+  /** The channel to which the transducer's state belongs. */
+  private volatile long channelId = ANY_CHANNEL_ID;
+
+  TransformedPuts(
+      Channels channels,
+      ChannelWriter writer,
+      ObjectName name,
+      Object channelLock,
+      PutTransducer transducer) {
+    this.channels = channels;
+    this.writer = writer;
+    this.name = name;
+    this.channelLock = channelLock;
+    this.transducer = transducer;
+    canHoldInputs = transducer.canHoldInputs();
+    closeWatcher = new CloseWatcher(channels, name);
+  }
+
+  /** With {@code hadRoom}, the caller was granted a reservation and must not wait for room. */
+  private record Input(Object value, PutOptions options, boolean hadRoom) {}
+
+  void putValue(
+      Object value,
+      PutOptions options,
+      @Nullable PutReservation reservation,
+      PutListener listener) {
+    try {
+      if (options.key() != null) {
+        // Rejects an invalid key before the transducer retains the input and its options.
+        var unused = writer.encode(true, options);
+      }
+      synchronized (channelLock) {
+        // The client may have flushed the transducer since the put was admitted.
+        channels.requireOpen(writer::describePut);
+        putInput(new Input(value, options, reservation != null), reservation, listener);
+      }
+    } finally {
+      if (reservation != null) {
+        reservation.cancel();
+      }
+    }
+  }
+
+  private void putInput(Input input, @Nullable PutReservation reservation, PutListener listener) {
+    if (transducer.isComplete()) {
+      writer.submit(
+          new Operation.PutAll(name, List.of(), 0, false),
+          writer.createHandler(outcome -> listener.handleOutcome(() -> requireClosed(outcome))));
+      return;
+    }
+    try {
+      List<Object> outputs = transducer.transform(input.value(), input.options());
+      if (canHoldInputs) {
+        closeWatcher.startWatching();
+      }
+      List<RuntimeException> inputErrors = new ArrayList<>(0);
+      List<byte[]> values =
+          encodeOutputs(
+              outputs,
+              (element, error) -> {
+                if (Util.identical(element, input.value())) {
+                  inputErrors.add(error);
+                } else {
+                  writer.reportError(error);
+                }
+              });
+      if (!inputErrors.isEmpty()) {
+        new Batch(null, writer::reportIfDropped).submitValues(values, reservation, false);
+        throw inputErrors.get(0);
+      }
+      new Batch(input, listener)
+          .submitValues(values, reservation, input.hadRoom() && reservation == null);
+    } finally {
+      if (transducer.isComplete()) {
+        writer.closeInBackground(channels.transducers.flushChannel(name, this));
+      }
+    }
+  }
+
+  private boolean requireClosed(Supplier<Boolean> isOpen) {
+    if (isOpen.get()) {
+      throw new IllegalStateException(
+          writer.describePut()
+              + " failed with no effect: the channel is open, but the transducer of this handle has"
+              + " completed; get a new handle from lsa/chan");
+    }
+    return false;
+  }
+
+  /** Throws for an invalid output, unless it is a partition; see {@link PartitionEncoder}. */
+  private List<byte[]> encodeOutputs(
+      List<Object> outputs, BiConsumer<Object, RuntimeException> onRejection) {
+    PutOptions options = transducer.getLastOptions();
+    List<byte[]> values = new ArrayList<>(outputs.size());
+    for (Object output : outputs) {
+      try {
+        values.add(writer.encode(output, options));
+      } catch (RuntimeException e) {
+        if (!(output instanceof List<?> partition) || !transducer.emitsPartitions()) {
+          throw e;
+        }
+        values.addAll(
+            PartitionEncoder.encodeValidElements(
+                partition, part -> writer.encode(part, options), onRejection));
+      }
+    }
+    return values;
+  }
+
+  /** Puts the final outputs, and restarts the transducer. Returns whether there were any. */
+  boolean flushTransducer() {
+    return putFinalOutputs(transducer::restart);
+  }
+
+  /** Like {@link #flushTransducer}, but the transducer accepts no further input. */
+  boolean completeTransducer() {
+    return putFinalOutputs(transducer::complete);
+  }
+
+  private boolean putFinalOutputs(Supplier<List<Object>> completion) {
+    synchronized (channelLock) {
+      List<Object> outputs = new ArrayList<>();
+      runOrReport(() -> outputs.addAll(completion.get()));
+      List<byte[]> values = new ArrayList<>();
+      for (Object output : outputs) {
+        runOrReport(
+            () ->
+                values.addAll(
+                    encodeOutputs(List.of(output), (element, e) -> writer.reportError(e))));
+      }
+      // With NO_CHANNEL_ID, the channel has refused the inputs.
+      boolean hasOutputs = !values.isEmpty() && channelId != NO_CHANNEL_ID;
+      if (hasOutputs) {
+        new Batch(null, writer::reportIfDropped).submitValues(values, null, true);
+      }
+      resetChannelId();
+      return hasOutputs;
+    }
+  }
+
+  /** Also keeps the pending batches from recording an id for the transducer's new state. */
+  private synchronized void resetChannelId() {
+    channelId = ANY_CHANNEL_ID;
+    batchCount++;
+  }
+
+  private void runOrReport(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      writer.reportError(e);
+    }
+  }
+
+  /** Puts the outputs that wait for room and the final ones, even if the buffer is full. */
+  void handleClientClose() {
+    synchronized (channelLock) {
+      flushTransducer();
+      if (canHoldInputs && hasPendingOutputs()) {
+        writer.submit(
+            new Operation.PutAccumulated(name, List.of(), 0, false, ANY_CHANNEL_ID, true),
+            ResultHandler.onCompletion(() -> {}));
+      }
+    }
+  }
+
+  synchronized boolean hasPendingOutputs() {
+    return !pendingBatches.isEmpty();
+  }
+
+  /** Continues with a new state, because the channel was deleted with its values. */
+  void discardInputs() {
+    synchronized (channelLock) {
+      transducer.discardInputs();
+      resetChannelId();
+    }
+  }
+
+  /** Transforms again the inputs of all batches that the shard refuses like {@code refused}. */
+  private void repeatPuts(Batch refused) {
+    synchronized (channelLock) {
+      List<Batch> batches;
+      boolean isStateStale;
+      synchronized (this) {
+        if (!pendingBatches.contains(refused)) {
+          return;
+        }
+        batches =
+            pendingBatches.stream()
+                .filter(
+                    batch ->
+                        (batch.isRefused || batch.number > refused.number)
+                            && batch.expectedId == refused.expectedId)
+                .toList();
+        batches.forEach(pendingBatches::remove);
+        isStateStale = channelId == refused.expectedId;
+      }
+      if (isStateStale) {
+        discardInputs();
+      }
+      batches.forEach(Batch::repeatPut);
+    }
+  }
+
+  /** The outputs of one step of the transducer. It is pending from its creation. */
+  private final class Batch implements ResultHandler {
+    /** Null if no put has to be repeated on another channel. */
+    private final @Nullable Input input;
+
+    private final PutListener listener;
+    private final long number;
+    private final long expectedId;
+    private final List<Supplier<Boolean>> outcomes = new ArrayList<>(1);
+    private int requestCount;
+    private volatile boolean isRefused;
+
+    Batch(@Nullable Input input, PutListener listener) {
+      this.listener = listener;
+      synchronized (TransformedPuts.this) {
+        number = ++batchCount;
+        expectedId = channelId;
+        this.input = expectedId == ANY_CHANNEL_ID ? null : input;
+        pendingBatches.add(this);
+      }
+    }
+
+    /** Puts {@code values} in order: once there is room for one, unless {@code ignoresRoom}. */
+    void submitValues(
+        List<byte[]> values, @Nullable PutReservation reservation, boolean ignoresRoom) {
+      List<List<byte[]>> parts = PutBatches.split(values);
+      requestCount = parts.size();
+      LongFunction<Operation> firstPut = sequence -> createPut(parts.get(0), sequence, ignoresRoom);
+      if (reservation == null) {
+        writer.submit(firstPut.apply(0), this);
+      } else {
+        reservation.submit(firstPut, this);
+      }
+      parts.stream().skip(1).forEach(part -> writer.submit(createPut(part, 0, true), this));
+    }
+
+    private Operation createPut(List<byte[]> values, long sequence, boolean isContinuation) {
+      return canHoldInputs
+          ? new Operation.PutAccumulated(name, values, sequence, isContinuation, expectedId, false)
+          : new Operation.PutAll(name, values, sequence, isContinuation);
+    }
+
+    @Override
+    public boolean isAwaitedOnClose() {
+      return canHoldInputs;
+    }
+
+    @Override
+    public void handleResult(Result result) {
+      if (!(result instanceof Result.ChannelIdentified identified)) {
+        if (canHoldInputs && RemoteChannel.isClosedResult(result)) {
+          recordChannelId(NO_CHANNEL_ID);
+        }
+        addOutcome(() -> writer.isAccepted(result));
+      } else if (expectedId == ANY_CHANNEL_ID) {
+        recordChannelId(identified.channelId());
+        addOutcome(() -> true);
+      } else {
+        isRefused = true;
+        channels.runtime.getPortExecutor().execute(() -> repeatPuts(this));
+      }
+    }
+
+    /** A later batch that is already under way might reach another channel, and be accepted. */
+    private void recordChannelId(long id) {
+      synchronized (TransformedPuts.this) {
+        if (number == batchCount && expectedId == ANY_CHANNEL_ID) {
+          channelId = id;
+        }
+      }
+    }
+
+    @Override
+    public void handleFailure(RequestFailure failure) {
+      writer.createHandler(this::addOutcome).handleFailure(failure);
+    }
+
+    private void addOutcome(Supplier<Boolean> outcome) {
+      synchronized (TransformedPuts.this) {
+        outcomes.add(outcome);
+        if (outcomes.size() < requestCount || !pendingBatches.remove(this)) {
+          return;
+        }
+      }
+      listener.handleOutcome(() -> outcomes.stream().allMatch(Supplier::get));
+    }
+
+    void repeatPut() {
+      try {
+        if (input != null) {
+          putInput(input, null, listener);
+        }
+      } catch (RuntimeException | Error e) {
+        listener.handleOutcome(
+            () -> {
+              throw e;
+            });
+      }
+    }
+  }
+}

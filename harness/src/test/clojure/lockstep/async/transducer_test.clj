@@ -1,0 +1,138 @@
+(ns lockstep.async.transducer-test
+  "What becomes of the inputs that a transducer holds after their puts have succeeded."
+  (:require [clojure.core.async :as a]
+            [clojure.test :refer [deftest is use-fixtures]]
+            [lockstep.async :as lsa]
+            [lockstep.async.fixtures
+             :refer [*client* *other-client* await-value catch-type connect-client create-name
+                     run-with-cluster take-value wait-until]])
+  (:import [java.io File]
+           [lockstep.client.channel RemoteChannel]))
+
+(set! *warn-on-reflection* true)
+
+(use-fixtures :once run-with-cluster)
+
+(defn- poll-all [channel-name]
+  (let [channel (lsa/auto-ack (lsa/chan *client* channel-name))]
+    (vec (take-while some? (repeatedly #(a/poll! channel))))))
+
+(defn- recreate-channel! [channel-name]
+  (lsa/delete! (lsa/chan *other-client* channel-name))
+  (lsa/chan *other-client* channel-name 1000))
+
+(deftest closing-the-client-puts-outputs-that-wait-for-room
+  (doseq [[values expected] [[[2] [:filler [1 2]]]
+                             [[2 3 4 5] [:filler [1 2] [3 4] [5]]]]]
+    (let [channel-name (create-name)]
+      (with-open [producer (connect-client)]
+        (let [pairs (lsa/chan producer channel-name 1 (partition-all 2))]
+          (doto (lsa/chan producer channel-name) (a/>!! :filler) (a/put! :withdrawn identity))
+          (a/>!! pairs 1)
+          (run! #(a/put! pairs %) values)))
+      (is (= expected (poll-all channel-name))))))
+
+(deftest inputs-are-deleted-with-their-channel
+  (doseq [finish! [(fn [_ _]) (fn [_ pairs] (a/close! pairs)) (fn [plain _] (a/close! plain))]]
+    (let [channel-name (create-name)]
+      (with-open [producer (connect-client)]
+        (let [pairs (doto (lsa/chan producer channel-name 1 (partition-all 2)) (a/>!! :deleted))]
+          (recreate-channel! channel-name)
+          (finish! (lsa/chan producer channel-name) pairs)))
+      (is (= [] (poll-all channel-name))))))
+
+(deftest handle-continues-with-a-new-state-on-a-recreated-channel
+  (doseq [size [2 3]
+          put-all! [(fn [channel values] (mapv #(a/>!! channel %) values))
+                    (fn [channel values] (mapv #(a/offer! channel %) values))
+                    (fn [channel values] (mapv #(first (a/alts!! [[channel %]])) values))
+                    (fn [^RemoteChannel channel values] (mapv await-value (mapv #(.putAsync channel %) values)))]]
+    (let [channel-name (create-name)
+          batches (doto (lsa/chan *client* channel-name 1 (partition-all size)) (a/>!! :deleted))]
+      (recreate-channel! channel-name)
+      (is (= (repeat 100 true) (put-all! batches (range 100))))
+      (a/close! batches)
+      (is (= (partition-all size (range 100)) (poll-all channel-name))))))
+
+(deftest input-of-a-refused-put-does-not-enter-a-recreated-channel
+  (let [channel-name (create-name)
+        pairs (doto (lsa/chan *client* channel-name 1 (partition-all 2)) lsa/delete!)]
+    (is (false? (a/>!! pairs :refused)))
+    (recreate-channel! channel-name)
+    (run! #(a/>!! pairs %) [1 2])
+    (is (= [[1 2]] (poll-all channel-name)))))
+
+(deftest invalid-element-does-not-discard-its-batch
+  (doseq [[invalid error-type] [[(File. "label.pdf") :lockstep/function-rejected]
+                                [(byte-array 5000000) :lockstep/limit-exceeded]]
+          [xform rejected?] [[(partition-all 3) true]
+                             [(partition-all 4) false]
+                             [(comp (map identity) (partition-all 10)) false]
+                             [(partition-by #{4}) false]]]
+    (let [channel-name (create-name)
+          ^RemoteChannel batches (lsa/chan *client* channel-name 8 xform)
+          errors (filterv #{error-type} (map #(catch-type (a/>!! batches %)) [1 2 invalid 4]))]
+      (catch-type (a/close! batches))
+      (is (= [(if rejected? [error-type] []) [1 2 4] true]
+             [errors (apply concat (poll-all channel-name)) (.isClosed batches)])))))
+
+(deftest batch-over-the-size-limit-is-split
+  (let [channel-name (create-name)
+        batches (lsa/chan *client* channel-name 8 (partition-all 3))]
+    (dotimes [id 3] (a/>!! batches {:id id :payload (byte-array 1500000)}))
+    (is (= [0 1 2] (map :id (apply concat (poll-all channel-name)))))))
+
+(deftest put-during-a-close-is-refused-or-delivered
+  (let [channel-name (create-name)
+        pairs (lsa/chan *client* channel-name 8 (partition-all 2))
+        accepted (promise)
+        producer (Thread. ^Runnable #(deliver accepted (a/>!! pairs :late)))
+        ;; Its completion runs after the flush of pairs, and before the close is submitted.
+        start-producer (fn [reducer]
+                         (completing reducer
+                                     #(do (.start producer)
+                                          (wait-until (fn [] (not= Thread$State/RUNNABLE (.getState producer))))
+                                          %)))]
+    (a/close! (lsa/chan *client* channel-name 8 start-producer))
+    (is (= (if (await-value accepted) [[:late]] []) (poll-all channel-name)))))
+
+(deftest handles-with-different-transducers-differ
+  (let [channel-name (create-name)
+        [plain odd even] (map #(lsa/chan *client* channel-name 8 %) [nil (filter odd?) (filter even?)])]
+    (is (= 3 (count (set [plain odd even (lsa/auto-ack odd) (lsa/chan *client* channel-name)]))))
+    (a/>!! plain :task)
+    (is (nil? (lsa/ack! even (a/<!! odd))))))
+
+(defn- sum-inputs [reducer]
+  (let [sum (volatile! 0)]
+    (completing (fn [result value] (vswap! sum + value) result) #(reducer (reducer % @sum)))))
+
+(deftest close-by-another-client-puts-the-final-outputs
+  (doseq [[xform expected] [[(partition-all 2) [[1 2] [3]]]
+                            [(comp (partition-all 2) (map set)) [#{1 2} #{3}]]
+                            [sum-inputs [6]]]]
+    (let [channel-name (create-name)
+          channel (lsa/chan *client* channel-name 1 xform)]
+      (run! #(a/>!! channel %) [1 2 3])
+      (a/close! (lsa/chan *other-client* channel-name))
+      (is (= [false false expected] [(a/>!! channel 4) (a/>!! channel 5) (poll-all channel-name)]))
+      (is (nil? (take-value channel))))))
+
+(deftest puts-that-race-with-the-close-of-another-client-are-refused-or-delivered
+  (dotimes [_ 50]
+    (let [channel-name (create-name)
+          source (lsa/auto-ack (lsa/chan *other-client* channel-name 2))
+          producers (mapv (fn [id]
+                            (let [batches (lsa/chan *client* channel-name 2 (partition-all 3))]
+                              (future (into [] (take-while #(a/>!! batches %)) (iterate #(+ 2 %) id)))))
+                          [0 1])
+          delivered (a/reduce into (take-value source) source)]
+      (a/close! source)
+      (is (= (sort (mapcat await-value producers)) (sort (take-value delivered)))))))
+
+(deftest final-outputs-follow-more-puts-than-a-session-may-park
+  (let [channel-name (create-name)
+        pairs (doto (lsa/chan *client* channel-name 1 (partition-all 2)) (a/>!! 0))]
+    (dotimes [_ 16000] (a/put! pairs 0))
+    (a/close! (lsa/chan *other-client* channel-name))
+    (is (= 8001 (count (take-value (a/into [] (lsa/auto-ack pairs))))))))
