@@ -13,10 +13,11 @@ deletions too, because it waited for releases that never came. So once absent cl
 large results are refused.
 
 A related allowance had no ceiling: each channel with a taker
-accepted one put of up to 4 MiB in a shortage. From 125%, the value itself must fit in the channel's 64 KiB.
+accepted one put of up to 4 MiB in a shortage. From 125%, a channel may hold only 4 KiB with the new value,
+the size below which no holder is limited. Refusing all puts would stop every worker that puts its result before it acknowledges.
 
 **Test.** `LeaderMemoryTest.resultsOfExitedClientsStayInThePoolDuringAShortage`, `exitedClientsBlockOnlyLargeResultsDuringAShortage` and
 `ChannelBackPressureTest.criticalShortageOfHeapAdmitsNoLargePut`. All failed without the fix.
 
 **Cost.** If the results of killed clients fill both the state and their pool, calls with results of over 96 KiB are refused until
-those sessions expire. Expiring them early would lose outcomes (k20).
+those sessions expire. Expiring them early would lose outcomes (k20). From 125%, workers wait to put results of 4 KiB or more.

@@ -162,6 +162,8 @@ class ChannelBackPressureTest {
     fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, Shortage.Resource.HEAP, true));
     worker.demand(results, 10);
     assertThat(worker.call(new Operation.Put(results, new byte[100_000])).isRefusal()).isTrue();
-    assertThat(worker.call(new Operation.Put(results, new byte[10_000]))).isEqualTo(DONE);
+    Operation put = new Operation.Put(results, new byte[3000]);
+    assertThat(worker.call(put)).isEqualTo(DONE);
+    assertThat(worker.call(put).isRefusal()).isTrue();
   }
 }

@@ -3,6 +3,7 @@ package lockstep.shard.leader;
 import java.util.Map;
 import lockstep.cluster.Shortage;
 import lockstep.evaluation.Evaluation;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -55,14 +56,12 @@ final class ShortageChecks {
                 && shortage.resource() == Shortage.Resource.HEAP)
             || (operation instanceof Operation.ChannelCreation create
                 && log.state.channels.findChannel(create.channel()) == null);
-    // Otherwise each of many channels could take one value of the largest size.
-    int addedBytes =
-        shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP
-            ? operation.getPayloadBytes()
-            : 0;
+    // Otherwise the allowances of many channels would add up to more than the heap.
+    int maxChannelBytes = shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP
+        ? MemoryAccount.GRANULE_BYTES - operation.getPayloadBytes() : DRAINING_CHANNEL_BYTES;
     boolean isExempt =
         operation instanceof Operation.ChannelOperation use
-            && isBeingDrained(log, use.channel(), addedBytes);
+            && isBeingDrained(log, use.channel(), maxChannelBytes);
     return addsData && !isExempt ? createFailure(shortage, log.state.shard) : null;
   }
 
@@ -82,16 +81,16 @@ final class ShortageChecks {
   }
 
   /**
-   * Returns whether {@code name} has a taker, and is nearly empty even with {@code addedBytes}. A
+   * Returns whether {@code name} has a taker and holds less than {@code maxBytes}. A
    * worker may have to put its result there before it acknowledges its task.
    */
-  private static boolean isBeingDrained(LeaderLog log, ObjectName name, int addedBytes) {
+  private static boolean isBeingDrained(LeaderLog log, ObjectName name, int maxBytes) {
     Channel channel = log.state.channels.findChannel(name);
     return channel != null
         && channel.hasTaker()
         && channel.getParkedWriteCount() == 0
-        && channel.getByteCount() + addedBytes + BYTES_PER_VALUE * channel.countAllValues()
-            < DRAINING_CHANNEL_BYTES;
+        && channel.getByteCount() + BYTES_PER_VALUE * channel.countAllValues()
+            < maxBytes;
   }
 
   /** Returns why {@code completed} may not commit now, or null. */
