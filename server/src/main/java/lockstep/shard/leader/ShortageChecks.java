@@ -57,8 +57,10 @@ final class ShortageChecks {
             || (operation instanceof Operation.ChannelCreation create
                 && log.state.channels.findChannel(create.channel()) == null);
     // Otherwise the allowances of many channels would add up to more than the heap.
-    int maxChannelBytes = shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP
-        ? MemoryAccount.GRANULE_BYTES - operation.getPayloadBytes() : DRAINING_CHANNEL_BYTES;
+    int maxChannelBytes =
+        shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP
+            ? MemoryAccount.GRANULE_BYTES - operation.getPayloadBytes()
+            : DRAINING_CHANNEL_BYTES;
     boolean isExempt =
         operation instanceof Operation.ChannelOperation use
             && isBeingDrained(log, use.channel(), maxChannelBytes);
@@ -81,16 +83,15 @@ final class ShortageChecks {
   }
 
   /**
-   * Returns whether {@code name} has a taker and holds less than {@code maxBytes}. A
-   * worker may have to put its result there before it acknowledges its task.
+   * Returns whether {@code name} has a taker and holds less than {@code maxBytes}. A worker may
+   * have to put its result there before it acknowledges its task.
    */
   private static boolean isBeingDrained(LeaderLog log, ObjectName name, int maxBytes) {
     Channel channel = log.state.channels.findChannel(name);
     return channel != null
         && channel.hasTaker()
         && channel.getParkedWriteCount() == 0
-        && channel.getByteCount() + BYTES_PER_VALUE * channel.countAllValues()
-            < maxBytes;
+        && channel.getByteCount() + BYTES_PER_VALUE * channel.countAllValues() < maxBytes;
   }
 
   /** Returns why {@code completed} may not commit now, or null. */
