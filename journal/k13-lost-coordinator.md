@@ -33,8 +33,8 @@ gained nothing reliable. Transactions over 1 s in ten seconds, with seeds 2 and 
 
 Later transactions committed, and their puts were held behind the lost claim. Their callers hung with an unknown outcome, also fail-fast ones, and the held puts filled the buffer, which blocked plain puts.
 They now park before they commit (`StuckPuts`). Those that commit in the second before the loss is detected are still held.
-A transaction that uses nothing but one channel depends on no other, so it takes a position before the claims.
-`LostCoordinatorTest.waitingTransactionsLeaveTheRoomToPlainPuts`, `failFastTransactionOnTheChannelIsRefused` and `laterTransactionPutsOnChannelOfHealthyShard` failed without this.
+Letting a transaction without keys pass the claims was tried and [undone](k273-put-overtakes-visible-transaction.md).
+`LostCoordinatorTest.waitingTransactionsLeaveTheRoomToPlainPuts` and `failFastTransactionOnTheChannelIsRefused` failed without this.
 
 ## What remains
 

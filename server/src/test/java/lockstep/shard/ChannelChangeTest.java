@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of creating, closing and deleting a channel among the transactions that put on it. */
 class ChannelChangeTest {
@@ -172,5 +173,36 @@ class ChannelChangeTest {
     assertThat(owner.call(offer)).isEqualTo(new Result.Done());
     fixture.shards.get(0).isDown = false;
     fixture.releaseMessages();
+  }
+
+  /** Puts "b" on the channel's shard after a read has seen the transaction that puts "a". */
+  private void checkPutFollowsVisibleTransaction() {
+    owner.call(creation);
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    putAndRecordResult("a");
+    assertThat(fixture.readValue(results)).isEqualTo("a=true ");
+    owner.transact(List.of(), List.of(), List.of(channel), run -> "" + run.put(channel, "b"));
+    fixture.settle();
+    fixture.releaseMessages();
+    assertThat(takeValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void localPutFollowsVisibleTransaction() {
+    fixture.advanceTime(Duration.ofSeconds(1));
+    checkPutFollowsVisibleTransaction();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction's put overtakes that of a visible one with which it shares no key",
+      withExceptions = AssertionError.class)
+  void putFollowsVisibleTransactionOfAShardWithHigherPositions() {
+    ObjectName other = fixture.createName("other", 0);
+    writer.call(new Operation.CreateChannel(other, BUFFER));
+    for (int count = 0; count < BUFFER.size(); count++) {
+      writer.transact(List.of(), List.of(), List.of(other), run -> "" + run.put(other, "c"));
+    }
+    checkPutFollowsVisibleTransaction();
   }
 }

@@ -52,6 +52,10 @@ class LostCoordinatorTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "transactions that put on a channel wait for a lost coordinator that may have put on it",
+      withExceptions = AssertionError.class)
   void laterTransactionPutsOnChannelOfHealthyShard() {
     long sequence =
         client.transact(List.of(), List.of(), List.of(channel), run -> "" + run.put(channel, "b"));

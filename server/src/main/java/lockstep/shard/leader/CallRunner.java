@@ -7,6 +7,7 @@ import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Footprint;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CallRunner {
   private final LeaderLog log;
   private final StuckPuts stuckPuts;
+  private final RankClock clock;
   private final ShardState state;
   private final Evaluator evaluator;
   private final KeyScheduler scheduler;
@@ -33,12 +35,14 @@ final class CallRunner {
   CallRunner(
       LeaderLog log,
       StuckPuts stuckPuts,
+      RankClock clock,
       Evaluator evaluator,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
       WithheldResults withheldResults) {
     this.log = log;
     this.stuckPuts = stuckPuts;
+    this.clock = clock;
     this.evaluator = evaluator;
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
@@ -107,23 +111,29 @@ final class CallRunner {
       log.appendCommand(Outcomes.createCommit(sessionId, sequence, outcome));
       return null;
     }
-    long position = findPosition(0);
-    ObjectName channel = completed.puts().get(0).channel();
-    if (view.getUsedKeys().isEmpty()
-        && completed.writes().isEmpty()
-        && footprint.deliveries().isEmpty()
-        && completed.puts().stream().allMatch(put -> put.channel().equals(channel))) {
-      // It depends on no other transaction, so it may precede the claims, as a plain put does.
-      position = Math.min(position, state.heldPuts.findLowestClaimedPosition(channel));
-    } else if (hasStuckPut(completed)) {
+    if (hasStuckPut(completed)) {
       return Footprint.EMPTY;
     }
     RequestId request = new RequestId(state.shard, sessionId, sequence);
     executeTransaction(
-        new Command.Execute(log.takeAttemptId(), position, request, List.of(), outcome),
+        new Command.Execute(
+            log.takeAttemptId(), findLocalPosition(completed), request, List.of(), outcome),
         completed,
         view);
     return null;
+  }
+
+  /** A claim on one of the channels may have committed, and the caller may have read its writes. */
+  private long findLocalPosition(Evaluation.Completed completed) {
+    long bound = 0;
+    for (Evaluation.Put put : completed.puts()) {
+      bound = Math.max(bound, state.heldPuts.findHighestClaimedPosition(put.channel()));
+    }
+    // The coordinator rounds the position of a claim up to its own shard number.
+    return findPosition(
+        bound == 0
+            ? 0
+            : clock.createRank(bound + Limits.MAX_SHARD_COUNT, 0, log.context.nanoTime()));
   }
 
   boolean hasStuckPut(Evaluation.Completed completed) {

@@ -52,7 +52,7 @@ final class TransactionLeader {
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
     CallRunner runner =
-        new CallRunner(log, stuckPuts, evaluator, scheduler, remoteObjects, withheldResults);
+        new CallRunner(log, stuckPuts, clock, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
             log,

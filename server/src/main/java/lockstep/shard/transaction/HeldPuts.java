@@ -76,12 +76,10 @@ public final class HeldPuts {
     return orders.containsKey(channel);
   }
 
-  /** Returns the highest position at which a put on {@code channel} is appended at once. */
-  public long findLowestClaimedPosition(ObjectName channel) {
+  /** Returns the highest lower bound among the claims on {@code channel}, or 0. */
+  public long findHighestClaimedPosition(ObjectName channel) {
     ChannelOrder order = orders.get(channel);
-    return order == null || order.claimCounts.isEmpty()
-        ? Long.MAX_VALUE
-        : order.claimCounts.firstKey();
+    return order == null || order.claimCounts.isEmpty() ? 0 : order.claimCounts.lastKey();
   }
 
   /** Makes the puts above the lowest position of {@code claim} wait for its end. */
@@ -118,7 +116,7 @@ public final class HeldPuts {
   /** Appends the puts that no claim on {@code channel} can precede. */
   void appendPuts(ObjectName channel) {
     ChannelOrder order = getOrder(channel);
-    long limit = findLowestClaimedPosition(channel);
+    long limit = order.claimCounts.isEmpty() ? Long.MAX_VALUE : order.claimCounts.firstKey();
     while (!order.putsByPosition.isEmpty() && order.putsByPosition.firstKey() <= limit) {
       Puts puts = order.putsByPosition.pollFirstEntry().getValue();
       for (byte[] value : puts.values()) {
