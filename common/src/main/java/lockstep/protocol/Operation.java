@@ -272,8 +272,8 @@ public sealed interface Operation {
 
   /**
    * Returns values that the application has not seen, if they are the channel's last deliveries, in
-   * order, and the session holds them. Result: {@link Result.Done}, or else {@link
-   * Result.WouldBlock}.
+   * order, the session holds them, and the channel has room for them. Result: {@link Result.Done},
+   * or else {@link Result.WouldBlock}.
    */
   @Tag(100)
   record UndoDeliveries(ObjectName channel, List<Entry> entries) implements ChannelOperation {

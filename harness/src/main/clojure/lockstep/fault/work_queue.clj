@@ -40,7 +40,10 @@
   (let [finished (get-in @ledger [:finished key] 0)]
     (when (<= number finished)
       (throw (ex-info "key order: a later task has finished" {:task task :finished finished}))))
-  (swap! ledger #(-> % (assoc-in [:finished key] number) (update :pending disj task))))
+  (swap! ledger #(-> %
+                     (assoc-in [:finished key] number)
+                     (update :pending disj task)
+                     (update :last-delivery dissoc task))))
 
 (defn- record-holder!
   "Returns whether the delivery is held. If so, no later delivery of the key may have been."
@@ -51,6 +54,7 @@
        (when (pos? (compare holder [number attempt]))
          (throw (ex-info "fencing: an ended delivery is held" {:task task :holder holder}))))
      (swap! ledger assoc-in [:holder key] [number attempt])
+     (swap! ledger assoc-in [:last-delivery task] attempt)
      true)))
 
 (defn- get-failure-signal
@@ -72,15 +76,20 @@
     (check-condition (not timed-out?) "timeout" "a late handler acknowledged" task)))
 
 (defn- handle-dead-letter [{:keys [ledger dead-letters]} task]
-  (let [{:keys [error attempts] :as failure} (lsa/get-failure dead-letters task)]
+  (let [{:keys [error attempts] :as failure} (lsa/get-failure dead-letters task)
+        delivery-count (:attempt (ex-data error))
+        ;; Absent only if this delivery was revoked, and another holder has finished the task.
+        last-delivery-count (get-in @ledger [:last-delivery task] delivery-count)]
     (check-condition (and error
                           (>= attempts max-attempts)
                           (or (not= ::failing-task (:type (ex-data error)))
                               (and (= task (:task (ex-data error)))
                                    (= max-attempts attempts)
-                                   (<= attempts (:attempt (ex-data error))))))
+                                   (<= attempts delivery-count)
+                                   (= last-delivery-count delivery-count))))
                      "dead letter" task failure)
     (check-condition (ls/dosync (lsa/ack! dead-letters task)
+                                (swap! ledger update :last-delivery dissoc task)
                                 (contains? (:pending (first (swap-vals! ledger update :pending disj task)))
                                            task))
                      "dead letter" "the task had already finished" task)))

@@ -75,28 +75,31 @@
       (is (= [{:id 1}] (filter map? (cons (a/poll! results) (take-value letters))))))))
 
 (deftest failure-of-a-worker-uses-an-attempt-only-of-the-value-that-it-ran
-  (let [channel-name (create-name)
-        channel (lsa/chan *client* channel-name 100)
-        dead-letters (lsa/chan *client* (create-name) 100)
-        [started proceed] (repeatedly promise)
-        runs (atom [])]
-    (dotimes [index 4] (lsa/put! channel index))
-    (a/close! channel)
-    (try
-      (with-open [worker (connect-client)]
-        (take-value (lsa/chan worker channel-name))
-        (lsa/consume (lsa/chan worker channel-name)
-                     (fn [value] (deliver started value) @proceed)
-                     {:prefetch 8 :max-attempts 1 :on-error identity})
-        (is (= 1 (await-value started))))
-      (finally (deliver proceed true)))
-    (consume-all channel
-                 #(swap! runs conj [% (lsa/delivery-count channel %)])
-                 {:max-attempts 1 :dead-letter dead-letters})
-    (is (= [0 2 3] (map first @runs)))
-    (is (= [0 2] (first @runs)))
-    (is (= [1 nil] [(a/poll! dead-letters) (a/poll! dead-letters)]))
-    (is (= 1 (:attempts (lsa/get-failure dead-letters 1))))))
+  (doseq [max-attempts [1 2]]
+    (let [channel-name (create-name)
+          channel (lsa/chan *client* channel-name 100)
+          dead-letters (lsa/chan *client* (create-name) 100)
+          [started proceed] (repeatedly promise)
+          runs (atom [])]
+      (dotimes [index 4] (lsa/put! channel index))
+      (dotimes [_ (dec max-attempts)]
+        (run! #(lsa/nack! channel %) (vec (repeatedly 4 #(take-value channel)))))
+      (a/close! channel)
+      (try
+        (with-open [worker (connect-client)]
+          (take-value (lsa/chan worker channel-name))
+          (lsa/consume (lsa/chan worker channel-name)
+                       (fn [value] (deliver started value) @proceed)
+                       {:prefetch 8 :max-attempts max-attempts :on-error identity})
+          (is (= 1 (await-value started))))
+        (finally (deliver proceed true)))
+      (consume-all channel
+                   #(swap! runs conj [% (lsa/delivery-count channel %)])
+                   {:max-attempts max-attempts :dead-letter dead-letters})
+      (is (= [0 2 3] (map first @runs)))
+      (is (= [0 (inc max-attempts)] (first @runs)))
+      (is (= [1 nil] [(a/poll! dead-letters) (a/poll! dead-letters)]))
+      (is (= max-attempts (:attempts (lsa/get-failure dead-letters 1)))))))
 
 (deftest attempt-numbers-omit-deliveries-without-a-run
   (doseq [max-attempts [2 nil]]

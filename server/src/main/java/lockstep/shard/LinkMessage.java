@@ -129,6 +129,8 @@ public sealed interface LinkMessage {
   /**
    * Asks for a {@link ProbeReply} once no key of {@code footprint} is stuck and {@code fullChannel}
    * has room. The transaction keeps its turns on {@code turnChannels}.
+   *
+   * @param waitRank when the transaction first waited for room, on the clock of ranks
    */
   @Tag(7)
   record Probe(
@@ -136,6 +138,7 @@ public sealed interface LinkMessage {
       Footprint footprint,
       @Nullable ObjectName fullChannel,
       List<ObjectName> turnChannels,
+      long waitRank,
       boolean hasSeveralPutChannels)
       implements LinkMessage {}
 

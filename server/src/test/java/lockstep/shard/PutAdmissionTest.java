@@ -239,6 +239,16 @@ class PutAdmissionTest {
     assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.Closed());
   }
 
+  @ParameterizedTest
+  @CsvSource({"UNBUFFERED,0", "FIXED,1"})
+  void takeThatHasMadeRoomForAPutCannotBeUndone(Kind kind, int size) {
+    createChannel(kind, size);
+    List.of("1", "2").forEach(value -> producer.put(channel, value));
+    takeValues(1);
+    assertThat(worker.call(Operation.UndoDeliveries.of(List.of(worker.deliveries.get(0).id()))))
+        .isEqualTo(WOULD_BLOCK);
+  }
+
   @Test
   void transactionAmongLaterPutsNeedsATaker() {
     createChannel(Kind.UNBUFFERED, 0);

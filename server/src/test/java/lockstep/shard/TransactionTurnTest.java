@@ -169,6 +169,73 @@ class TransactionTurnTest {
   }
 
   @Test
+  void pollMeetsATransactionBehindAWaitingAltsPut() {
+    createFullChannel(producer, channel, 0);
+    producer.send(new Operation.Reserve(channel, true));
+    startTransaction(1, List.of(), channel);
+    assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
+  }
+
+  private long withdrawTakeBeforeTheCommit() {
+    createFullChannel(producer, channel, 0);
+    startTransactionBeforePuts(1);
+    fixture.holdMessages(envelope -> true);
+    worker.demand(channel, 1);
+    return worker.send(new Operation.ReduceDemand(channel, 1));
+  }
+
+  @Test
+  void withdrawalWaitsForTheTransactionThatItsTakeHasMet() {
+    long withdrawal = withdrawTakeBeforeTheCommit();
+    fixture.releaseMessages();
+    assertThat(worker.getDeliveredValues()).containsExactly("transaction");
+    assertThat(worker.results.get(withdrawal)).isEqualTo(new Result.DemandReduced(0));
+  }
+
+  @Test
+  void laterRequestDoesNotOvertakeAWithdrawal() {
+    long withdrawal = withdrawTakeBeforeTheCommit();
+    worker.demand(channel, 1);
+    assertThat(worker.results.get(withdrawal)).isEqualTo(new Result.DemandReduced(1));
+    fixture.releaseMessages();
+  }
+
+  @Test
+  void turnOnTheFirstChannelIsKeptFromLaterTransactionsUnlessATakerStarves() {
+    ObjectName other = fixture.createName("other", 0);
+    createFullChannel(producer, channel, 1);
+    createFullChannel(producer, other, 1);
+    long transaction = startTransaction(1, List.of(), channel, other);
+    long waiting = startTransaction(0, List.of(), channel);
+    worker.demand(channel, 1);
+    long later = startTransaction(0, List.of(), channel);
+    assertThat(origins.get(0).results).doesNotContainKeys(waiting, later);
+    worker.demand(channel, 1);
+    assertThat(origins.get(0).getReturned(waiting)).isEqualTo("committed");
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
+    assertThat(pollValue()).isEqualTo("transaction");
+    producer.demand(other, 1);
+    assertThat(origins.get(1).getReturned(transaction)).isEqualTo("committed");
+  }
+
+  @Test
+  void transactionsWithTurnsInOppositeOrderDoNotDeadlock() {
+    ObjectName other = fixture.createName("other", 0);
+    createFullChannel(producer, channel, 1);
+    createFullChannel(producer, other, 1);
+    long older = startTransaction(1, List.of(), channel, other);
+    startTransaction(0, List.of(), other, channel);
+    producer.demand(other, 1);
+    worker.demand(channel, 1);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(origins.get(1).getReturned(older)).isEqualTo("committed");
+    producer.demand(other, 2);
+    worker.demand(channel, 2);
+    assertThat(worker.getDeliveredValues())
+        .containsExactly("buffered", "transaction", "transaction");
+  }
+
+  @Test
   void abandonedTransactionEndsItsTurnAtOnce() {
     createFullChannel(producer, channel, 0);
     origins.get(1).abandon(startTransactionBeforePuts(1));

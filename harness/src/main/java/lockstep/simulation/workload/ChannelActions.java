@@ -5,8 +5,10 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.checker.Effect;
@@ -43,6 +45,9 @@ final class ChannelActions {
   private long holdEndTime;
   private boolean isDraining = true;
 
+  /** The taker epoch of the last delivery from each shard. */
+  private final Map<Integer, TakerEpoch> epochsByShard = new HashMap<>();
+
   ChannelActions(ClientContext context) {
     this.context = context;
     this.scheduler = context.scheduler;
@@ -60,6 +65,7 @@ final class ChannelActions {
   void awaitValue(Channel channel) {
     long id = context.history.takeId();
     int takeCount = 1 + scheduler.getRandom().nextInt(3);
+    TakerEpoch epoch = epochsByShard.get(channel.name().getShard(context.core.getShardCount()));
     context.submitOperation(
         id,
         List.of(),
@@ -73,7 +79,7 @@ final class ChannelActions {
             endNotices(channel, notified.noticeCount());
           } else if (!(result instanceof Result.Closed
                   || result instanceof Result.NotApplied
-                  || result instanceof Result.WouldBlock)
+                  || (result instanceof Result.WouldBlock && (epoch == null || epoch.hasEnded())))
               && !(result instanceof Result.Done && channel.isTemporary())
               && !isAbsent(channel, result)) {
             throw ClientContext.createUnexpectedResult(id, result);
@@ -411,6 +417,7 @@ final class ChannelActions {
 
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+      epochsByShard.put(delivery.id().channel().getShard(context.core.getShardCount()), epoch);
       finishTake(0);
       if (isAbandoned) {
         return;

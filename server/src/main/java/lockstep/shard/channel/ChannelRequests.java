@@ -341,6 +341,9 @@ public final class ChannelRequests {
 
   private static Result undoDeliveries(
       Channel channel, Session session, Operation.UndoDeliveries undo) {
+    if (!channel.canReturnValues(undo.entries().size())) {
+      return WOULD_BLOCK;
+    }
     long matchNumber = channel.matchCount - undo.entries().size();
     for (Operation.UndoDeliveries.Entry entry : undo.entries()) {
       HeldDelivery held = channel.deliveries.findEntry(entry.valueId());

@@ -3,7 +3,8 @@ package lockstep.shard.channel;
 /**
  * What waits for a channel in the memory of its leader.
  *
- * @param transactionCount the units of room that parked writes leave for transactions in their turn
+ * @param transactionCount the units of room that parked writes and new transactions leave for
+ *     transactions in their turn
  * @param pollCount the polls that wait for the value of such a transaction, and count as its takers
  */
 public record WaiterCounts(int transactionCount, int pollCount) {

@@ -1,21 +1,29 @@
 package lockstep.shard.leader;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import lockstep.protocol.Operation;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.WaiterCounts;
 import lockstep.shard.state.Command;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What waits for one channel in the leader's memory: transactions that need room, and polls of an
- * unbuffered channel that are their takers. It logs their counts, so that parked puts leave room
- * for those transactions.
+ * What waits for one channel in the leader's memory: transactions that need room, and the polls and
+ * withdrawals of their takers on an unbuffered channel. It logs their counts, so that parked puts
+ * leave room for those transactions.
  */
 final class ChannelWaiters {
-  /** Shorter than the time for which a take in {@code alts!} waits for its poll. */
-  private static final long POLL_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  /**
+   * Shorter than the time for which a client waits for a withdrawal, or for a poll in {@code
+   * alts!}.
+   */
+  private static final long DEFERRAL_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final class WaitingPoll implements RunningRequest {
     final long startNanos = log.context.nanoTime();
@@ -37,10 +45,42 @@ final class ChannelWaiters {
     }
   }
 
+  private final class WaitingWithdrawal implements RunningRequest {
+    final long startNanos = log.context.nanoTime();
+    final long matchCount = channel.getMatchCount();
+    final long sessionId;
+    final int takeCount;
+    final Runnable task;
+
+    WaitingWithdrawal(long sessionId, int takeCount, Runnable task) {
+      this.sessionId = sessionId;
+      this.takeCount = takeCount;
+      this.task = task;
+    }
+
+    boolean mustWait() {
+      return !channel.isClosed()
+          && channel.getMatchCount() == matchCount
+          && channel.needsDemand(Math.min(takeCount, channel.getDemand(sessionId)))
+          && log.context.nanoTime() - startNanos < DEFERRAL_TIMEOUT_NANOS;
+    }
+
+    @Override
+    public int getBytes() {
+      return 0;
+    }
+
+    @Override
+    public void stop() {
+      withdrawalsBySession.remove(sessionId, this);
+    }
+  }
+
   final TurnQueue turns;
   private final LeaderLog log;
   private final Channel channel;
   private final Set<WaitingPoll> polls = new LinkedHashSet<>();
+  private final Map<Long, WaitingWithdrawal> withdrawalsBySession = new LinkedHashMap<>();
   private boolean isUpdateScheduled;
 
   ChannelWaiters(LeaderLog log, Channel channel, Consumer<TurnQueue.Prober> replySender) {
@@ -50,15 +90,33 @@ final class ChannelWaiters {
   }
 
   boolean isEmpty() {
-    return turns.getSize() == 0 && polls.isEmpty();
+    return turns.getSize() == 0 && polls.isEmpty() && withdrawalsBySession.isEmpty();
   }
 
-  /** Runs {@code task} when the channel has a value, or no transaction is about to put one. */
-  RunningRequest addPoll(Runnable task) {
-    WaitingPoll poll = new WaitingPoll(task);
-    polls.add(poll);
-    scheduleUpdate();
-    return poll;
+  /** See {@link ProbeResponder#deferOperation}. */
+  @Nullable RunningRequest deferOperation(long sessionId, Operation operation, Runnable task) {
+    if (operation instanceof Operation.Poll && !channel.hasQueuedValue()) {
+      scheduleUpdate();
+      if (channel.countUnmatchedTransactions() > 0 || turns.handleStarvingPoll()) {
+        WaitingPoll poll = new WaitingPoll(task);
+        polls.add(poll);
+        return poll;
+      }
+    } else if (operation instanceof Operation.ReduceDemand reduction) {
+      WaitingWithdrawal withdrawal = new WaitingWithdrawal(sessionId, reduction.count(), task);
+      if (withdrawal.mustWait()) {
+        withdrawalsBySession.put(sessionId, withdrawal);
+        return withdrawal;
+      }
+    }
+    return null;
+  }
+
+  void resumeWithdrawal(long sessionId) {
+    WaitingWithdrawal withdrawal = withdrawalsBySession.remove(sessionId);
+    if (withdrawal != null) {
+      withdrawal.task.run();
+    }
   }
 
   /** Must follow each change of the channel or of {@link #turns}. A listener may call it. */
@@ -77,6 +135,11 @@ final class ChannelWaiters {
       poll.stop();
       poll.task.run();
     }
+    for (WaitingWithdrawal withdrawal : List.copyOf(withdrawalsBySession.values())) {
+      if (!withdrawal.mustWait()) {
+        resumeWithdrawal(withdrawal.sessionId);
+      }
+    }
     WaiterCounts counts = new WaiterCounts(countTransactionsToLog(), polls.size());
     if (!counts.equals(channel.getWaiterCounts())
         && channel.equals(log.state.channels.findChannel(channel.getName()))) {
@@ -89,12 +152,12 @@ final class ChannelWaiters {
         || channel.hasQueuedValue()
         || polls.size()
             > Math.max(turns.countTurnsNeedingRoom(), channel.getTransactionReservationCount())
-        || log.context.nanoTime() - polls.iterator().next().startNanos >= POLL_TIMEOUT_NANOS;
+        || log.context.nanoTime() - polls.iterator().next().startNanos >= DEFERRAL_TIMEOUT_NANOS;
   }
 
   /**
-   * In a fixed buffer the count affects only parked writes. It is at most the buffer size, so that
-   * those still reach a waiting taker.
+   * In a fixed buffer the count is at most the size, so that other puts still reach a waiting
+   * taker. Without parked writes, only idle turns need protection.
    */
   private int countTransactionsToLog() {
     if (channel.isClosed()) {
@@ -102,8 +165,8 @@ final class ChannelWaiters {
     } else if (channel.isUnbuffered()) {
       return turns.countTurnsNeedingRoom();
     }
-    return channel.getParkedWriteCount() == 0
-        ? 0
-        : Math.min(turns.countTurnsNeedingRoom(), channel.getBufferSize());
+    int turnCount =
+        channel.getParkedWriteCount() == 0 ? turns.countIdleTurns() : turns.countTurnsNeedingRoom();
+    return Math.min(turnCount, channel.getBufferSize());
   }
 }

@@ -38,6 +38,9 @@ final class ParkedTransactions {
 
   void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
     transaction.fullChannel = fullChannel;
+    if (fullChannel != null) {
+      transaction.waitRank = Math.min(transaction.waitRank, localResponder.readRankClock());
+    }
     transaction.unansweredShards = new IntArraySet(splitFootprint(transaction).keySet());
     transaction.unansweredShards.add(log.state.shard);
     transactions.put(transaction.getId(), transaction);
@@ -147,6 +150,7 @@ final class ParkedTransactions {
               footprint,
               findFullChannel(transaction, shard),
               turnChannels,
+              transaction.waitRank,
               transaction.listNeededChannels().size() > 1);
       if (shard == log.state.shard) {
         localResponder.handleProbe(shard, probe);

@@ -1,16 +1,16 @@
 package lockstep.shard.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.WaiterCounts;
 import lockstep.shard.leader.TurnQueue.Prober;
 import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,7 @@ final class ProbeResponder {
   }
 
   private final LeaderLog log;
+  private final RankClock clock;
   private final KeyScheduler scheduler;
   private final ChannelChanges channelChanges;
   private final ReplySender sender;
@@ -38,10 +39,15 @@ final class ProbeResponder {
   private int tickCount;
 
   ProbeResponder(
-      LeaderLog log, KeyScheduler scheduler, ChannelChanges channelChanges, ReplySender sender) {
+      LeaderLog log,
+      RankClock clock,
+      KeyScheduler scheduler,
+      ChannelChanges channelChanges,
+      ReplySender sender) {
     this.channelChanges = channelChanges;
     this.scheduler = scheduler;
     this.log = log;
+    this.clock = clock;
     this.sender = sender;
     lastExpiryNanos = log.context.nanoTime();
   }
@@ -53,6 +59,10 @@ final class ProbeResponder {
         log.appendCommand(new Command.SetWaiterCounts(channel.getName(), WaiterCounts.NONE));
       }
     }
+  }
+
+  long readRankClock() {
+    return clock.getReading(log.context.nanoTime());
   }
 
   void handleProbe(int source, LinkMessage.Probe probe) {
@@ -79,7 +89,7 @@ final class ProbeResponder {
             channel.getName(),
             name -> new ChannelWaiters(log, channel, next -> sendReply(next, name)));
     if (waitingCount < MAX_WAITING_PROBES || waiters.turns.hasTurn(prober)) {
-      waitingCount += waiters.turns.addProbe(prober, probe.hasSeveralPutChannels()) ? 1 : 0;
+      waitingCount += waiters.turns.addProbe(prober, probe) ? 1 : 0;
       waiters.scheduleUpdate();
     }
   }
@@ -122,16 +132,28 @@ final class ProbeResponder {
   }
 
   /**
-   * Returns null if a poll of channel {@code name} may run now. Otherwise it is the taker of a
-   * waiting transaction, and {@code task} runs later, unless the result is stopped.
+   * Returns null if {@code operation} may run now. Otherwise it would end the take that a waiting
+   * transaction needs, and {@code task} runs later, unless the result is stopped.
    */
-  @Nullable RunningRequest deferPoll(ObjectName name, Runnable task) {
-    ChannelWaiters waiters = waitersByChannel.get(name);
-    return waiters == null
-            || requireNonNull(log.state.channels.findChannel(name)).countUnmatchedTransactions()
-                == 0
-        ? null
-        : waiters.addPoll(task);
+  @Nullable RunningRequest deferOperation(
+      long sessionId, Operation.ChannelOperation operation, Runnable task) {
+    ChannelWaiters waiters = waitersByChannel.get(operation.channel());
+    return waiters == null ? null : waiters.deferOperation(sessionId, operation, task);
+  }
+
+  /**
+   * Returns whether {@link #deferOperation} can defer {@code operation}. First it runs a deferred
+   * withdrawal that {@code operation} must not overtake.
+   */
+  boolean prepareOperation(long sessionId, Operation operation) {
+    ChannelWaiters waiters =
+        !waitersByChannel.isEmpty() && operation instanceof Operation.ChannelOperation use
+            ? waitersByChannel.get(use.channel())
+            : null;
+    if (waiters != null) {
+      waiters.resumeWithdrawal(sessionId);
+    }
+    return waiters != null;
   }
 
   /** Reacts to a change of {@code channel} before the current input ends. */

@@ -267,7 +267,8 @@ final class RequestAdmission {
       log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, request, transact);
-    } else if (!AcknowledgementWaiter.canDefer(operation)
+    } else if (!(probeResponder.prepareOperation(session.getId(), operation)
+            || AcknowledgementWaiter.canDefer(operation))
         || !tryDeferRead(session, sequence, operation)) {
       runOperation(session, sequence, operation, findReleasedKey(operation));
     }
@@ -464,10 +465,14 @@ final class RequestAdmission {
   private boolean tryDeferRead(LeaderSession session, long sequence, Operation operation) {
     Runnable resume = () -> resumeOperation(session, sequence, operation);
     RunningRequest waiter =
-        AcknowledgementWaiter.deferOperation(
-            log.state, releaseWaiters, (Operation.ChannelOperation) operation, resume);
-    if (waiter == null && operation instanceof Operation.Poll poll) {
-      waiter = probeResponder.deferPoll(poll.channel(), resume);
+        AcknowledgementWaiter.canDefer(operation)
+            ? AcknowledgementWaiter.deferOperation(
+                log.state, releaseWaiters, (Operation.ChannelOperation) operation, resume)
+            : null;
+    if (waiter == null) {
+      waiter =
+          probeResponder.deferOperation(
+              session.getId(), (Operation.ChannelOperation) operation, resume);
     }
     if (waiter != null) {
       deferRequest(session, sequence, waiter);

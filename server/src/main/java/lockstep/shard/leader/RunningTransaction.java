@@ -72,6 +72,9 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
   /** The channels on which it has waited for the earlier parked writes. Immutable. */
   List<ObjectName> turnChannels = List.of();
 
+  /** See {@link LinkMessage.Probe#waitRank}. */
+  long waitRank = Long.MAX_VALUE;
+
   /** When the transaction was last forwarded or probed. */
   long lastCheckNanos;
 

@@ -47,7 +47,8 @@ final class TransactionLeader {
     releaseWaiters = new ReleaseWaiters(log, scheduler);
     stuckPuts = new StuckPuts(log);
     channelChanges = new ChannelChanges(log, stuckPuts);
-    probeResponder = new ProbeResponder(log, scheduler, channelChanges, this::sendProbeReply);
+    probeResponder =
+        new ProbeResponder(log, clock, scheduler, channelChanges, this::sendProbeReply);
     withheldResults = new WithheldResults(log, roundTrips, gateway);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
 
 /**
@@ -21,12 +22,16 @@ final class TurnQueue {
     /** The {@link Channel#getLastParkedNumber} at the first probe. */
     final long lastParkedNumber;
 
+    /** See {@link LinkMessage.Probe#waitRank}. */
+    final long waitRank;
+
     /** Whether the transaction needs no taker, so that none is kept for it. */
     boolean canOverflow;
 
     boolean hasRecentProbe;
 
-    Turn(Prober prober, long lastParkedNumber) {
+    Turn(Prober prober, long lastParkedNumber, long waitRank) {
+      this.waitRank = waitRank;
       this.prober = prober;
       this.lastParkedNumber = lastParkedNumber;
     }
@@ -37,10 +42,14 @@ final class TurnQueue {
   private final Consumer<Prober> replySender;
   private final Map<Prober, Turn> turns = new LinkedHashMap<>();
 
-  // A turn that is in none of these three belongs to a transaction that waits for another channel.
+  // Each turn is in one of these four. An idle one waits for another channel.
   private final Set<Turn> unstartedTurns = new LinkedHashSet<>();
   private final Set<Turn> unansweredTurns = new LinkedHashSet<>();
   private final Set<Turn> answeredTurns = new LinkedHashSet<>();
+  private final Set<Turn> idleTurns = new LinkedHashSet<>();
+
+  /** Whether a poll has found no value since a turn was last answered. */
+  private boolean hasStarvingPoll;
 
   /** The started turns without {@link Turn#canOverflow}. */
   private final Set<Turn> turnsNeedingRoom = new LinkedHashSet<>();
@@ -63,17 +72,40 @@ final class TurnQueue {
     return turnsNeedingRoom.size();
   }
 
+  int countIdleTurns() {
+    return idleTurns.size();
+  }
+
+  /**
+   * Prepares for a poll that finds no buffered value. Returns whether that has started a turn which
+   * only reservations precede, as such a poll passes them for a parked put.
+   */
+  boolean handleStarvingPoll() {
+    hasStarvingPoll = !unansweredTurns.isEmpty();
+    Turn turn = unstartedTurns.isEmpty() ? null : unstartedTurns.iterator().next();
+    if (turn == null
+        || !channel.isUnbuffered()
+        || channel.hasParkedValueUpTo(turn.lastParkedNumber)) {
+      return false;
+    }
+    unstartedTurns.remove(turn);
+    startTurn(turn);
+    return true;
+  }
+
   /** Handles a probe for room in this channel, and returns whether it is new. */
-  boolean addProbe(Prober prober, boolean hasSeveralPutChannels) {
+  boolean addProbe(Prober prober, LinkMessage.Probe probe) {
     boolean isNew = !hasTurn(prober);
     Turn turn =
-        turns.computeIfAbsent(prober, unused -> new Turn(prober, channel.getLastParkedNumber()));
+        turns.computeIfAbsent(
+            prober, unused -> new Turn(prober, channel.getLastParkedNumber(), probe.waitRank()));
     turn.hasRecentProbe = true;
-    turn.canOverflow = hasSeveralPutChannels && channel.isUnbuffered();
+    turn.canOverflow = probe.hasSeveralPutChannels() && channel.isUnbuffered();
     if (isNew) {
       unstartedTurns.add(turn);
     } else if (!unstartedTurns.contains(turn)) {
       answeredTurns.remove(turn);
+      idleTurns.remove(turn);
       startTurn(turn);
       // A transaction that was answered earlier may never use its room.
       if (countRoom(turn) > 0) {
@@ -90,6 +122,7 @@ final class TurnQueue {
       turn.hasRecentProbe = true;
       answeredTurns.remove(turn);
       unansweredTurns.remove(turn);
+      idleTurns.add(turn);
       if (channel.isUnbuffered()) {
         turnsNeedingRoom.remove(turn);
       }
@@ -100,7 +133,7 @@ final class TurnQueue {
   boolean removeTurn(Prober prober) {
     Turn turn = turns.remove(prober);
     if (turn != null) {
-      List.of(unstartedTurns, unansweredTurns, answeredTurns, turnsNeedingRoom)
+      List.of(unstartedTurns, unansweredTurns, answeredTurns, idleTurns, turnsNeedingRoom)
           .forEach(group -> group.remove(turn));
     }
     return turn != null;
@@ -147,10 +180,25 @@ final class TurnQueue {
   private void answerTurn(Turn turn) {
     unansweredTurns.remove(turn);
     answeredTurns.add(turn);
+    hasStarvingPoll = false;
     replySender.accept(turn.prober);
   }
 
+  /**
+   * Leaves room for the idle turns of older transactions; all channels order those alike, which
+   * excludes a deadlock. They never keep the room that a taker needs.
+   */
   private long countRoom(Turn turn) {
-    return channel.countTransactionRoom(turn.canOverflow, /* hasTurn= */ true, logFormatVersion);
+    long room =
+        channel.countTransactionRoom(turn.canOverflow, /* hasTurn= */ true, logFormatVersion);
+    int maxKeptRoom =
+        channel.getBufferSize() - (hasStarvingPoll || channel.hasStarvingAwait() ? 1 : 0);
+    return room <= 0 || maxKeptRoom <= 0 || idleTurns.isEmpty()
+        ? room
+        : room
+            - idleTurns.stream()
+                .filter(idle -> idle.waitRank < turn.waitRank)
+                .limit(Math.min(room, maxKeptRoom))
+                .count();
   }
 }
