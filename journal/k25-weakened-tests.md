@@ -33,3 +33,5 @@ A second review, by a model that wrote none of these changes, showed with mutati
 | `lost-replies` | A leader retains results after their replies have arrived, so the count was positive without a cut | It counts only swaps of the cut that were unanswered at the kill |
 | `TestClient` | It excused a lost outcome in every test | Only after a recovery |
 | `HotKeyTest` | No case had a uniform load | One has, and allows 1% of forwards: 6 of 4,000 occur |
+
+A snapshot without a session's silence now fails seed 3, and one without a taker's deleted channels seed 11. `lost-replies` fails without its cut.
