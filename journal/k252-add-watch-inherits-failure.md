@@ -6,8 +6,6 @@
 
 **Cause.** A call waited for the start of the earlier one, and rethrew its failure.
 
-**Fix.** It then starts a watch of its own.
+**Fix.** After `not-found` it starts a watch of its own. Doing so after every failure caused k286.
 
 **Test.** `add-watch-does-not-inherit-the-failure-of-a-concurrent-call` in `watch_test.clj` failed without the fix.
-
-**Cost.** Such a call can wait for the timeout of the earlier call and then for its own.

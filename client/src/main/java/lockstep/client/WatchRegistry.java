@@ -6,6 +6,7 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.PersistentHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.handle.ReferenceHandle;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,10 @@ final class WatchRegistry {
     try {
       existing.awaitStart();
     } catch (LockstepException e) {
-      // That call began earlier, so its failure need not apply to this one.
+      if (e.getType() != ErrorType.NOT_FOUND) {
+        throw e;
+      }
+      // The object may have been created between that call and this one.
       return false;
     }
     existing.awaitEarlierEvents();

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a run has converted a Java record from. The run encodes the record in that version, which
- * its writer can read, unless a mutable object that only one of the two holds has changed.
+ * its writer can read, unless a mutable object of either has changed: the constructor may have
+ * derived a default value from it.
  */
 record StoredVersion(Supplier<GenericRecord> original, List<MutableSnapshot> snapshots) {
   /** Associates {@code record} with {@code original}, whose keys and values are {@code entries}. */
@@ -33,7 +34,7 @@ record StoredVersion(Supplier<GenericRecord> original, List<MutableSnapshot> sna
               snapshots.add(new MutableSnapshot(value));
             }
           };
-      scanner.writeElements(subtractByIdentity(fieldValues, entries));
+      scanner.writeElements(Arrays.asList(fieldValues));
       scanner.writeElements(subtractByIdentity(entries, fieldValues));
     } catch (UnencodableValueException | ValueLimitException e) {
       // Encoding the record reports the failure, if the run keeps that record.

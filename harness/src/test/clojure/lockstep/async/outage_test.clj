@@ -34,3 +34,15 @@
         (is (= :after (take-value clause)))
         (a/close! channel)
         (is (= #{:before :during} (set (take-value (a/into [] channel)))))))))
+
+(deftest concurrent-add-watch-calls-share-a-timeout
+  (with-open [^java.io.Closeable client (retry-on-timeout #(ls/connect (testing/servers *cluster*) {:timeout-ms 2000}))]
+    (let [target (ls/atom client (create-name))
+          call-count 8
+          catch-failure #(try (add-watch target :key vector) (catch clojure.lang.ExceptionInfo e e))
+          own-timeout? #(re-find #"tryStartWatch" (apply str (.getStackTrace ^Throwable %)))]
+      (run! #(testing/kill-server! *cluster* %) [0 1])
+      (let [failures (mapv deref (vec (repeatedly call-count #(future (catch-failure)))))]
+        (run! #(testing/restart-server! *cluster* %) [0 1])
+        (is (= #{:lockstep/unavailable} (set (map (comp :type ex-data) failures))))
+        (is (< 0 (count (filter own-timeout? failures)) call-count))))))

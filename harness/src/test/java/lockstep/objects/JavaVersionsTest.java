@@ -240,6 +240,26 @@ class JavaVersionsTest {
   }
 
   @Test
+  void updateStoresADefaultValueWhoseSourceItModifies() throws Exception {
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            state.create(Map.of("route", new Route(new ArrayList<>(List.of("a", "b")))));
+            state.updateVoid(map -> { ((Route) map.get("route")).applyChange(); return map; });
+            System.out.println(state.getValue().get("route"));
+            """,
+            "record Route(List<String> stops) { void applyChange() {} }",
+            """
+            record Route(List<String> stops, Integer plannedCount) {
+              Route { plannedCount = plannedCount == null ? stops.size() : plannedCount; }
+              Route(List<String> stops) { this(stops, null); }
+              void applyChange() { stops.remove(0); }
+            }
+            """);
+    assertThat(runVersions(versions, 0, 1)).endsWith("Route[stops=[b], plannedCount=2]");
+  }
+
+  @Test
   void updateStoresADefaultValueThatIsNotRepeatable() throws Exception {
     for (String defaultValue : List.of("UUID.randomUUID()", "java.time.Instant.now()")) {
       List<String> outputs = runVersions(compileDrivers("Object", defaultValue, ""), 0, 1, 1);
