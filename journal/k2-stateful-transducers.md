@@ -12,6 +12,7 @@ A model that wrote none of the code showed that two more triggers had a fix. Bot
 - The client closed while an output waited for room. It now has the shard admit those outputs, in order.
 - Another client closed the channel. The producer now parks an `AwaitClose`. A close turns that into a reservation, and waits until the producer has put its final outputs or has failed.
   The producer's puts are accepted until then: an input that has entered the transducer cannot be refused without the earlier ones.
+  A client parks at most 2,048, so that its puts and `alts!` keep most of a session's parked requests. Further handles still lose their inputs; lifting that needs a subscription that is no parked request, which was not attempted.
 
 The inputs are still lost if the producer fails first (`OpenDeliveryIssuesTest`). Each way to make them durable breaks valid programs:
 

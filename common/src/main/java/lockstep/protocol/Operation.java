@@ -201,10 +201,10 @@ public sealed interface Operation {
       implements BatchPut {}
 
   /**
-   * Waits until another session closes the channel, and then has the result {@link Result.Closed}.
-   * This session then holds the reservation {@link #RESERVATION_SEQUENCE}. Until that ends, the
-   * close waits, and the channel accepts the session's {@link PutAccumulated}s. After any other
-   * close, or a deletion, the result is {@link Result.Done}.
+   * Waits until another session closes the channel. The first such request of a session then has
+   * the result {@link Result.Closed}, and the reservation {@link #RESERVATION_SEQUENCE}. Until that
+   * ends, the close waits, and the channel accepts the session's {@link PutAccumulated}s. In any
+   * other case of a close or a deletion, the result is {@link Result.Done}.
    */
   @Tag(143)
   record AwaitClose(ObjectName channel) implements ChannelOperation {

@@ -8,9 +8,12 @@ import clojure.java.api.Clojure;
 import clojure.lang.IFn;
 import clojure.lang.Keyword;
 import java.io.File;
+import java.lang.ref.Reference;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
@@ -67,6 +70,29 @@ class OpenDeliveryIssuesTest {
     RemoteChannel<Object> channel = openChannel(otherClient, "pairs");
     channel.close();
     assertThat(channel.take()).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "another client's close loses the inputs of a transducer whose client uses over 2,048",
+      withExceptions = AssertionError.class)
+  void closeAwaitsAnyNumberOfTransducers() throws Exception {
+    IFn partitionPairs = (IFn) Clojure.var("clojure.core/partition-all").invoke(2L);
+    try (LockstepClient producer = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<Object> watched = openChannel(producer, "watched");
+      List<RemoteChannel<Object>> handles =
+          Stream.generate(() -> watched.withTransducer(partitionPairs, null)).limit(2048).toList();
+      handles.stream()
+          .map(handle -> handle.putAsync("first"))
+          .toList()
+          .forEach(CompletableFuture::join);
+      openChannel(producer, "unwatched").withTransducer(partitionPairs, null).put("first");
+      RemoteChannel<Object> channel = openChannel(otherClient, "unwatched");
+      channel.close();
+      assertThat(channel.take()).isNotNull();
+      Reference.reachabilityFence(handles);
+    }
   }
 
   @Test

@@ -25,8 +25,8 @@ class FinalOutputTest {
     producer.call(
         new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
     worker.put(channel, "buffered");
-    producer.send(new Operation.AwaitClose(channel));
     long watchSequence = producer.send(new Operation.AwaitClose(channel));
+    long secondWatchSequence = producer.send(new Operation.AwaitClose(channel));
     long ownWatchSequence = worker.send(new Operation.AwaitClose(channel));
     fixture.settle();
     fixture.checkReplicas();
@@ -34,6 +34,7 @@ class FinalOutputTest {
     fixture.settle();
     fixture.checkReplicas();
     assertThat(producer.results.get(watchSequence)).isEqualTo(new Result.Closed());
+    assertThat(producer.results.get(secondWatchSequence)).isEqualTo(new Result.Done());
     assertThat(worker.results.get(ownWatchSequence)).isEqualTo(new Result.Done());
     assertThat(worker.results.get(closeSequence)).isNull();
   }
