@@ -30,17 +30,29 @@
       (doto (apply original run-body arguments) (register-block! outcome)))
     (apply original f arguments)))
 
-(defn- find-captured-field ^Field [closure ^String prefix]
-  (some #(when (.startsWith (.getName ^Field %) prefix) %) (.getDeclaredFields (class closure))))
+(defn- index-gensym-fields
+  "Returns the fields of closure for locals named prefix#, in a sorted map by gensym number."
+  [closure ^String prefix]
+  (into (sorted-map)
+        (keep (fn [^Field field]
+                (when (.startsWith (.getName field) prefix)
+                  (when-let [[_ number] (re-matches #"__(\d{1,18})__auto__" (subs (.getName field) (count prefix)))]
+                    [(parse-long number) field]))))
+        (.getDeclaredFields (class closure))))
 
-(defn- register-go-block!
-  "Registers the channel of task, if that is the closure with which the go macro starts a block."
+(defn- find-go-channel
+  "Returns the channel of task, if that is the closure with which the go macro starts a block. It
+  captures every local in scope. The macro's own c# is read just before its captured-bindings#."
   [task]
-  (when (and @CallerContext/CONVEYED_DELIVERY (find-captured-field task "captured_bindings__"))
-    (some-> (find-captured-field task "c__")
-            (doto (.setAccessible true))
-            (.get task)
-            (register-block! (CompletableFuture.)))))
+  (some (fn [number]
+          (when-let [[[_ ^Field field]] (seq (rsubseq (index-gensym-fields task "c") < number))]
+            (let [channel (.get (doto field (.setAccessible true)) task)]
+              (when (instance? ManyToManyChannel channel) channel))))
+        (keys (index-gensym-fields task "captured_bindings"))))
+
+(defn- register-go-block! [task]
+  (when @CallerContext/CONVEYED_DELIVERY
+    (some-> (find-go-channel task) (register-block! (CompletableFuture.)))))
 
 (defn- find-go-outcome ^CompletableFuture [state]
   (::outcome (get-block-metadata (ioc/aget-object state ioc/USER-START-IDX))))
@@ -72,11 +84,13 @@
 (defn await-result
   "Returns the CompletionStage with which the handler of delivery ends, or nil if it has ended with
   result. Waits for any other future, and for a go block or a thread that this handler has started,
-  and throws its exception."
+  and throws its exception. A block may be background work, so an ack! or a nack! ends that wait."
   [delivery result]
   (let [block (get-block-metadata result)
         ^Future pending (cond
-                          (identical? delivery (::delivery block)) (::outcome block)
+                          (identical? delivery (::delivery block))
+                          (CallerContext/completeOnSettlement delivery (::outcome block))
+
                           (instance? Future result) result)]
     (cond
       (instance? CompletionStage result) result

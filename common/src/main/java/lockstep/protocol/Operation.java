@@ -184,9 +184,9 @@ public sealed interface Operation {
   /**
    * Outputs that may contain the inputs of earlier puts.
    *
-   * @param channelId the id of the channel that accepted those, or 0 for any. The result is {@link
-   *     Result.ChannelIdentified}, and nothing is put, if the channel has another id, or if this is
-   *     0 and there are no values
+   * @param channelId the id of the channel that accepted those, or 0 for any. With 0, success has
+   *     the result {@link Result.ChannelIdentified}. Otherwise that result means that the channel
+   *     has another id, and nothing was put
    * @param flushesOutputs whether the session's parked requests of this type first enter the
    *     buffer, even if it is full
    */

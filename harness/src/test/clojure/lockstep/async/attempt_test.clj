@@ -192,3 +192,18 @@
       (take-value output)
       (await-value (.getCompletion ^ChannelConsumer @consumer))
       (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel)))))))
+
+(deftest locals-of-a-go-block-do-not-hide-its-channel
+  ;; The order of a closure's fields differs between compilations.
+  (dotimes [_ 20]
+    (let [failures (atom [])]
+      (consume-all (open-closed-channel :task)
+                   (eval `(fn [task#] (let [c# (a/chan)] (first (for [_# [1]] (a/go (/ 1 0)))))))
+                   {:max-attempts 1 :on-failure (fn [_ error _] (swap! failures conj (class error)))})
+      (is (= [ArithmeticException] @failures)))))
+
+(deftest handler-does-not-await-its-block-after-the-acknowledgement
+  (doseq [handle [#(do (lsa/ack! %1 %2) (a/go (a/<! (a/chan))))
+                  #(a/go (lsa/ack! %1 %2) (a/<! (a/chan)))]]
+    (let [channel (open-closed-channel :first :second)]
+      (is (nil? (consume-all channel #(handle channel %) {}))))))

@@ -92,13 +92,17 @@
 
 (deftest held-asks-the-shard
   (doseq [check [lsa/held? (fn [channel value] (ls/dosync (lsa/held? channel value)))]
-          [token take-from] [[:token a/<!!] [[:token] take-value]]]
+          [token take-from expected] [[:token a/<!! true]
+                                      [[:token] take-value true]
+                                      [:token take-value :lockstep/delivery-revoked]]]
     (let [channel-name (create-name)
           acquire #(doto (lsa/chan *client* channel-name 1) (lsa/put! token) take-from)
           channel (acquire)]
+      (is (true? (check channel token)))
       (lsa/delete! (lsa/chan *other-client* channel-name))
       (is (false? (check channel token)))
-      (is (true? (check (acquire) token))))))
+      (is (= expected (try (check (acquire) token)
+                           (catch clojure.lang.ExceptionInfo e (:type (ex-data e)))))))))
 
 (deftest timed-out-handler-cannot-use-the-redelivery
   (doseq [[task run] [[:shared-instance #(%)] [{:id 1} #(%)] [{:id 1} #(await-value (future (%)))]]
@@ -131,7 +135,10 @@
                        (await-value late-results)
                        (deliver new-results [(lsa/delivery-count channel value) (lsa/held? channel value)])))
       (is (= (into [false nil] (repeat 3 :lockstep/delivery-revoked)) (await-value late-results)))
-      (is (= [[2 true] 0] [(await-value new-results) @counter])))))
+      (is (= [[2 true] 0] [(await-value new-results) @counter]))
+      ;; An unidentified caller is accepted once the timed-out handler has returned.
+      (wait-until #(not= :lockstep/delivery-revoked (catch-type (lsa/held? channel task))))
+      (is (= [2 true] (await-value (future [(lsa/delivery-count channel task) (lsa/held? channel task)])))))))
 
 (deftest consumer-pauses-while-too-many-handlers-are-overdue
   (let [channel (open-channel)

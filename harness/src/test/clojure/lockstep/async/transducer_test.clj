@@ -136,3 +136,14 @@
     (dotimes [_ 16000] (a/put! pairs 0))
     (a/close! (lsa/chan *other-client* channel-name))
     (is (= 8001 (count (take-value (a/into [] (lsa/auto-ack pairs))))))))
+
+(deftest input-of-overlapping-puts-is-deleted-with-its-channel
+  (doseq [full? [false true]]
+    (let [channel-name (create-name)
+          ^RemoteChannel groups (lsa/chan *client* channel-name 1 (partition-by odd?))
+          _ (when full? (a/>!! (lsa/chan *client* channel-name) :filler))
+          puts (mapv #(.putAsync groups %) [1 2])]
+      (take-value groups)
+      (run! await-value puts)
+      (recreate-channel! channel-name)
+      (is (= [true []] [(a/>!! groups 3) (poll-all channel-name)])))))

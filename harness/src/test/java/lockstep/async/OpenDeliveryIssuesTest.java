@@ -90,8 +90,11 @@ class OpenDeliveryIssuesTest {
       openChannel(producer, "unwatched").withTransducer(partitionPairs, null).put("first");
       RemoteChannel<Object> channel = openChannel(otherClient, "unwatched");
       channel.close();
-      assertThat(channel.take()).isNotNull();
-      Reference.reachabilityFence(handles);
+      try {
+        assertThat(channel.take()).isNotNull();
+      } finally {
+        Reference.reachabilityFence(handles);
+      }
     }
   }
 

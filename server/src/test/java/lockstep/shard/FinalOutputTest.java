@@ -47,7 +47,7 @@ class FinalOutputTest {
   @Test
   void onlyTheWatcherPutsUntilItEndsItsReservation() {
     assertThat(putOutput(worker, "other")).isEqualTo(new Result.Closed());
-    assertThat(putOutput(producer, "final")).isEqualTo(new Result.Done());
+    assertThat(putOutput(producer, "final")).isInstanceOf(Result.ChannelIdentified.class);
     producer.call(
         new Operation.PutAll(channel, List.of(), Operation.AwaitClose.RESERVATION_SEQUENCE, false));
     assertThat(worker.results.get(closeSequence)).isEqualTo(new Result.Done());

@@ -2,6 +2,7 @@ package lockstep.client.channel;
 
 import clojure.lang.Var;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,13 @@ public final class CallerContext {
   /** Records that the handler of {@code delivery} has returned, and only its result is pending. */
   public static void markAwaitingResult(Delivery<?> delivery) {
     delivery.isAwaitingResult = true;
+  }
+
+  /** Returns {@code outcome}, which the handler's own ack or nack of {@code delivery} completes. */
+  public static CompletableFuture<@Nullable Object> completeOnSettlement(
+      Delivery<?> delivery, CompletableFuture<@Nullable Object> outcome) {
+    delivery.getChannel().channels.getHeldDeliveries().completeOnSettlement(delivery, outcome);
+    return outcome;
   }
 
   static ThreadState getThreadState() {

@@ -64,6 +64,9 @@ public final class Delivery<T> {
   /** Whether its handler has returned a future, and ends with that. */
   volatile boolean isAwaitingResult;
 
+  /** The outcome of the block that its handler has returned; guarded like {@link #claimCount}. */
+  @Nullable CompletableFuture<@Nullable Object> blockOutcome;
+
   /** Whether no other delivery has the same value object. Set before it is published. */
   boolean hasUniqueValue;
 

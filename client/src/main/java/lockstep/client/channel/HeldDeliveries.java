@@ -449,6 +449,18 @@ public final class HeldDeliveries {
     }
     delivery.isSettledByCaller = true;
     removeDelivery(delivery);
+    if (delivery.blockOutcome != null) {
+      completeOnSettlement(delivery, delivery.blockOutcome);
+    }
+  }
+
+  synchronized void completeOnSettlement(
+      Delivery<?> delivery, CompletableFuture<@Nullable Object> blockOutcome) {
+    delivery.blockOutcome = blockOutcome;
+    // After a guess, the block's outcome may decide on another delivery.
+    if (delivery.isFinished && delivery.isSettledByCaller && !delivery.isGuessed) {
+      blockOutcome.complete(null);
+    }
   }
 
   /** Forgets {@code delivery}, and keeps its holder from using a redelivery. Idempotent. */

@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
@@ -48,6 +49,9 @@ final class Request extends ClientCommand implements Cancellable {
 
   /** The next put on the channel, if its success arrived before the result of this one. */
   private @Nullable Request succeededPut;
+
+  /** The result of this put, while it is the {@link #succeededPut} of another. */
+  private @Nullable Result deferredResult;
 
   Request(
       CommandQueue commands,
@@ -255,7 +259,8 @@ final class Request extends ClientCommand implements Cancellable {
         && put.succeededPut == null
         && canPark
         && operation.isPut()
-        && result instanceof Result.Done) {
+        && (result instanceof Result.Done || result instanceof Result.ChannelIdentified)) {
+      deferredResult = result;
       put.succeededPut = this;
     } else {
       complete(result);
@@ -271,7 +276,7 @@ final class Request extends ClientCommand implements Cancellable {
     while (put != null) {
       Request nextPut = put.succeededPut;
       put.succeededPut = null;
-      put.complete(new Result.Done());
+      put.complete(Objects.requireNonNull(put.deferredResult));
       put = nextPut;
     }
   }

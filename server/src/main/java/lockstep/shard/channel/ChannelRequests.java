@@ -170,7 +170,7 @@ public final class ChannelRequests {
       if (accumulated.flushesOutputs()) {
         table.matcher.flushAccumulatedPuts(channel, session.getId());
       }
-      if (accumulated.channelId() == 0 ? !put.isPut() : accumulated.channelId() != channel.id) {
+      if (accumulated.channelId() != 0 && accumulated.channelId() != channel.id) {
         return isClosed ? CLOSED : new Result.ChannelIdentified(channel.id);
       }
     }
@@ -187,7 +187,7 @@ public final class ChannelRequests {
       }
     }
     put.values().forEach(value -> table.appendValue(channel, value));
-    return DONE;
+    return ChannelMatcher.describePut(channel, put);
   }
 
   private boolean canAdmitWrite(Channel channel, boolean countsAwaits) {
