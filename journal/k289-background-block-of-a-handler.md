@@ -7,7 +7,7 @@ Found by a model that wrote none of the code, testing the fixes of the clients.
 **Fix.** The handler's own `ack!` or `nack!` ends that wait.
 
 Without one, a background block cannot be told from the task's work, so the handler must return something else.
-That includes a returned thread that closes the consumer and the client, whose task is delivered again. Acknowledging at `close` was rejected: the thread's later work on the task could fail, and the task would be lost.
+That includes a returned thread that closes the consumer and the client, whose task is delivered again (`OpenDeliveryIssuesTest`). Acknowledging at `close` was rejected: the thread's later work on the task could fail, and the task would be lost.
 
 **Test.** `attempt_test.clj`: `handler-does-not-await-its-block-after-the-acknowledgement`. Seen to fail without the fix.
 

@@ -141,6 +141,31 @@ class OpenDeliveryIssuesTest {
   @Test
   @ExpectedToFail(
       value =
+          "a task is delivered again if its handler returns the thread that closes the consumer and"
+              + " the client",
+      withExceptions = AssertionError.class)
+  void returnedThreadCanShutDownItsWorker() {
+    RemoteChannel<Object> channel = openChannel(client, "shutdown");
+    channel.put("stop");
+    Clojure.var("clojure.core/require").invoke(Clojure.read("lockstep.async"));
+    String program =
+        """
+        (fn [worker]
+          (let [[consumer closed] (repeatedly promise)
+                shut-down #(do (.close @consumer) (.close worker) (deliver closed true))]
+            (deliver consumer (lockstep.async/consume (lockstep.async/chan worker "shutdown")
+                                                      (fn [_] (clojure.core.async/thread-call shut-down))))
+            @closed))
+        """;
+    ((IFn) Clojure.var("clojure.core/load-string").invoke(program))
+        .invoke(LockstepClient.connect(cluster.getServerList()));
+    var statistics = channel.getStatistics();
+    assertThat(statistics.bufferedCount() + statistics.heldCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
           "after one refusal, the ack! of an unidentified holder of a revoked keyword finishes the"
               + " client's next delivery of that keyword",
       withExceptions = AssertionError.class)
