@@ -90,6 +90,17 @@
                    {:max-attempts 1 :dead-letter dead-letters :on-error identity})
       (is (= [:task nil] [(a/poll! dead-letters) (a/poll! dead-letters)])))))
 
+(deftest moves-a-failing-value-to-a-channel-of-another-cluster
+  (testing/with-cluster [cluster {:nodes 1 :shards 1}]
+    (with-open [client (ls/connect (testing/servers cluster))]
+      (let [channel-name (create-name)
+            dead-letters (lsa/chan client channel-name 4)
+            same-name-channel (lsa/chan *client* channel-name 4)]
+        (consume-all (open-filled [:task])
+                     (fn [_] (throw (ex-info "failed" {})))
+                     {:max-attempts 1 :dead-letter dead-letters :on-error identity})
+        (is (= [:task nil] [(a/poll! dead-letters) (a/poll! same-name-channel)]))))))
+
 (deftest nack-with-a-delay-outlasts-its-client
   (let [channel-name (create-name)
         channel (doto (lsa/chan *client* channel-name 2) (a/>!! :task))

@@ -246,11 +246,12 @@
         local (a/chan 2000)]
     (doseq [block [#(a/>!! channel %)
                    #(a/alts!! [[channel %]])
+                   #(a/<!! (a/go (a/>! channel %)))
                    #(a/>!! local [% @(ls/swap-async! counter inc)])]]
       (->> (repeatedly 600 #(then-accept (ls/swap-async! counter inc) block))
            doall
            (run! await-value)))
-    (is (= 2400 @counter))))
+    (is (= 3000 @counter))))
 
 (deftest a-blocked-callback-delays-no-other-channel
   (let [release (promise)

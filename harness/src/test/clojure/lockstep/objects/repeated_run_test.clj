@@ -129,6 +129,18 @@
         (swap! trial #(do (when (flip) (count-hit! name)) (inc %))))
       (is (expected-hit-count? @hits)))))
 
+(deftest a-branch-that-discovers-a-new-key-in-each-call-keeps-its-probability
+  (doseq [[label flip] {:random #(< (rand) 0.5) :clock flip-clock}
+          :let [trial (create-atom 0)]
+          [call-type run-trial]
+          {:dosync (fn [name] (ls/dosync (swap! trial inc) (when (flip) (count-hit! name))))
+           :swap (fn [name] (swap! trial #(do (when (flip) (count-hit! name)) (inc %))))}]
+    (testing [label call-type]
+      (let [names (vec (repeatedly 600 generate-name))
+            counters (mapv #(ls/atom client % 0) names)]
+        (run! run-trial names)
+        (is (expected-hit-count? (transduce (map deref) + counters)))))))
+
 (deftest a-branch-that-discovers-a-delivery-keeps-its-probability
   (doseq [flip [#(< (rand) 0.5) flip-clock]
           :let [channel (lsa/chan client (generate-name) 600)]]
@@ -138,6 +150,19 @@
                             (ls/dosync-async (when (flip) (acknowledge-first! channel values) :hit))))
                         (range 600))]
       (is (expected-hit-count? (count (keep deref results)))))))
+
+(deftest a-further-submission-keeps-the-random-numbers-and-the-clock
+  (doseq [[label flip] {:random #(< (rand) 0.5) :clock flip-clock}
+          :let [channel (lsa/chan client (generate-name) 600)]]
+    (testing label
+      (run! #(a/put! channel (str %)) (range 600))
+      ;; The body computes the value, because a captured one is claimed by the first submission.
+      (let [results (mapv (fn [_]
+                            (let [number (parse-long (a/<!! channel))]
+                              (ls/dosync-async
+                               (when (flip) (acknowledge-first! channel {:value (str number)}) :hit))))
+                          (range 600))]
+        (is (expected-hit-count? (count (keep deref results))))))))
 
 (def ^:dynamic *label* :root)
 

@@ -78,6 +78,11 @@
     (is (= [1 2] (map :minute (swap! route conj (->Stop 2)))))
     (is (instance? IllegalStateException (catch-exception (swap! route reverse))))))
 
+(deftest validators-see-the-behavior-of-records-that-their-bundle-lacks
+  (let [route (create-atom [] :validator #(and (not (instance? Other %)) (= % (sort %))))]
+    (is (= [1 2] (map :minute (swap! route conj (->Stop 1) (->Stop 2)))))
+    (is (instance? IllegalStateException (catch-exception (swap! route conj (->Stop 0)))))))
+
 (deftest stored-comparators-call-protocols-on-elements
   (let [jobs (create-atom (sorted-set-by #(compare (get-rank %1) (get-rank %2)) (->Job 3) (->Job 1)))]
     (is (= [1 2 3] (map :rank (swap! jobs conj (->Job 2)))))

@@ -20,6 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WatchTest {
+  /** A {@code count} for {@link #writeLargeValues} that makes the resume buffer evict events. */
+  private static final int OVERFLOW_VALUE_COUNT = WatchTable.MAX_BUFFERED_BYTES / 8 * 9 / 100_000;
+
   private final ShardFixture fixture = new ShardFixture(2);
   private final TestClient watcher = fixture.connect(0);
   private final TestClient writer = fixture.connect(0);
@@ -166,8 +169,9 @@ class WatchTest {
   void disconnectedWatchGetsEveryEventBeyondTheResumeBuffer() {
     startWatch();
     watcher.connection.close();
+    // Eviction starts only at 17/16 of MAX_BUFFERED_EVENTS.
     String[] values =
-        IntStream.rangeClosed(0, WatchTable.MAX_BUFFERED_EVENTS)
+        IntStream.range(0, WatchTable.MAX_BUFFERED_EVENTS / 8 * 9)
             .mapToObj(index -> "v" + index)
             .toArray(String[]::new);
     writeValues(values);
@@ -182,7 +186,7 @@ class WatchTest {
     fixture.checkReplicas();
     fixture.failOver(0);
     writer.reconnect();
-    String[] values = writeLargeValues(200);
+    String[] values = writeLargeValues(OVERFLOW_VALUE_COUNT);
     fixture.advanceTime(Duration.ofMillis(50));
     watcher.reconnect();
     List<String> events = getEvents();
@@ -198,9 +202,10 @@ class WatchTest {
     writeLargeValues(100);
     watcher.connection.close();
     fixture.advanceTime(Duration.ofMillis(50));
-    writeLargeValues(100);
+    writeLargeValues(OVERFLOW_VALUE_COUNT - 100);
+    fixture.advanceTime(Duration.ofMillis(50));
     watcher.reconnect();
-    assertThat(getEvents().size()).isEqualTo(200);
+    assertThat(getEvents().size()).isEqualTo(OVERFLOW_VALUE_COUNT);
   }
 
   @Test

@@ -92,6 +92,22 @@ class DeferredWritesTest {
   }
 
   @Test
+  void resendsAPutWhoseRefusalFollowsTheResultOfAnAbandonedPut() {
+    submitPuts(1, 2);
+    leader.acceptAttach();
+    Operation secondPut = new Operation.Put(CHANNEL, new byte[] {2});
+    cluster.client.submit(secondPut, null, TimeUnit.MILLISECONDS.toNanos(5), handler);
+    cluster.advanceMillis(2000);
+    assertThat(drainRequests(leader)).containsExactly("1: put 1 after 0", "2: put 2 after 1");
+    assertThat(handler.events).containsExactly(RequestFailure.Kind.OUTCOME_UNKNOWN);
+
+    leader.reply(2, NOT_APPLIED);
+    leader.reply(1, SHORTAGE);
+    cluster.advanceMillis(100);
+    assertThat(drainRequests(leader)).containsExactly("3: put 1 after 0");
+  }
+
+  @Test
   void namesOnlyAnUnacceptedPutToANewLeader() {
     submitPuts(1, 4);
     leader.acceptAttach();

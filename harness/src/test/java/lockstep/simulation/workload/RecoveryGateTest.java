@@ -231,11 +231,13 @@ class RecoveryGateTest {
         .isEqualTo(isRolledBack ? List.of(ReplicaRole.DIVERGED) : List.of());
   }
 
-  @Test
-  void holderThatReturnsBrieflyLosesNoWrite() {
+  /** A lagging peer that has not restarted is verified, so it can start an election. */
+  @ParameterizedTest
+  @EnumSource(names = {"OUTAGE", "PARTITION"})
+  void holderThatReturnsBrieflyLosesNoWrite(Exclusion exclusion) {
     for (long uptime = 10 * MILLISECOND; uptime < SECOND; uptime += uptime / 3) {
       ScriptedNodes nodes = new ScriptedNodes(3, 1);
-      SimulatedServer holder = rollBackWrites(nodes, nodes.getLeader(0), Exclusion.OUTAGE).get(0);
+      SimulatedServer holder = rollBackWrites(nodes, nodes.getLeader(0), exclusion).get(0);
       CompletableFuture<Long> read = nodes.connectClient().readCount(0);
       holder.endOutage();
       nodes.scheduler.runFor(uptime);
