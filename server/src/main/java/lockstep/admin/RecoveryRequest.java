@@ -59,9 +59,11 @@ public sealed interface RecoveryRequest {
    * Makes the node's restarted replicas of {@code shards} continue without their absent voters.
    *
    * @param epoch above every epoch that the cluster has used; their links restart in it
+   * @param unixSeconds the time of the command, which separates the terms of two with one epoch
    */
   @Tag(7)
-  record SkipAbsentVoters(List<Integer> shards, int epoch) implements RecoveryRequest {}
+  record SkipAbsentVoters(List<Integer> shards, int epoch, long unixSeconds)
+      implements RecoveryRequest {}
 
   /** Refused if restored replicas of {@code heapBytes} in total do not fit on the node. */
   @Tag(150)

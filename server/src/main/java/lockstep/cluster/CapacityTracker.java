@@ -26,8 +26,11 @@ public final class CapacityTracker {
 
   private static final double OVERCOMMITTED_FILL_RATIO = 1.125;
 
-  /** A server cannot have run at this share of its limit, so it cannot be just reloading it. */
+  /** A server loads at least this share of its limit. */
   private static final double UNLOADABLE_FILL_RATIO = 1.5;
+
+  /** It also loads this share of its ceiling, even if its limit was lowered for the restart. */
+  private static final double LOADABLE_CEILING_RATIO = 0.875;
 
   /** Replicas that together lack less than this share of a node's limit count as current. */
   private static final double MAX_LAG_RATIO = 1.0 / 16;
@@ -112,13 +115,17 @@ public final class CapacityTracker {
             .collect(Collectors.toMap(ReplicaSize::shard, ReplicaSize::heapBytes));
     ToLongFunction<Route> getMissingBytes =
         route -> getHeapBytes(route.shard()) - loadedBytesByShard.getOrDefault(route.shard(), 0L);
+    double loadableBytes =
+        Math.max(
+            UNLOADABLE_FILL_RATIO * capacity.maxStateBytes(),
+            LOADABLE_CEILING_RATIO * capacity.stateCeilingBytes());
     List<Route> candidates = new ArrayList<>();
     for (Route route : routes) {
       Member member = route.membership().findMemberOnNode(nodeId);
       if (member != null
           && (!member.isVoter()
               || loadedBytesByShard.containsKey(route.shard())
-              || plannedBytes > UNLOADABLE_FILL_RATIO * capacity.maxStateBytes())) {
+              || plannedBytes > loadableBytes)) {
         candidates.add(route);
       }
     }

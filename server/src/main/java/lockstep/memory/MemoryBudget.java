@@ -46,7 +46,7 @@ public final class MemoryBudget {
     }
   }
 
-  /** From this multiple of the state's limit, the replica planner removes unloaded replicas. */
+  /** Below this multiple of the state's limit, the replica planner keeps unloaded voters. */
   private static final double MIN_CEILING_RATIO = 1.5;
 
   private final Map<Use, MemoryPool> pools = new EnumMap<>(Use.class);

@@ -85,7 +85,8 @@ final class ForceTarget {
     return List.copyOf(quarantinedReplicas.keySet());
   }
 
-  CompletableFuture<AdminReply> skipAbsentVoters(List<Integer> shards, int epoch) {
+  CompletableFuture<AdminReply> skipAbsentVoters(
+      List<Integer> shards, int epoch, long unixSeconds) {
     if (epoch < 1 || epoch > Epochs.MAX_EPOCH) {
       return RecoverySession.refuse("epoch " + epoch + " is not in 1.." + Epochs.MAX_EPOCH);
     }
@@ -95,7 +96,7 @@ final class ForceTarget {
       ShardLoop owner = cluster.getOwner(shard);
       steps.add(
           CompletableFuture.runAsync(
-              () -> cluster.getHost(shard).skipAbsentVoters(epoch), owner::execute));
+              () -> cluster.getHost(shard).skipAbsentVoters(epoch, unixSeconds), owner::execute));
     }
     return RecoverySession.awaitAll(steps);
   }

@@ -109,7 +109,7 @@ final class RecoverySession {
     } else if (request instanceof RecoveryRequest.Force forced) {
       return force.forceShard(forced);
     } else if (request instanceof RecoveryRequest.SkipAbsentVoters skip) {
-      return force.skipAbsentVoters(skip.shards(), skip.epoch());
+      return force.skipAbsentVoters(skip.shards(), skip.epoch(), skip.unixSeconds());
     }
     return force.findSurvivors();
   }

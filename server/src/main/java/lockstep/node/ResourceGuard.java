@@ -92,7 +92,11 @@ final class ResourceGuard {
         sizes.add(new ReplicaSize(host.getShard(), usage.stateHeapBytes(), usage.stateBytes()));
       }
     }
-    return new NodeCapacity(options.limits().maxStateBytes(), getReplicaDiskBytes(), sizes);
+    return new NodeCapacity(
+        options.limits().maxStateBytes(),
+        services.memory().getStateCeilingBytes(),
+        getReplicaDiskBytes(),
+        sizes);
   }
 
   /** Returns the space that further replicas may use without a lasting shortage. Thread-safe. */

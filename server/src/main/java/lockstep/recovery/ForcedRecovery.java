@@ -195,11 +195,11 @@ public final class ForcedRecovery implements Closeable {
   public void execute() throws IOException {
     List<Integer> shardIds = waitingShards.stream().map(ClusterStatus.Shard::id).toList();
     if (!shardIds.isEmpty()) {
+      RecoveryRequest request =
+          new RecoveryRequest.SkipAbsentVoters(
+              shardIds, highestEpoch + 1, Instant.now().getEpochSecond());
       for (AdminConnection connection : connections.values()) {
-        connection
-            .startStep(
-                new RecoveryRequest.SkipAbsentVoters(shardIds, highestEpoch + 1), STEP_TIMEOUT)
-            .await();
+        connection.startStep(request, STEP_TIMEOUT).await();
       }
     }
     Progress progress = new Progress("Forced", steps.size());

@@ -30,6 +30,11 @@ final class LostCommitGuard {
     return lostEntry != null;
   }
 
+  /** Returns the term of the lost entry, or 0 if there is none. */
+  long getLostTerm() {
+    return lostEntry == null ? 0 : lostEntry.term();
+  }
+
   /** Starts blocking, unless the log has {@code entry} or its loss was accepted. */
   void handleLoss(EntryId entry) {
     if (lostEntry == null
@@ -63,10 +68,9 @@ final class LostCommitGuard {
     }
   }
 
-  void acceptLoss(int linkEpoch) {
+  void acceptLoss(TermSkip skip) {
     if (lostEntry != null) {
-      raft.abstainThrough(
-          RecoveryGate.skipTerms(Math.max(raft.getTerm(), lostEntry.term()), linkEpoch));
+      raft.abstainThrough(skip.skipTerms(Math.max(raft.getTerm(), lostEntry.term())));
       lostEntry = null;
     }
   }

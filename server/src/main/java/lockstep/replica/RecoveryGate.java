@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * has the alternatives.
  */
 final class RecoveryGate {
-  /** Terms that an absent voter may have used. Reusing one would hide a conflict with its log. */
-  private static final long SKIPPED_TERM_COUNT = 1 << 16;
-
   /**
    * The first election after a restart skips a random number of terms below this. If all disks were
    * rolled back, it then rarely repeats a lost term, whose receipts would fit the new log.
@@ -62,6 +58,7 @@ final class RecoveryGate {
   private boolean isVerified;
   private boolean isForced;
   private long nextQueryNanos;
+  private long latestLogTerm;
 
   RecoveryGate(int shard, RaftReplica raft, ReplicaContext context) {
     this.shard = shard;
@@ -72,14 +69,9 @@ final class RecoveryGate {
     nextQueryNanos = startNanos;
   }
 
-  /** Returns the term after which a shard continues once an operator has accepted a loss. */
-  static long skipTerms(long term, int linkEpoch) {
-    return Epochs.raiseLinkEpoch(term + SKIPPED_TERM_COUNT, linkEpoch);
-  }
-
   /** Returns whether an operator has accepted a loss of data between the two terms. */
   static boolean hasSkippedTerms(long earlierTerm, long laterTerm) {
-    return laterTerm - earlierTerm > SKIPPED_TERM_COUNT / 2;
+    return laterTerm - earlierTerm > TermSkip.MIN_TERM_COUNT / 2;
   }
 
   /**
@@ -100,6 +92,11 @@ final class RecoveryGate {
   /** Returns the nodes without whose reports the replica cannot be verified. */
   List<Integer> getAwaitedNodeIds() {
     return awaitedNodeIds;
+  }
+
+  /** Returns the last term of the most recent reported log. */
+  long getLatestLogTerm() {
+    return latestLogTerm;
   }
 
   boolean admitsMessage(RaftMessage message) {
@@ -149,7 +146,7 @@ final class RecoveryGate {
     if (isVerified) {
       return;
     }
-    evaluateReports(OptionalInt.empty());
+    evaluateReports(/* skip= */ null);
     if (context.nanoTime() - nextQueryNanos >= 0) {
       nextQueryNanos = context.nanoTime() + context.getServices().timeouts().failureNanos() / 2;
       // This replica's membership may be outdated, so any node may be a voter.
@@ -163,14 +160,14 @@ final class RecoveryGate {
   }
 
   /** Stops waiting for absent voters if a majority has reported, at an operator's risk. */
-  void skipAbsentVoters(int linkEpoch) {
+  void skipAbsentVoters(TermSkip skip) {
     if (!awaitedNodeIds.isEmpty() || isBehindQuarantine) {
-      evaluateReports(OptionalInt.of(linkEpoch));
+      evaluateReports(skip);
     }
   }
 
-  /** {@code linkEpoch} is present if an operator accepts the risk of a loss. */
-  private void evaluateReports(OptionalInt linkEpoch) {
+  /** {@code skip} is null unless an operator accepts the risk of a loss. */
+  private void evaluateReports(@Nullable TermSkip skip) {
     // A live peer has also compared this node's disk with what it witnessed.
     reportsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
     List<ReplicaSummary> summaries = new ArrayList<>(List.of(createSummary()));
@@ -180,6 +177,7 @@ final class RecoveryGate {
       }
     }
     LogPrefix latestLog = summaries.stream().map(ReplicaSummary::log).max(BY_RECENCY).orElseThrow();
+    latestLogTerm = latestLog.term();
     long highestTerm = summaries.stream().mapToLong(ReplicaSummary::term).max().orElseThrow();
     if (reportsByNode.values().stream().anyMatch(this::isFromLaterRecovery)) {
       // A forced recovery has replaced this replica, and the shard's route will delete it.
@@ -200,8 +198,8 @@ final class RecoveryGate {
       if (directory.isStartAnnounced()) {
         open(latestLog, highestTerm);
       }
-    } else if (linkEpoch.isPresent() && hasMajority) {
-      raft.abstainThrough(skipTerms(highestTerm, linkEpoch.getAsInt()));
+    } else if (skip != null && hasMajority) {
+      raft.abstainThrough(skip.skipTerms(highestTerm));
       open(latestLog, highestTerm);
     } else {
       awaitedNodeIds = isVouchedFor || isForced ? List.of() : absentNodeIds;

@@ -4,7 +4,9 @@ import lockstep.cluster.Route;
 import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
 import lockstep.raft.RaftLog;
+import lockstep.raft.RaftMessage;
 import lockstep.raft.RaftReplica;
+import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,18 @@ final class RemovalCheck {
     RaftLog log = raft.getLog();
     return log.getLastIndex() > 0
         && RecoveryGate.hasSkippedTerms(Math.max(log.getLastTerm(), confirmedTerm), term);
+  }
+
+  /**
+   * Returns whether the sender must confirm this log before {@code message} may change it. Once a
+   * loss was accepted, two histories can have nearby terms, and a snapshot shows no conflict.
+   */
+  boolean requiresConfirmation(RaftMessage message) {
+    if (message instanceof RaftMessage.SnapshotRequired
+        && Epochs.getLinkEpoch(raft.getLog().getLastTerm()) > 0) {
+      return !isConfirmed(message.term());
+    }
+    return message instanceof RaftMessage.LeaderMessage && hasMissedSkippedTerms(message.term());
   }
 
   /** Returns whether this replica's own commits show that it has the history of {@code route}. */

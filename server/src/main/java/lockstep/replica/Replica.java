@@ -121,11 +121,17 @@ final class Replica {
   }
 
   /** Ends a wait for absent voters or for a lost commit, at an operator's risk. */
-  void acceptLoss(int linkEpoch) {
+  void acceptLoss(TermSkip skip) {
     long previousTerm = raft.getTerm();
-    gate.skipAbsentVoters(linkEpoch);
-    lostCommitGuard.acceptLoss(linkEpoch);
-    if (RecoveryGate.hasSkippedTerms(previousTerm, raft.getTerm())) {
+    gate.skipAbsentVoters(skip);
+    // A log that missed an earlier skip may be another history, which this command does not
+    // discard.
+    boolean mayBeDiverged =
+        isDiverged
+            || removalCheck.hasMissedSkippedTerms(
+                Math.max(gate.getLatestLogTerm(), lostCommitGuard.getLostTerm()));
+    lostCommitGuard.acceptLoss(skip);
+    if (!mayBeDiverged && RecoveryGate.hasSkippedTerms(previousTerm, raft.getTerm())) {
       removalCheck.handleConfirmation(raft.getTerm());
     }
   }
@@ -260,8 +266,7 @@ final class Replica {
       handleContradiction(source.nodeId());
       return;
     }
-    if (message instanceof RaftMessage.LeaderMessage
-        && removalCheck.hasMissedSkippedTerms(message.term())) {
+    if (removalCheck.requiresConfirmation(message)) {
       removalCheck.queryLeaderIfDue(source.nodeId());
       return;
     }

@@ -89,9 +89,9 @@ public final class ShardHost {
   }
 
   /** Lets a restarted replica continue with a majority, although absent voters may have more. */
-  public void skipAbsentVoters(int linkEpoch) {
+  public void skipAbsentVoters(int linkEpoch, long unixSeconds) {
     if (replica != null) {
-      replica.acceptLoss(linkEpoch);
+      replica.acceptLoss(new TermSkip(linkEpoch, unixSeconds));
     }
   }
 

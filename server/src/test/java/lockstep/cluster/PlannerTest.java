@@ -151,7 +151,9 @@ class PlannerTest {
                           .anyMatch(voter -> voter.nodeId() == node.nodeId()))
               .map(route -> new ReplicaSize(route.shard(), SHARD_BYTES, SHARD_BYTES))
               .toList();
-      capacities.put(node.nodeId(), new NodeCapacity(maxStateBytes, spareDiskBytes, sizes));
+      capacities.put(
+          node.nodeId(),
+          new NodeCapacity(maxStateBytes, maxStateBytes * 3 / 2, spareDiskBytes, sizes));
     }
     return ReplicaPlanner.planChanges(3, nodes, routes, loads, capacities);
   }

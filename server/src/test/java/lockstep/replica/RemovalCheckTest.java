@@ -18,7 +18,7 @@ class RemovalCheckTest {
     EntryId commit = new EntryId(2, 50);
     assertThat(RemovalCheck.containsCommit(new RaftLog(new LogPrefix(100, 3, MEMBERSHIP)), commit))
         .isTrue();
-    long forcedTerm = RecoveryGate.skipTerms(2, 1);
+    long forcedTerm = new TermSkip(1, 0).skipTerms(2);
     assertThat(
             RemovalCheck.containsCommit(
                 new RaftLog(new LogPrefix(100, forcedTerm, MEMBERSHIP)), commit))

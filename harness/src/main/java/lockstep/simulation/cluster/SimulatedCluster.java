@@ -209,10 +209,17 @@ public final class SimulatedCluster {
 
   /** Makes the running servers stop waiting for absent voters, as {@code force} does. */
   public void skipAbsentVoters() {
+    skipAbsentVoters(++lastEpoch, /* unixSeconds= */ 1);
+  }
+
+  /**
+   * As {@link #skipAbsentVoters()}, for a command that chose {@code epoch} at {@code unixSeconds}.
+   */
+  public void skipAbsentVoters(int epoch, long unixSeconds) {
     AdminRequest request =
         new AdminRequest.Recover(
             new RecoveryRequest.SkipAbsentVoters(
-                IntStream.range(0, profile.shardCount()).boxed().toList(), ++lastEpoch));
+                IntStream.range(0, profile.shardCount()).boxed().toList(), epoch, unixSeconds));
     addresses.forEach(address -> admin.sendRequest(address, request, reply -> {}));
   }
 

@@ -100,6 +100,11 @@ public final class SimulatedServer {
 
   /** Sets the maximum heap of later starts. */
   public void setHeapBytes(long bytes) {
+    setLimits(ResourceLimits.createDefaults(bytes));
+  }
+
+  /** Sets the limits of the next process. */
+  public void setLimits(ResourceLimits limits) {
     options =
         new NodeOptions(
             options.clusterName(),
@@ -112,7 +117,7 @@ public final class SimulatedServer {
             options.minWalBytes(),
             options.logCacheBytes(),
             options.maxDirectClients(),
-            ResourceLimits.createDefaults(bytes));
+            limits);
   }
 
   /** Returns the estimated heap of all replicas at the last tick. */

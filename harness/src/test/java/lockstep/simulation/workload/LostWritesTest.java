@@ -296,6 +296,103 @@ class LostWritesTest {
         .isEqualTo(1 + COMPACTING_WRITE_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, COMPACTING_WRITE_COUNT})
+  void divergedReplicaIsKeptIfItTakesPartInALaterForce(int laterWriteCount) {
+    rollBackWrites(WRITE_COUNT);
+    nodes.getPeers(servers.get(0)).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.writeIncrements(0, laterWriteCount);
+    startWithOwnHistory(servers.get(0));
+    long commitIndex = nodes.getReplicaStatus(servers.get(0), 0).commitIndex();
+    servers.forEach(server -> server.startOutage(true));
+    servers.subList(0, 2).forEach(this::startWithOwnHistory);
+    nodes.cluster.skipAbsentVoters();
+    nodes.scheduler.runFor(10 * SECOND);
+    servers.get(2).endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+
+    ReplicaStatus status = nodes.getReplicaStatus(servers.get(0), 0);
+    assertThat(status.role()).isEqualTo(ReplicaRole.DIVERGED);
+    assertThat(status.commitIndex()).isEqualTo(commitIndex);
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0)))
+        .isEqualTo(1 + laterWriteCount);
+  }
+
+  @Test
+  void laterOfTwoForcesWithOneEpochKeepsServing() {
+    forceTwiceWithOneEpoch(1000, 1004);
+
+    assertThat(nodes.getReplicaStatus(servers.get(0), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1 + WRITE_COUNT);
+  }
+
+  /** The second command selects a lower range of terms, or the same one. */
+  @ParameterizedTest
+  @ValueSource(longs = {4000, 7996})
+  void bothHistoriesAreKeptIfTheLaterForceHasLowerTerms(long secondUnixSeconds) {
+    forceTwiceWithOneEpoch(3996, secondUnixSeconds);
+
+    assertThat(nodes.getReplicaStatus(servers.get(0), 0).commitIndex())
+        .isGreaterThan(COMPACTING_WRITE_COUNT);
+    for (SimulatedServer server : nodes.getPeers(servers.get(0))) {
+      ReplicaStatus status = nodes.getReplicaStatus(server, 0);
+      assertThat(status.commitIndex()).isBetween((long) WRITE_COUNT, (long) COMPACTING_WRITE_COUNT);
+    }
+    assertThat(servers)
+        .anyMatch(server -> nodes.getReplicaStatus(server, 0).role() == ReplicaRole.DIVERGED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a shard can stop when a server returns with the history of an earlier force that a rollback hid",
+      withExceptions = AssertionError.class)
+  void laterOfTwoForcesWithOneEpochKeepsServingWithLowerTerms() {
+    forceTwiceWithOneEpoch(3996, 4000);
+
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1 + WRITE_COUNT);
+  }
+
+  /**
+   * Forces nodes 0 and 1, rolls node 1 back to before that, forces nodes 1 and 2, and starts node
+   * 0.
+   */
+  private void forceTwiceWithOneEpoch(long firstUnixSeconds, long secondUnixSeconds) {
+    nodes.writeIncrements(0, 1);
+    nodes.scheduler.runFor(SECOND);
+    SimulatedDisk.Image image = servers.get(1).getDisk().captureImage();
+    servers.forEach(server -> server.startOutage(true));
+    List<SimulatedServer> firstMajority = servers.subList(0, 2);
+    firstMajority.forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters(1, firstUnixSeconds);
+    // Each restart can skip terms, so the first history uses more of them than the second.
+    for (int count = 0; count < 8; count++) {
+      nodes.scheduler.runFor(10 * SECOND);
+      firstMajority.get(count % 2).startOutage(false);
+      firstMajority.get(count % 2).endOutage();
+    }
+    nodes.writeIncrements(0, COMPACTING_WRITE_COUNT);
+    firstMajority.forEach(server -> server.startOutage(true));
+    servers.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
+    nodes.cluster.forgetCommittedLogs();
+    nodes.getPeers(servers.get(0)).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters(1, secondUnixSeconds);
+    nodes.writeIncrements(0, WRITE_COUNT);
+    startWithOwnHistory(servers.get(0));
+  }
+
+  /** Starts {@code server} without comparing the log that it loads with those of the others. */
+  private void startWithOwnHistory(SimulatedServer server) {
+    nodes.scheduler.runFor(SECOND);
+    nodes.cluster.forgetCommittedLogs();
+    server.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+  }
+
   private void restartPeersWithForce(SimulatedServer absent) {
     nodes.getPeers(absent).forEach(server -> server.startOutage(true));
     nodes.getPeers(absent).forEach(SimulatedServer::endOutage);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import lockstep.node.ResourceLimits;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,35 @@ class RebuildCapacityTest {
       assertThat(nodes.awaitResult(client.increment(shard, 0))).isEqualTo(2);
     }
     nodes.awaitHealthy();
+  }
+
+  @Test
+  void restartWithALowerLimitKeepsCurrentReplicasThatFitInTheHeap() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
+    SimulatedServer restarted = nodes.cluster.getServers().get(2);
+    ResourceLimits limits = restarted.getOptions().limits();
+    ScriptedNodes.Client client = nodes.connectClient();
+    for (int shard = 0; shard < 4; shard++) {
+      nodes.awaitResult(client.increment(shard, (int) (0.21 * limits.maxStateBytes())));
+      nodes.scheduler.runFor(SECOND);
+    }
+    restarted.startOutage(/* isPowerLoss= */ false);
+    restarted.setLimits(
+        new ResourceLimits(
+            limits.diskReserveBytes(),
+            limits.heapBytes(),
+            limits.maxStateBytes() / 2,
+            limits.maxClientConnections(),
+            limits.maxConnectionsPerHost()));
+    Runnable loadReplicas = restarted.holdBackgroundTasks();
+    restarted.endOutage();
+    nodes.scheduler.runFor(5 * SECOND);
+    loadReplicas.run();
+    nodes.scheduler.runFor(20 * SECOND);
+
+    assertThat(nodes.getStatus(restarted).replicas())
+        .hasSize(4)
+        .allSatisfy(replica -> assertThat(replica.members()).hasSize(3));
   }
 
   @Test

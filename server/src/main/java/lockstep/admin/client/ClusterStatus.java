@@ -192,7 +192,8 @@ public record ClusterStatus(
                 replica.shard(), statistics.estimateHeapBytes(), statistics.stateBytes()));
       }
     }
-    return new NodeCapacity(health.maxStateBytes(), health.replicaDiskBytes(), sizes);
+    return new NodeCapacity(
+        health.maxStateBytes(), /* stateCeilingBytes= */ 0, health.replicaDiskBytes(), sizes);
   }
 
   private NodeCondition getCondition(ClusterDescriptor.NodeDescriptor node) {
