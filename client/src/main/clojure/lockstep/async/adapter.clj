@@ -94,13 +94,15 @@
   [channel handler start]
   (let [selected? (volatile! false)
         metadata (.get alts-metadata)
-        gate (or (.get poll-gate) (PollGate.))]
+        shared-gate (.get poll-gate)
+        gate (or shared-gate (PollGate.))]
     (.set parked-clause nil)
     (or (try
           (LocalTransaction/checkClusterAccess channel)
           (-> (start (reify PortHandler
                        (getLock [_] handler)
                        (getGate [_] gate)
+                       (isGateShared [_] (some? shared-gate))
                        (getCallId [_] (long (impl/lock-id handler)))
                        (isOrderSignificant [_] (not (.get unordered-call?)))
                        (isActive [_] (boolean (impl/active? handler)))

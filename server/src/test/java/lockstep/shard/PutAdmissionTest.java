@@ -226,6 +226,20 @@ class PutAdmissionTest {
   }
 
   @Test
+  void unfinishedCloseUsesNoRoom() {
+    createChannel(Kind.UNBUFFERED, 0);
+    worker.send(new Operation.AwaitClose(channel));
+    fixture.settle();
+    producer.send(new Operation.StartClose(channel));
+    long put = producer.send(new Operation.Put(channel, new byte[1]));
+    fixture.settle();
+    fixture.checkReplicas();
+    worker.demand(channel, 1);
+    fixture.settle();
+    assertThat(producer.results.get(put)).isEqualTo(DONE);
+  }
+
+  @Test
   void closedChannelWaitsForTheEarlierPutsOfItsCloserUntilThatFails() {
     createChannel(Kind.FIXED, 1);
     assertThat(producer.call(new Operation.StartClose(channel))).isEqualTo(DONE);

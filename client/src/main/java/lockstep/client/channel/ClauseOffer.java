@@ -19,6 +19,8 @@ final class ClauseOffer implements ResultHandler {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long INITIAL_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_BACKOFF_EXPONENT = 6;
+  private static final long UNORDERED_START_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** The result of the put, if the clause is committed. */
   final CompletableFuture<Supplier<Boolean>> outcome = new CompletableFuture<>();
@@ -29,6 +31,9 @@ final class ClauseOffer implements ResultHandler {
   private final PutReservation reservation;
   private final byte[] value;
   private final ResultHandler putHandler;
+
+  /** False on the thread of the call, whose later clauses have not started. */
+  private final boolean isParked;
 
   /**
    * How long another Lockstep clause of the call waits. It is random, because two calls that put to
@@ -41,7 +46,9 @@ final class ClauseOffer implements ResultHandler {
       PortHandler handler,
       PutReservation reservation,
       byte[] value,
-      int retryCount) {
+      int retryCount,
+      boolean isParked) {
+    this.isParked = isParked;
     this.channel = channel;
     this.handler = handler;
     this.reservation = reservation;
@@ -89,14 +96,27 @@ final class ClauseOffer implements ResultHandler {
     if (!isUntaken.isDone()) {
       reservation.cancelPut();
     }
+    // A commit without an answer cannot end the call sooner; it only unblocks other threads.
+    while (!isUntaken.isDone() && canKeepLock(System.nanoTime() - startNanos)) {
+      var unused = ShardProbes.await(isUntaken, ShardProbes.ACTIVITY_CHECK_INTERVAL_NANOS);
+    }
     long deadlineNanos = System.nanoTime() + ShardProbes.TIMEOUT_NANOS;
     while (!isUntaken.isDone() && deadlineNanos - System.nanoTime() > 0) {
       var unused = ShardProbes.await(isUntaken, deadlineNanos - System.nanoTime());
     }
   }
 
+  private boolean canKeepLock(long elapsedNanos) {
+    return isParked
+        && elapsedNanos < OUTAGE_TIMEOUT_NANOS
+        && handler.isGateShared()
+        && !handler.getGate().hasBlockedLocalClause();
+  }
+
   private boolean mustWithdraw(long elapsedNanos) {
+    boolean delaysUnorderedClauses = !isParked && !handler.isOrderSignificant();
     return elapsedNanos > ShardProbes.TIMEOUT_NANOS
+        || (delaysUnorderedClauses && elapsedNanos > UNORDERED_START_TIMEOUT_NANOS)
         || handler.getGate().hasWaitingLocalClause()
         || (elapsedNanos > backoffNanos && handler.getGate().hasWaitingPoll());
   }

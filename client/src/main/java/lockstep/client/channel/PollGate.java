@@ -26,6 +26,7 @@ public final class PollGate {
 
   // Each waiter sets its flag again when it wakes up.
   private volatile boolean hasWaitingLocalClause;
+  private volatile boolean hasBlockedLocalClause;
   private volatile boolean hasWaitingPoll;
 
   /**
@@ -37,6 +38,7 @@ public final class PollGate {
     lock.lock();
     try {
       while (isPolling && !canSuspend) {
+        hasBlockedLocalClause = true;
         hasWaitingLocalClause = true;
         changed.awaitUninterruptibly();
       }
@@ -91,6 +93,11 @@ public final class PollGate {
     return hasWaitingLocalClause || hasSuspendedClause;
   }
 
+  /** Returns whether a thread waits that cannot suspend its local clause. */
+  boolean hasBlockedLocalClause() {
+    return hasBlockedLocalClause;
+  }
+
   boolean hasWaitingPoll() {
     return hasWaitingPoll;
   }
@@ -108,6 +115,7 @@ public final class PollGate {
       isPolling = false;
       hasSuspendedClause = false;
       hasWaitingLocalClause = false;
+      hasBlockedLocalClause = false;
       hasWaitingPoll = false;
       changed.signalAll();
       List<Runnable> dueRestarts = List.copyOf(restarts);

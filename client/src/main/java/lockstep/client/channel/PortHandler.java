@@ -10,6 +10,11 @@ public interface PortHandler {
   /** Returns the gate that the local clauses of the call pass before they take that lock. */
   PollGate getGate();
 
+  /** Returns whether the local clauses of the call are known to use {@link #getGate}. */
+  default boolean isGateShared() {
+    return false;
+  }
+
   /** Returns a number that all clauses of one {@code alts!} share, and no other call has. */
   long getCallId();
 

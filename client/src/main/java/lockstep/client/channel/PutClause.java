@@ -41,7 +41,7 @@ final class PutClause {
           channel.writer.startReserving(ShardProbes.TIMEOUT_NANOS);
       ReserveOutcome outcome = ShardProbes.awaitWhileActive(future, handler);
       if (outcome instanceof ReserveOutcome.Granted || outcome instanceof ReserveOutcome.Closed) {
-        Selection selection = trySelect(outcome);
+        Selection selection = trySelect(outcome, /* isParked= */ false);
         if (selection != null) {
           return completeNow(selection);
         }
@@ -73,7 +73,7 @@ final class PutClause {
       channels.parkedClauses.addPut(channel.getName(), this);
       return;
     }
-    Selection selection = trySelect(outcome);
+    Selection selection = trySelect(outcome, /* isParked= */ true);
     if (selection != null) {
       callBack(selection.result(), selection.callback());
     } else if (handler.isActive()) {
@@ -81,13 +81,13 @@ final class PutClause {
     }
   }
 
-  private @Nullable Selection trySelect(ReserveOutcome outcome) {
+  private @Nullable Selection trySelect(ReserveOutcome outcome, boolean isParked) {
     if (outcome instanceof ReserveOutcome.Granted granted
         && granted.reservation().isUnbuffered()
         && reservedPut.encodedValue() != null) {
       ClauseOffer offer =
           new ClauseOffer(
-              channel, handler, granted.reservation(), reservedPut.encodedValue(), offerCount++);
+              channel, handler, granted.reservation(), reservedPut.encodedValue(), offerCount++, isParked);
       PortCallback offerCallback = offer.offerValue();
       return offerCallback == null ? null : new Selection(offer.outcome, offerCallback);
     }

@@ -22,7 +22,7 @@ public final class ChannelRequests {
   /**
    * The reservation of a session between its {@link Operation.StartClose} and the end of its puts.
    */
-  private static final long CLOSING_RESERVATION = Long.MAX_VALUE;
+  static final long CLOSING_RESERVATION = Long.MAX_VALUE;
 
   private final ChannelTable table;
 

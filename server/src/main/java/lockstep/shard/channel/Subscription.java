@@ -99,6 +99,12 @@ final class Subscription {
   void addReservation(long sequence) {
     reservations.add(sequence);
     channel.sessionReservationCount++;
+    channel.closingReservationCount += isClosingReservation(sequence) ? 1 : 0;
+  }
+
+  private static boolean isClosingReservation(long sequence) {
+    return sequence == ChannelRequests.CLOSING_RESERVATION
+        || sequence == Operation.AwaitClose.RESERVATION_SEQUENCE;
   }
 
   /** Returns whether the close of the channel waits for the session's final outputs. */
@@ -111,6 +117,7 @@ final class Subscription {
       return false;
     }
     channel.sessionReservationCount--;
+    channel.closingReservationCount -= isClosingReservation(sequence) ? 1 : 0;
     updateRegistration();
     return true;
   }

@@ -1,0 +1,38 @@
+package lockstep.async;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clojure.java.api.Clojure;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Clauses and transactions that follow a put that cannot complete. */
+class BlockedPutsTest {
+  private static final String NAMESPACE = "lockstep.async.blocked-puts";
+
+  @Test
+  void timeoutClausePassesAnOfferToAPausedTaker() {
+    assertThat(runScenario("passes-paused-taker?", false)).isEqualTo(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with :priority, a put that meets a paused alts! take delays later clauses for 2 s",
+      withExceptions = AssertionError.class)
+  void timeoutClausePassesAnOfferWithPriority() {
+    assertThat(runScenario("passes-paused-taker?", true)).isEqualTo(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a requeue with ack! in a function times out behind its thread's unsent puts",
+      withExceptions = AssertionError.class)
+  void requeuePassesTheQueuedPutsOfItsThread() {
+    assertThat(runScenario("requeues-behind-puts?", 15)).isEqualTo(true);
+  }
+
+  private static Object runScenario(String functionName, Object argument) {
+    Clojure.var("clojure.core", "require").invoke(Clojure.read(NAMESPACE));
+    return Clojure.var(NAMESPACE, functionName).invoke(argument);
+  }
+}
