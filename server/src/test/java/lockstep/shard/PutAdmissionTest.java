@@ -226,6 +226,18 @@ class PutAdmissionTest {
   }
 
   @Test
+  void overtakenCloseRefusesTheLaterPutsOfItsSession() {
+    createChannel(Kind.FIXED, 4);
+    producer.call(new Operation.StartClose(channel));
+    producer.call(new Operation.StartClose(channel));
+    worker.call(new Operation.CloseChannel(channel));
+    Operation put = new Operation.Put(channel, new byte[1]);
+    assertThat(producer.call(put)).isEqualTo(DONE);
+    producer.call(new Operation.CloseChannel(channel));
+    assertThat(producer.call(put)).isEqualTo(new Result.Closed());
+  }
+
+  @Test
   void unfinishedCloseUsesNoRoom() {
     createChannel(Kind.UNBUFFERED, 0);
     worker.send(new Operation.AwaitClose(channel));

@@ -87,7 +87,12 @@ final class PutClause {
         && reservedPut.encodedValue() != null) {
       ClauseOffer offer =
           new ClauseOffer(
-              channel, handler, granted.reservation(), reservedPut.encodedValue(), offerCount++, isParked);
+              channel,
+              handler,
+              granted.reservation(),
+              reservedPut.encodedValue(),
+              offerCount++,
+              isParked);
       PortCallback offerCallback = offer.offerValue();
       return offerCallback == null ? null : new Selection(offer.outcome, offerCallback);
     }

@@ -111,7 +111,7 @@ public final class ChannelRequests {
       if (!channel.isClosed) {
         table.getTaker(session.getId()).subscribe(channel).addReservation(CLOSING_RESERVATION);
       }
-      return applyToChannel(channel, session, sequence, new Operation.CloseChannel(channel.name));
+      return closeChannel(channel, session, sequence, new Operation.CloseChannel(channel.name));
     } else if (operation instanceof Operation.FinishClose) {
       endReservation(channel, session, CLOSING_RESERVATION);
       return DONE;
@@ -121,15 +121,9 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.AwaitClose) {
       return channel.isClosed ? DONE : parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.CloseChannel close) {
-      if (!channel.isClosed) {
-        table.matcher.announceClose(channel, session.getId());
-      }
-      channel.isClosed = true;
-      if (close.flushesPuts()) {
-        table.matcher.flushParkedPuts(channel, session.getId());
-      }
-      ParkedRequest.parkRequest(table, channel, session, sequence, operation);
-      return null;
+      // A StartClose may have overtaken this close, which follows all earlier puts.
+      endReservation(channel, session, CLOSING_RESERVATION);
+      return closeChannel(channel, session, sequence, close);
     } else if (operation instanceof Operation.SetChannelTtl setTtl) {
       table.expiries.setTtl(channel.name, setTtl.ttl());
       return DONE;
@@ -139,6 +133,19 @@ public final class ChannelRequests {
       return new Result.Statistics(table.createStatistics(channel));
     }
     throw new IllegalStateException("unknown operation " + operation.getClass().getSimpleName());
+  }
+
+  private @Nullable Result closeChannel(
+      Channel channel, Session session, long sequence, Operation.CloseChannel close) {
+    if (!channel.isClosed) {
+      table.matcher.announceClose(channel, session.getId());
+    }
+    channel.isClosed = true;
+    if (close.flushesPuts()) {
+      table.matcher.flushParkedPuts(channel, session.getId());
+    }
+    ParkedRequest.parkRequest(table, channel, session, sequence, close);
+    return null;
   }
 
   private @Nullable Result putValue(
