@@ -213,12 +213,28 @@ public final class ForcedRecovery implements Closeable {
           .await();
       progress.countShard();
     }
-    admin.awaitStatus(
-        "a leader on every forced shard",
-        LEADER_TIMEOUT,
-        current ->
-            Stream.concat(shardIds.stream(), steps.stream().map(Step::shard))
-                .allMatch(shard -> current.shards().get(shard).leader() != null));
+    awaitLeaders(Stream.concat(shardIds.stream(), steps.stream().map(Step::shard)).toList());
+  }
+
+  private void awaitLeaders(List<Integer> shardIds) throws IOException {
+    ClusterStatus latest =
+        admin.awaitStatus(
+            "a leader on every forced shard",
+            LEADER_TIMEOUT,
+            current ->
+                shardIds.stream()
+                    .allMatch(shard -> current.shards().get(shard).leader() != null || hasNewLoss(current, shard)));
+    List<Integer> stoppedIds = shardIds.stream().filter(shard -> hasNewLoss(latest, shard)).toList();
+    if (!stoppedIds.isEmpty()) {
+      throw new IOException(
+          "shards " + stoppedIds + " stopped again, because they have lost confirmed writes; see `lockstep status`");
+    }
+  }
+
+  /** A running client can prove a loss as soon as the shard has a leader, which then resigns. */
+  private boolean hasNewLoss(ClusterStatus current, int shard) {
+    return current.isOutdated(current.shards().get(shard))
+        && !status.isOutdated(status.shards().get(shard));
   }
 
   @Override

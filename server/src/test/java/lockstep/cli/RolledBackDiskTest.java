@@ -52,7 +52,11 @@ class RolledBackDiskTest {
         "a leader",
         Duration.ofSeconds(60),
         () -> {
-          String output = runForce(cluster);
+          CommandOutcome result = runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss");
+          if (result.errors().contains("stopped again")) {
+            return result.errors();
+          }
+          String output = result.requireOutput();
           return cluster.getStatus().hasAllLeaders() ? null : output;
         });
   }
