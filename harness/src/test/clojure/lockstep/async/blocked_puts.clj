@@ -8,6 +8,7 @@
             [lockstep.core :as ls])
   (:import [java.io Closeable]
            [java.util.concurrent.locks Lock]
+           [lockstep.async ReplyGate]
            [lockstep.testing TestCluster]))
 
 (set! *warn-on-reflection* true)
@@ -49,3 +50,25 @@
            (catch Exception e
              (if (re-find #"a transaction failed with no effect" (str (ex-message e))) false (throw e)))
            (finally (lsa/delete! channel))))))
+
+(defn puts-lose-in-an-outage?
+  "Returns whether call-count calls of do-alts, whose unbuffered puts have no taker, end by another
+  clause after their shard was silent."
+  [call-count]
+  (with-open [gate (ReplyGate.)
+              cluster (.startCluster gate)
+              ^Closeable client (ls/connect (.getServerList cluster))]
+    (let [channels (mapv #(lsa/chan client (str "unbuffered-" %)) (range call-count))
+          results (a/chan call-count (map pop))
+          stop (a/chan)]
+      (doseq [channel channels]
+        (some->> (a/do-alts #(a/put! results %) [[channel :value] channel stop] {:priority true})
+                 deref
+                 (a/put! results)))
+      (take-value (a/timeout 1500))
+      (.holdReplies gate)
+      (try (take-value (a/timeout 5000))
+           (finally (.releaseReplies gate)))
+      (a/close! stop)
+      (run! lsa/delete! channels)
+      (every? #{[nil]} (repeatedly call-count #(take-value results))))))

@@ -31,6 +31,14 @@ class BlockedPutsTest {
     assertThat(runScenario("requeues-behind-puts?", 15)).isEqualTo(true);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an unbuffered alts! put wins without a taker if its withdrawal gets no answer",
+      withExceptions = AssertionError.class)
+  void putWithoutATakerLosesAfterAnOutage() {
+    assertThat(runScenario("puts-lose-in-an-outage?", 40)).isEqualTo(true);
+  }
+
   private static Object runScenario(String functionName, Object argument) {
     Clojure.var("clojure.core", "require").invoke(Clojure.read(NAMESPACE));
     return Clojure.var(NAMESPACE, functionName).invoke(argument);

@@ -223,11 +223,17 @@ public final class ForcedRecovery implements Closeable {
             LEADER_TIMEOUT,
             current ->
                 shardIds.stream()
-                    .allMatch(shard -> current.shards().get(shard).leader() != null || hasNewLoss(current, shard)));
-    List<Integer> stoppedIds = shardIds.stream().filter(shard -> hasNewLoss(latest, shard)).toList();
+                    .allMatch(
+                        shard ->
+                            current.shards().get(shard).leader() != null
+                                || hasNewLoss(current, shard)));
+    List<Integer> stoppedIds =
+        shardIds.stream().filter(shard -> hasNewLoss(latest, shard)).toList();
     if (!stoppedIds.isEmpty()) {
       throw new IOException(
-          "shards " + stoppedIds + " stopped again, because they have lost confirmed writes; see `lockstep status`");
+          "shards "
+              + stoppedIds
+              + " stopped again, because they have lost confirmed writes; see `lockstep status`");
     }
   }
 

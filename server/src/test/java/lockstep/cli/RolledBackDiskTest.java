@@ -52,7 +52,8 @@ class RolledBackDiskTest {
         "a leader",
         Duration.ofSeconds(60),
         () -> {
-          CommandOutcome result = runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss");
+          CommandOutcome result =
+              runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss");
           if (result.errors().contains("stopped again")) {
             return result.errors();
           }
