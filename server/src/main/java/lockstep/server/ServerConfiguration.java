@@ -52,7 +52,7 @@ public record ServerConfiguration(
             Setting.EVENT_LOOP_COUNT,
             createIntParser(1, 128),
             Math.min(loopCount, MAX_DEFAULT_EVENT_LOOP_COUNT)),
-        parseNodeOptions(file),
+        parseNodeOptions(file, Runtime.getRuntime().maxMemory()),
         parseShardOptions(file),
         parseSandboxLimits(file));
   }
@@ -83,7 +83,8 @@ public record ServerConfiguration(
     return conflicts;
   }
 
-  private static NodeOptions parseNodeOptions(ConfigurationFile file)
+  /** Applies the defaults for a maximum heap of {@code heapBytes}. */
+  static NodeOptions parseNodeOptions(ConfigurationFile file, long heapBytes)
       throws ConfigurationException {
     int nodeId = file.getRequiredValue(Setting.NODE_ID, createIntParser(0, MAX_NODE_ID), "0");
     return new NodeOptions(
@@ -103,7 +104,8 @@ public record ServerConfiguration(
         file.getValue(
             Setting.MIN_WAL_SIZE,
             createSizeParser("64KiB", "1024GiB"),
-            NodeOptions.DEFAULT_MIN_WAL_BYTES),
+            // RaftLog keeps the position of every entry of the WAL in the heap.
+            Math.min(NodeOptions.DEFAULT_MIN_WAL_BYTES, heapBytes / 2)),
         file.getValue(
             Setting.LOG_CACHE_SIZE,
             createSizeParser("1KiB", "1GiB").andThen(Long::intValue),
@@ -112,12 +114,12 @@ public record ServerConfiguration(
             Setting.MAX_DIRECT_CLIENTS,
             createIntParser(0, 1_000_000),
             NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS),
-        parseResourceLimits(file));
+        parseResourceLimits(file, heapBytes));
   }
 
-  private static ResourceLimits parseResourceLimits(ConfigurationFile file)
+  private static ResourceLimits parseResourceLimits(ConfigurationFile file, long heapBytes)
       throws ConfigurationException {
-    ResourceLimits defaults = ResourceLimits.createDefaults(Runtime.getRuntime().maxMemory());
+    ResourceLimits defaults = ResourceLimits.createDefaults(heapBytes);
     return new ResourceLimits(
         file.getValue(
             Setting.DISK_RESERVE,

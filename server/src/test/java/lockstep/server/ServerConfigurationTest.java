@@ -43,10 +43,18 @@ class ServerConfigurationTest {
     assertThat(configuration.dataDirectory()).isEqualTo(directory.resolve("data"));
     assertThat(configuration.nodeOptions().listenAddress())
         .isEqualTo(new Address("127.0.0.1", 7400));
-    assertThat(configuration.nodeOptions().minWalBytes())
-        .isEqualTo(NodeOptions.DEFAULT_MIN_WAL_BYTES);
     assertThat(configuration.shardOptions()).isEqualTo(ShardOptions.DEFAULTS);
     assertThat(configuration.sandboxLimits()).isEqualTo(SandboxLimits.DEFAULTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256, '', 128", "1024, '', 512", "8192, '', 512", "256, min-wal-size=1GiB, 1024"})
+  void limitsTheDefaultWalSizeToHalfOfTheHeap(long heapMib, String setting, long expectedMib)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("node.properties"), MINIMAL + setting);
+    NodeOptions options =
+        ServerConfiguration.parseNodeOptions(ConfigurationFile.read(file), heapMib << 20);
+    assertThat(options.minWalBytes()).isEqualTo(expectedMib << 20);
   }
 
   @Test
