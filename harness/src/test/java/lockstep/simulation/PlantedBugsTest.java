@@ -102,7 +102,11 @@ class PlantedBugsTest {
                 "-XX:ActiveProcessorCount=" + threadCount,
                 // Most bugs are found before the optimizing compiler would repay its cost.
                 "-XX:TieredStopAtLevel=1",
-                "-Xmx1g",
+                // A seed with large values keeps 600 MB alive: all replicas, disks and backups.
+                "-Xmx" + (threadCount + 1) + "g",
+                "-Xmn256m",
+                // Otherwise the seed would fail, and the bug would count as found.
+                "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
                 classDirectory + File.pathSeparator + System.getProperty("java.class.path"),
                 HarnessMain.class.getName(),
