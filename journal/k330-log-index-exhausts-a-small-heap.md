@@ -16,5 +16,7 @@ not the use of the heap.
 
 **Cost.** Heaps below 1 GiB take more snapshots, and keep less log for a slow follower.
 
-**Not covered.** The array is still not counted. It grows further with an explicit `min-wal-size`, or while a slow follower or an
-unloaded replica keeps the WAL from being shortened.
+**Second fix.** The array still grew with an explicit `min-wal-size`, a large state or a slow follower. `WalCompactor` now also
+limits the WAL by its number of entries, as it does by the free disk. Forgetting positions while keeping their records was
+rejected, because a restart indexes the whole WAL again. `WalBudgetTest.holdsNoMoreEntriesThanTheHeapCanIndex` failed without
+this. It costs more snapshots when entries are small. An unloaded replica can still pin the WAL (k402).

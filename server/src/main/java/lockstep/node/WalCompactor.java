@@ -10,8 +10,9 @@ import lockstep.storage.WriteAheadLog;
 /**
  * Bounds the write-ahead log. It checkpoints the shard that pins the oldest record, at a pace that
  * spreads one round of snapshots over the time in which the log grows by its budget: twice the size
- * of the state, and at least {@link NodeOptions#minWalBytes}. On a disk with little space the
- * budget is smaller. Runs on the control loop.
+ * of the state, and at least {@link NodeOptions#minWalBytes}. The budget is smaller on a disk with
+ * little space, and if the entries are so small that their positions would fill the heap. Runs on
+ * the control loop.
  */
 final class WalCompactor {
   /** A shard is checkpointed early at this fraction of the minimum, to bound its reload time. */
@@ -26,10 +27,14 @@ final class WalCompactor {
   /** Ticks between two rounds of snapshots during a disk shortage. */
   private static final int SWEEP_PAUSE_TICKS = 20;
 
+  /** The position of each entry takes 8 bytes of heap, in an array that grows by half. */
+  private static final int HEAP_BYTES_PER_ALLOWED_ENTRY = 256;
+
   private final WriteAheadLog wal;
   private final ShardLoops loops;
   private final long minWalBytes;
   private final long segmentBytes;
+  private final long maxEntryCount;
 
   /**
    * Shards that have together shrunk by more are checkpointed, so that a restart fits in the heap.
@@ -49,6 +54,7 @@ final class WalCompactor {
     this.loops = loops;
     minWalBytes = options.minWalBytes();
     segmentBytes = options.walSegmentBytes();
+    maxEntryCount = options.limits().heapBytes() / HEAP_BYTES_PER_ALLOWED_ENTRY;
     maxReplayExcessBytes = options.limits().maxStateBytes() / 8;
   }
 
@@ -58,6 +64,7 @@ final class WalCompactor {
     long followerPosition = Long.MAX_VALUE;
     long stateBytes = 0;
     long copiedBytes = 0;
+    long entryCount = 0;
     int activeCount = 0;
     int checkpointCount = 0;
     ShardHost oldest = null;
@@ -71,6 +78,7 @@ final class WalCompactor {
       followerPosition = Math.min(followerPosition, usage.followerPosition());
       stateBytes += usage.stateBytes();
       copiedBytes += usage.copiedBytes();
+      entryCount += usage.entryCount();
       activeCount += usage.logBytes() > 0 ? 1 : 0;
       if (!usage.isCheckpointing() && usage.isSettled()) {
         replayExcessBytes += usage.replayExcessBytes();
@@ -89,7 +97,10 @@ final class WalCompactor {
       }
     }
     long preferredBytes = Math.max(minWalBytes, 2 * stateBytes);
-    long availableBytes = wal.getEndPosition() - wal.getStartPosition() + disk.spareBytes();
+    long walBytes = wal.getEndPosition() - wal.getStartPosition();
+    long indexableBytes =
+        entryCount == 0 ? Long.MAX_VALUE : (long) ((double) walBytes / entryCount * maxEntryCount);
+    long availableBytes = Math.min(walBytes + disk.spareBytes(), indexableBytes);
     long budgetBytes = Math.min(preferredBytes, Math.max(segmentBytes, availableBytes / 3));
     wal.setSpaceLow(budgetBytes < preferredBytes || disk.isShort());
     long followerBytes =

@@ -220,7 +220,11 @@ final class Replica {
   }
 
   long getCopiedBytes() {
-    return tailCopier.getCopiedBytes(checkpointer.getSnapshotIndex());
+    return tailCopier.getCopiedBytes(raft.getCommitIndex());
+  }
+
+  long countLogEntries() {
+    return log.getLastIndex() - log.getBaseIndex();
   }
 
   boolean isReadyToLead() {

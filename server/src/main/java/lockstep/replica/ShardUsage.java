@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param replayExcessBytes further memory that loading the state again would need for a while
  * @param logBytes size of its entries since its last snapshot
  * @param copiedBytes size of the entries that each of its checkpoints appends again
+ * @param entryCount number of its entries in the write-ahead log
  * @param load null unless the node leads the shard and has measured its load
  * @param isSettled whether it has no replica, or one that serves as a voter
  */
@@ -25,6 +26,7 @@ public record ShardUsage(
     long replayExcessBytes,
     long logBytes,
     long copiedBytes,
+    long entryCount,
     @Nullable ShardLoad load,
     boolean isCheckpointing,
     boolean isSettled) {}

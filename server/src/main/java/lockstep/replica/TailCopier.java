@@ -28,10 +28,11 @@ final class TailCopier {
   }
 
   /**
-   * Returns the size of the last copy, or 0 if it preceded the snapshot at {@code snapshotIndex}.
+   * Returns the size of the last copy, or 0 if it starts at or before {@code commitIndex}: the next
+   * checkpoint then writes a snapshot, and copies nothing.
    */
-  long getCopiedBytes(long snapshotIndex) {
-    return firstIndex > snapshotIndex ? copiedBytes : 0;
+  long getCopiedBytes(long commitIndex) {
+    return firstIndex > commitIndex ? copiedBytes : 0;
   }
 
   /** Copies the entries after {@code snapshotIndex}, which must be cached. */

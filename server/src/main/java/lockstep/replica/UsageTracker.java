@@ -13,7 +13,7 @@ final class UsageTracker {
   private final StateSizeEstimate size = new StateSizeEstimate();
   private long pinnedPosition;
   private long logBytes;
-  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, 0, 0, null, false, false);
+  private volatile ShardUsage usage = new ShardUsage(0, 0, 0, 0, 0, 0, 0, 0, 0, null, false, false);
 
   ShardUsage getUsage() {
     return usage;
@@ -50,6 +50,7 @@ final class UsageTracker {
             size.getReplayExcessBytes(),
             logBytes,
             replica == null ? 0 : replica.getCopiedBytes(),
+            replica == null ? 0 : replica.countLogEntries(),
             maintenance == null ? null : maintenance.getLoad(),
             identityPosition >= syncedPosition
                 || (replica != null && replica.getCheckpointer().isBusy()),

@@ -1,0 +1,77 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import lockstep.node.ResourceLimits;
+import lockstep.simulation.cluster.SimulatedServer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class WalBudgetTest {
+  private static final int WAL_PAGE_BYTES = 4096;
+  private static final int VALUE_BYTES = 4_000_000;
+
+  @Test
+  void holdsNoMoreEntriesThanTheHeapCanIndex() {
+    int maxEntryCount = 512;
+    ScriptedNodes nodes = new ScriptedNodes(1, 1, 2, Duration.ofHours(1));
+    // The state alone would allow a WAL of 8 MB.
+    nodes.awaitResult(nodes.connectClient().increment(0, VALUE_BYTES));
+    SimulatedServer server = nodes.cluster.getServers().get(0);
+    server.startOutage(/* isPowerLoss= */ false);
+    server.setLimits(new ResourceLimits(1 << 20, 256L * maxEntryCount, 64 << 20, 100, 100));
+    server.endOutage();
+    nodes.writeIncrements(1, 2 * maxEntryCount);
+
+    for (int round = 0; round < 8; round++) {
+      nodes.writeIncrements(1, maxEntryCount / 2);
+      // Each entry takes one page.
+      assertThat(nodes.getStatus(server).walBytes())
+          .isLessThan((long) maxEntryCount * WAL_PAGE_BYTES);
+    }
+  }
+
+  @Test
+  void copiedEntriesAreDeletedOnceTheyHaveCommitted() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    nodes.awaitHealthy();
+    ScriptedNodes.Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0));
+    SimulatedServer leader = nodes.getLeader(0);
+    List<SimulatedServer> followers = nodes.getPeers(leader);
+    followers.forEach(follower -> follower.startOutage(/* isPowerLoss= */ false));
+    var largeWrite = client.increment(0, 4 * ScriptedNodes.MIN_WAL_BYTES);
+    var smallWrite = client.increment(0);
+    nodes.scheduler.runFor(10 * SECOND);
+
+    followers.forEach(SimulatedServer::endOutage);
+    assertThat(nodes.awaitResult(largeWrite)).isEqualTo(2);
+    assertThat(nodes.awaitResult(smallWrite)).isEqualTo(3);
+    nodes.cluster.waitForStatus("the disks are trimmed", nodes.cluster::areDisksTrimmed);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the WAL grows without a bound", withExceptions = AssertionError.class)
+  void unloadedReplicaDoesNotPinTheWal() {
+    ScriptedNodes nodes = new ScriptedNodes(1, 2);
+    ScriptedNodes.Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0, VALUE_BYTES));
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.writeIncrements(1, 2000);
+    // This entry follows the shard's snapshot.
+    nodes.awaitResult(client.increment(0, VALUE_BYTES));
+    nodes.scheduler.runFor(SECOND);
+    SimulatedServer server = nodes.cluster.getServers().get(0);
+    server.startOutage(/* isPowerLoss= */ false);
+    server.setHeapBytes(3_000_000);
+    server.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+
+    nodes.writeIncrements(1, 8000);
+
+    assertThat(nodes.getStatus(server).walBytes()).isLessThan(4L * VALUE_BYTES);
+  }
+}
