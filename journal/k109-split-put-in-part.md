@@ -9,8 +9,23 @@ or the end of the session, admitted the others. And if another session's put had
 From format 3, a parked put and its parked continuations are admitted or cancelled together. `PutContinuationTest` failed without the fix.
 The cost is a scan of the parked writes, only while a channel has a parked continuation.
 
-## Open: another put between the parts
+## Another put between the parts
 
-If the channel has room, the first part of a split put enters at once, and another put or a close can precede the next part. Only a step whose outputs exceed 4 MiB is split.
-`PutContinuationTest.partsOfAPutWithRoomStayAdjacent` shows the put. No fix was built. Parking other writes until the last part would not stop a transaction that has already reserved its room, and would let a frozen client stall the channel.
-The shard would have to store the parts aside until the last one, which needs a new request and memory beyond a session's limit on parked bytes.
+If the channel had room, the first part entered at once. Another put could then precede the next part, and a close refused it.
+
+Each part is now a `PutPart`. The first waits for room and reserves it. The shard stages the values and answers, so the session's limit on parked bytes does not bound a step.
+The last part appends them all. A frozen client loses the reservation as a taker would, and stalls nothing. Its put still succeeds unless the channel has been closed.
+
+| Rejected | Why |
+|---|---|
+| Park other writes until the last part | It would not stop a transaction that has reserved its room |
+| One larger request | Any limit loses the inputs that a stateful transducer holds |
+
+`PutPartTest` replaces the test that was expected to fail. `outputs-of-a-step-stay-adjacent-beyond-the-request-window` in `order_test.clj` covers the client.
+The cost is that each replica holds the whole step before a taker gets any of it. Steps up to 4 MiB are unchanged.
+
+## Open: a shortage between the parts
+
+No taker can free staged values, so a step that filled the heap would keep the shard's writes refused for good. If a shortage refuses a later part,
+the staged values therefore enter the channel, and another put can follow them. For a step larger than the heap, the only other outcomes are to
+lose the outputs or to stop all other writers of the channel. `PutPartTest.partsStayAdjacentAcrossAShortage` is expected to fail.

@@ -163,6 +163,16 @@ public sealed interface Operation {
     /** Whether this only waits for the session's parked puts, and not for room. */
     boolean isContinuation();
 
+    /** Whether this is, or is part of, a {@link PutAccumulated}. */
+    default boolean isAccumulated() {
+      return this instanceof PutAccumulated;
+    }
+
+    /** As in {@link PutAccumulated}. */
+    default long channelId() {
+      return 0;
+    }
+
     @Override
     default boolean canPark() {
       return reservationSequence() == 0 && !values().isEmpty();
@@ -198,6 +208,26 @@ public sealed interface Operation {
       boolean isContinuation,
       long channelId,
       boolean flushesOutputs)
+      implements BatchPut {}
+
+  /**
+   * Part {@code index} of a {@link PutAll} or {@link PutAccumulated} that exceeds {@link
+   * Limits#MAX_VALUE_BYTES}. The first part waits for room and reserves it, and the last one adds
+   * the values of all. A part whose predecessor has failed ends in {@link Result.Closed}.
+   *
+   * @param putId identifies the put among those of its session
+   */
+  @Tag(105)
+  record PutPart(
+      ObjectName channel,
+      List<byte[]> values,
+      long reservationSequence,
+      boolean isContinuation,
+      boolean isAccumulated,
+      long channelId,
+      long putId,
+      int index,
+      boolean isLast)
       implements BatchPut {}
 
   /**

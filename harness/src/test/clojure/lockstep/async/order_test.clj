@@ -160,3 +160,17 @@
     (try (take-value (a/timeout 3500))
          (finally (.releaseReplies *gate*)))
     (is (= (repeat 10 [nil]) (repeatedly 10 #(take-value results))))))
+
+(deftest outputs-of-a-step-stay-adjacent-beyond-the-request-window
+  (let [channel-name (create-name)
+        padding (.repeat "x" 1000000)
+        expand (mapcat (fn [label] (map #(vector label % padding) (range 24))))
+        input (lsa/auto-ack (lsa/chan *client* channel-name 100))
+        outputs {:plain (lsa/chan *client* channel-name 100 expand)
+                 :accumulated (lsa/chan *other-client* channel-name 100
+                                        (comp (partition-all 1) cat expand))}
+        puts (mapv (fn [[label output]] (a/thread (a/>!! output label))) outputs)
+        values (vec (repeatedly 48 #(pop (take-value input))))]
+    (is (= [true true] (map take-value puts)))
+    (is (= (set (for [label (keys outputs)] (map #(vector label %) (range 24))))
+           (set (partition 24 values))))))

@@ -11,7 +11,6 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The outputs of one transducer step that are split over several parked requests. */
 class PutContinuationTest {
@@ -55,19 +54,6 @@ class PutContinuationTest {
     assertThat(worker.getDeliveredValues()).containsExactly("buffered", "other", "b1", "b2");
     assertThat(producer.results.get(firstSequence + 2)).isEqualTo(new Result.NotApplied());
     fixture.checkReplicas();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "another put can land among the outputs of a transducer's step that exceed 4 MiB",
-      withExceptions = AssertionError.class)
-  void partsOfAPutWithRoomStayAdjacent() {
-    worker.demand(channel, 20);
-    putPart("c1", false);
-    worker.put(channel, "between");
-    putPart("c2", true);
-    fixture.settle();
-    assertThat(worker.getDeliveredValues()).containsSequence("c1", "c2");
   }
 
   @Test

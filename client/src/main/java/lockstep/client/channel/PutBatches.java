@@ -2,12 +2,19 @@ package lockstep.client.channel;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
 
 /** Splits the outputs of a transducer into the values of {@link Operation.BatchPut}s. */
 final class PutBatches {
+  private static final AtomicLong LAST_PUT_ID = new AtomicLong();
+
   private PutBatches() {}
+
+  static long createPutId() {
+    return LAST_PUT_ID.incrementAndGet();
+  }
 
   /** Returns at least one batch. Requires each value to be within the limit of one. */
   static List<List<byte[]>> split(List<byte[]> values) {

@@ -275,16 +275,24 @@ final class TransformedPuts {
         List<byte[]> values, @Nullable PutReservation reservation, boolean ignoresRoom) {
       List<List<byte[]>> parts = PutBatches.split(values);
       requestCount = parts.size();
-      LongFunction<Operation> firstPut = sequence -> createPut(parts.get(0), sequence, ignoresRoom);
+      long putId = parts.size() == 1 ? 0 : PutBatches.createPutId();
+      LongFunction<Operation> firstPut = sequence -> createPut(parts, putId, 0, sequence, ignoresRoom);
       if (reservation == null) {
         writer.submit(firstPut.apply(0), this);
       } else {
         reservation.submit(firstPut, this);
       }
-      parts.stream().skip(1).forEach(part -> writer.submit(createPut(part, 0, true), this));
+      for (int index = 1; index < parts.size(); index++) {
+        writer.submit(createPut(parts, putId, index, 0, true), this);
+      }
     }
 
-    private Operation createPut(List<byte[]> values, long sequence, boolean isContinuation) {
+    private Operation createPut(List<List<byte[]>> parts, long putId, int index, long sequence, boolean isContinuation) {
+      List<byte[]> values = parts.get(index);
+      if (parts.size() > 1) {
+        boolean isLast = index == parts.size() - 1;
+        return new Operation.PutPart(name, values, sequence, isContinuation, canHoldInputs, expectedId, putId, index, isLast);
+      }
       return canHoldInputs
           ? new Operation.PutAccumulated(name, values, sequence, isContinuation, expectedId, false)
           : new Operation.PutAll(name, values, sequence, isContinuation);

@@ -2,8 +2,10 @@ package lockstep.client.core;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import lockstep.protocol.BundleId;
@@ -297,7 +299,8 @@ final class ClientSession {
       return;
     }
     RequestWindow expiredWindow = reset();
-    expiredWindow.listUnsent().forEach(this::carryOver);
+    Set<Long> carriedPutIds = new HashSet<>();
+    expiredWindow.listUnsent().forEach(request -> carryOver(request, carriedPutIds));
     String message = "the session on shard " + shard.index + " ended before the result arrived";
     expiredWindow.getUnanswered().forEach(request -> request.failAsUnresolvable(message));
     watches.handleSessionExpired();
@@ -317,11 +320,14 @@ final class ClientSession {
   }
 
   /** Moves an unsent request to the next session, unless it refers to state of the last one. */
-  private void carryOver(Request request) {
+  private void carryOver(Request request, Set<Long> carriedPutIds) {
     if (request.operation instanceof Operation.AddDemand
         || request.operation instanceof Operation.CancelDemand
         || request.operation instanceof Operation.CancelReservation) {
       request.fail(RequestFailure.createUnavailable("the session ended"));
+      return;
+    } else if (request.operation instanceof Operation.PutPart part && part.index() > 0 && !carriedPutIds.contains(part.putId())) {
+      request.failAsUnresolvable("the session ended between the parts of the put");
       return;
     }
     if (request.operation instanceof Operation.PutReserved put) {
@@ -338,6 +344,10 @@ final class ClientSession {
               put.isContinuation(),
               put.channelId(),
               put.flushesOutputs());
+    } else if (request.operation instanceof Operation.PutPart put) {
+      carriedPutIds.add(put.putId());
+      request.operation =
+          new Operation.PutPart(put.channel(), put.values(), 0, put.isContinuation(), put.isAccumulated(), put.channelId(), put.putId(), put.index(), put.isLast());
     }
     window.add(request);
   }

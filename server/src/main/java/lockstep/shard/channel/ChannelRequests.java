@@ -105,7 +105,7 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.PutReserved put) {
       return putReservedValue(channel, session, sequence, put);
     } else if (operation instanceof Operation.CancelReservation cancel) {
-      endReservation(channel, session, cancel.reservationSequence());
+      channel.endReservation(session.getId(), cancel.reservationSequence());
       return channel.isClosed && table.getLogFormatVersion() > 2 ? CLOSED : DONE;
     } else if (operation instanceof Operation.StartClose) {
       if (!channel.isClosed) {
@@ -113,7 +113,7 @@ public final class ChannelRequests {
       }
       return closeChannel(channel, session, sequence, new Operation.CloseChannel(channel.name));
     } else if (operation instanceof Operation.FinishClose) {
-      endReservation(channel, session, CLOSING_RESERVATION);
+      channel.endReservation(session.getId(), CLOSING_RESERVATION);
       return DONE;
     } else if (operation instanceof Operation.FlushPuts) {
       table.matcher.flushParkedPuts(channel, session.getId());
@@ -122,7 +122,7 @@ public final class ChannelRequests {
       return channel.isClosed ? DONE : parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.CloseChannel close) {
       // A StartClose may have overtaken this close, which follows all earlier puts.
-      endReservation(channel, session, CLOSING_RESERVATION);
+      channel.endReservation(session.getId(), CLOSING_RESERVATION);
       return closeChannel(channel, session, sequence, close);
     } else if (operation instanceof Operation.SetChannelTtl setTtl) {
       table.expiries.setTtl(channel.name, setTtl.ttl());
@@ -150,7 +150,7 @@ public final class ChannelRequests {
 
   private @Nullable Result putValue(
       Channel channel, Session session, long sequence, Operation.Put put) {
-    if (refusesPuts(channel, session)) {
+    if (channel.refusesPut(session.getId(), put)) {
       return CLOSED;
     } else if (!canAdmitWrite(channel, false)) {
       return parkRequest(channel, session, sequence, put);
@@ -159,29 +159,22 @@ public final class ChannelRequests {
     return DONE;
   }
 
-  private static boolean refusesPuts(Channel channel, Session session) {
-    if (!channel.isClosed) {
-      return false;
-    }
-    Subscription subscription = channel.subscriptions.get(session.getId());
-    return subscription == null || !subscription.reservations.contains(CLOSING_RESERVATION);
-  }
-
   private @Nullable Result putValues(
       Channel channel, Session session, long sequence, Operation.BatchPut put) {
-    boolean hasReservation = endReservation(channel, session, put.reservationSequence());
-    boolean isClosed = refusesPuts(channel, session);
-    if (put instanceof Operation.PutAccumulated accumulated) {
-      Subscription subscription = channel.subscriptions.get(session.getId());
-      isClosed &= subscription == null || !subscription.delaysClose();
-      if (accumulated.flushesOutputs()) {
-        table.matcher.flushAccumulatedPuts(channel, session.getId());
-      }
-      if (accumulated.channelId() != 0 && accumulated.channelId() != channel.id) {
-        return isClosed ? CLOSED : new Result.ChannelIdentified(channel.id);
-      }
+    boolean hasReservation = channel.endReservation(session.getId(), put.reservationSequence());
+    boolean isClosed = channel.refusesPut(session.getId(), put);
+    if (put instanceof Operation.PutAccumulated accumulated && accumulated.flushesOutputs()) {
+      table.matcher.flushAccumulatedPuts(channel, session.getId());
     }
-    if (!hasReservation) {
+    if (put.channelId() != 0 && put.channelId() != channel.id) {
+      return isClosed ? CLOSED : new Result.ChannelIdentified(channel.id);
+    }
+    if (put instanceof Operation.PutPart part && part.index() > 0) {
+      // The put is already pending, so a close does not refuse it.
+      if (channel.parkedWrites.stream().anyMatch(parked -> parked.isPartOf(session, part))) {
+        return parkRequest(channel, session, sequence, put);
+      }
+    } else     if (!hasReservation) {
       boolean mustWait =
           put.isContinuation()
               ? channel.parkedWrites.stream()
@@ -193,8 +186,7 @@ public final class ChannelRequests {
         return parkRequest(channel, session, sequence, put);
       }
     }
-    put.values().forEach(value -> table.appendValue(channel, value));
-    return ChannelMatcher.describePut(channel, put);
+    return table.matcher.applyBatch(channel, session.getId(), sequence, put);
   }
 
   private boolean canAdmitWrite(Channel channel, boolean countsAwaits) {
@@ -241,7 +233,7 @@ public final class ChannelRequests {
   private @Nullable Result putReservedValue(
       Channel channel, Session session, long sequence, Operation.PutReserved put) {
     int version = table.getLogFormatVersion();
-    if (!endReservation(channel, session, put.reservationSequence())) {
+    if (!channel.endReservation(session.getId(), put.reservationSequence())) {
       return putValue(channel, session, sequence, new Operation.Put(put.channel(), put.value()));
     } else if (version > 2 && channel.isUnbuffered() && !channel.hasFreeTaker(false)) {
       return channel.hasFreeTaker(true)
@@ -250,12 +242,6 @@ public final class ChannelRequests {
     }
     table.appendValue(channel, put.value());
     return DONE;
-  }
-
-  private static boolean endReservation(
-      Channel channel, Session session, long reservationSequence) {
-    Subscription subscription = channel.subscriptions.get(session.getId());
-    return subscription != null && subscription.removeReservation(reservationSequence);
   }
 
   private @Nullable Result parkRequest(
@@ -427,6 +413,7 @@ public final class ChannelRequests {
       }
     }
     table.delays.removeChannel(channel);
+    table.stagedPuts.removeChannel(channel.name);
     table.expiries.removeTtl(channel.name);
     table.channels.remove(channel.name);
     table.listener.onSettled(channel);

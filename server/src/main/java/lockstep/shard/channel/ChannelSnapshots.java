@@ -105,6 +105,7 @@ public final class ChannelSnapshots {
         table.delays.unstartedPuts.stream()
             .map(put -> new UnstartedPutImage(put.channel().name, put.id(), put.value()))
             .toList());
+    table.stagedPuts.capture(snapshot);
   }
 
   private static ChannelImage createImage(Channel channel) {
@@ -239,6 +240,8 @@ public final class ChannelSnapshots {
     }
     if (snapshot.getFormatVersion() < 3) {
       table.channels.values().forEach(channel -> channel.wasDrained = channel.isDrained());
+    } else {
+      table.stagedPuts.restore(snapshot);
     }
   }
 

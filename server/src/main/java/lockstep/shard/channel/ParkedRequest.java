@@ -64,6 +64,13 @@ final class ParkedRequest implements PendingRequest {
     return operation instanceof Operation.BatchPut put && put.isContinuation();
   }
 
+  /** Returns whether this belongs to the same put as {@code part} of {@code partSession}. */
+  boolean isPartOf(Session partSession, Operation.PutPart part) {
+    return session.equals(partSession)
+        && operation instanceof Operation.PutPart parked
+        && parked.putId() == part.putId();
+  }
+
   /** Returns the parked requests that are admitted or cancelled together with this one. */
   List<ParkedRequest> findContinuations() {
     if (channel.parkedContinuationCount == 0 || table.getLogFormatVersion() < 3) {

@@ -265,6 +265,9 @@ final class RequestAdmission {
     }
     if (violation != null) {
       log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
+      if (operation instanceof Operation.PutPart part && part.index() > 0) {
+        log.appendCommand(new Command.FlushParts(state.getId(), part.channel(), part.putId()));
+      }
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, request, transact);
     } else if (!(probeResponder.prepareOperation(session.getId(), operation)

@@ -196,6 +196,15 @@ public sealed interface Command {
     }
   }
 
+  /** Lets takers free the staged values of a put whose next part a shortage has refused. */
+  @Tag(103)
+  record FlushParts(long sessionId, ObjectName channel, long putId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.stagedPuts.flushParts(sessionId, channel, putId);
+    }
+  }
+
   /** The {@link AdvanceClock} of format 2, whose limit was not logged. */
   @Tag(50)
   record LegacyAdvanceClock(long clockMillis) implements Command {

@@ -1,0 +1,161 @@
+package lockstep.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import lockstep.cluster.Shortage;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The outputs of one transducer step that need several requests. */
+class PutPartTest {
+  private static final Result DONE = new Result.Done();
+  private static final Result CLOSED = new Result.Closed();
+  private static final List<String> OUTPUTS = List.of("a", "b", "c");
+
+  private final ShardFixture fixture = new ShardFixture(1);
+  private final TestClient producer = fixture.connect(0);
+  private final TestClient worker = fixture.connect(0);
+  private final ObjectName channel = fixture.createName("tasks", 0);
+
+  @AfterEach
+  void checkReplicas() {
+    fixture.checkReplicas();
+  }
+
+  private void createChannel(ChannelBuffer.Kind kind, int size) {
+    worker.call(new Operation.CreateChannel(channel, new ChannelBuffer(kind, size)));
+  }
+
+  private Result putPart(int index) {
+    List<byte[]> values = List.of(OUTPUTS.get(index).getBytes(UTF_8));
+    boolean isLast = index == OUTPUTS.size() - 1;
+    Result result =
+        producer.call(
+            new Operation.PutPart(channel, values, 0, index > 0, false, 0, 1, index, isLast));
+    fixture.checkReplicas();
+    return result;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FIXED,1", "FIXED,8", "UNBUFFERED,0", "SLIDING,3", "DROPPING,3"})
+  void partsOfAPutWithRoomStayAdjacent(ChannelBuffer.Kind kind, int size) {
+    createChannel(kind, size);
+    worker.demand(channel, 10);
+    putPart(0);
+    worker.put(channel, "other");
+    putPart(1);
+    producer.put(channel, "own");
+    assertThat(putPart(2)).isEqualTo(DONE);
+    assertThat(worker.getDeliveredValues()).containsExactly("other", "own", "a", "b", "c");
+  }
+
+  @Test
+  void firstPartKeepsItsRoomAcrossAFailover() {
+    createChannel(ChannelBuffer.Kind.FIXED, 1);
+    putPart(0);
+    fixture.failOver(0);
+    producer.reconnect();
+    worker.reconnect();
+    assertThat(producer.call(new Operation.Put(channel, "own".getBytes(UTF_8)))).isNull();
+    putPart(1);
+    assertThat(putPart(2)).isEqualTo(DONE);
+    worker.demand(channel, 10);
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b", "c", "own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void closeBetweenThePartsKeepsAllOfThem(int bufferSize) {
+    createChannel(ChannelBuffer.Kind.FIXED, bufferSize);
+    worker.put(channel, "buffered");
+    putPart(0);
+    assertThat(worker.call(new Operation.CloseChannel(channel))).isEqualTo(DONE);
+    putPart(1);
+    worker.demand(channel, 10);
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
+    assertThat(putPart(2)).isEqualTo(DONE);
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "a", "b", "c");
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(CLOSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void putWhoseReservationHasExpiredSucceedsOnlyOnAnOpenChannel(boolean isClosed) {
+    createChannel(ChannelBuffer.Kind.FIXED, 1);
+    putPart(0);
+    producer.connection.close();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    if (isClosed) {
+      worker.call(new Operation.CloseChannel(channel));
+      assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(CLOSED);
+    }
+    producer.reconnect();
+    putPart(1);
+    assertThat(putPart(2)).isEqualTo(isClosed ? CLOSED : DONE);
+    worker.demand(channel, 10);
+    assertThat(worker.getDeliveredValues()).isEqualTo(isClosed ? List.of() : OUTPUTS);
+  }
+
+  @Test
+  void recreatedChannelGetsNoPart() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    putPart(0);
+    worker.call(new Operation.DeleteChannel(channel));
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    assertThat(List.of(putPart(1), putPart(2))).containsOnly(CLOSED);
+    worker.demand(channel, 10);
+    assertThat(worker.deliveries).isEmpty();
+  }
+
+  @Test
+  void closedSessionLeavesNoPartAndNoReservation() {
+    createChannel(ChannelBuffer.Kind.FIXED, 1);
+    putPart(0);
+    producer.sendMessage(new ClientMessage.CloseSession(0));
+    assertThat(worker.call(new Operation.Offer(channel, "other".getBytes(UTF_8)))).isEqualTo(DONE);
+    worker.demand(channel, 10);
+    assertThat(worker.getDeliveredValues()).containsExactly("other");
+  }
+
+  private void refuseSecondPart() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    putPart(0);
+    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP, true));
+    putPart(1);
+    worker.demand(channel, 10);
+    fixture.shortages.clear();
+  }
+
+  @Test
+  void takersCanFreeThePartsDuringAShortage() {
+    refuseSecondPart();
+    assertThat(worker.getDeliveredValues()).containsExactly("a");
+    putPart(1);
+    putPart(2);
+    assertThat(worker.getDeliveredValues()).isEqualTo(OUTPUTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "in a shortage, another put can land among a step's outputs that exceed 4 MiB",
+      withExceptions = AssertionError.class)
+  void partsStayAdjacentAcrossAShortage() {
+    refuseSecondPart();
+    worker.put(channel, "other");
+    putPart(1);
+    putPart(2);
+    assertThat(worker.getDeliveredValues()).containsSequence(OUTPUTS);
+  }
+}
