@@ -6,10 +6,14 @@
 
 **Cause.** The call keeps offering to its own take. An offer whose withdrawal had no answer for 2 s won, and became a plain put.
 
-**Fix.** A parked clause waits up to 30 s for the answer, since a commit would not end the call any sooner. The limit stays 2 s where the wait would block the calling thread, a thread on a local channel, or the timer thread of a call without a `PollGate`. An unlimited wait was rejected: each take of the call occupies a port thread meanwhile.
+**First fix.** A parked clause kept the call's lock for up to 30 s. That blocked threads, and the put still won after a longer outage or at the start of the call.
 
-**Still open.** The put wins after a longer outage, and in those three cases.
+**Fix.** The offer still ends all clauses after 2 s, which frees the lock. If the shard then answers that no taker got the value, `alts!` and `alts!!` start again with the same clauses. No clause has had an effect, and an expired timeout is still ready.
 
-**Test.** `unbuffered-put-without-a-taker-loses-after-an-outage` in `order_test.clj` failed without the fix.
+**No call can end sooner.** A client without an answer cannot tell an offer that never arrived from one that a taker got. A timeout clause that won would be wrong in the second case.
 
-**Cost.** In an outage such a call can occupy its callback threads, and delay an interrupt, for 30 s.
+**Still open** for `do-alts`, which direct-linked `alts!!` calls too. core.async shows a port neither the other clauses nor a way to reactivate them. Keeping the lock instead would block core.async's only timer thread for the whole outage.
+
+**Tests.** `BlockedPutsTest.putWithoutATakerLosesAfterAnOutage` failed without the fix. It replaces a test that depended on timers. `putOfDoAltsWithoutATakerLosesAfterAnOutage` is expected to fail.
+
+**Cost.** None without an outage.

@@ -94,15 +94,14 @@
   [channel handler start]
   (let [selected? (volatile! false)
         metadata (.get alts-metadata)
-        shared-gate (.get poll-gate)
-        gate (or shared-gate (PollGate.))]
+        gate (or (.get poll-gate) (PollGate.))]
     (.set parked-clause nil)
     (or (try
           (LocalTransaction/checkClusterAccess channel)
           (-> (start (reify PortHandler
                        (getLock [_] handler)
                        (getGate [_] gate)
-                       (isGateShared [_] (some? shared-gate))
+                       (canRestartCall [_] (contains? metadata ::on-error))
                        (getCallId [_] (long (impl/lock-id handler)))
                        (isOrderSignificant [_] (not (.get unordered-call?)))
                        (isActive [_] (boolean (impl/active? handler)))

@@ -10,8 +10,9 @@
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
             [lockstep.async.callers :refer [resume-go-block throw-in-go-block]])
-  (:import [java.util.concurrent CompletableFuture]
-           [lockstep.client.channel ChannelPort RemoteChannel]))
+  (:import [clojure.lang Var]
+           [java.util.concurrent CompletableFuture]
+           [lockstep.client.channel ChannelPort RemoteChannel UntakenOfferException]))
 
 (set! *warn-on-reflection* true)
 
@@ -50,17 +51,30 @@
   (when (and (remote? port) (some? value) (some #(identical? port %) clauses))
     (.assignToCallingThread ^RemoteChannel port value)))
 
+(defn- start-alts
+  "Like adapter/start-alts, but starts again if that throws an UntakenOfferException."
+  [callback clauses options]
+  (or (try (adapter/start-alts callback clauses options)
+           (catch UntakenOfferException _ nil))
+      (recur callback clauses options)))
+
+(defn- select-remote [clauses options]
+  (let [selection (CompletableFuture.)
+        finish #(.complete selection %)
+        callback (with-meta finish {:on-caller? true ::adapter/on-error finish})
+        [box parked-clause] (start-alts callback clauses options)
+        result (if box @box (await-selection selection parked-clause))]
+    (condp instance? result
+      UntakenOfferException (if (Thread/interrupted)
+                              (throw (InterruptedException.))
+                              (recur clauses options))
+      Throwable (throw result)
+      (doto result (assign-taken-value! clauses)))))
+
 (defn- select-blocking [original clauses & options]
   (if (any-remote? clauses)
-    (let [_ (dispatch/check-blocking-in-dispatch)
-          selection (CompletableFuture.)
-          finish #(.complete selection %)
-          callback (with-meta finish {:on-caller? true ::adapter/on-error finish})
-          [box parked-clause] (adapter/start-alts callback clauses (apply hash-map options))
-          result (if box @box (await-selection selection parked-clause))]
-      (if (instance? Throwable result)
-        (throw result)
-        (doto result (assign-taken-value! clauses))))
+    (do (dispatch/check-blocking-in-dispatch)
+        (select-remote clauses (apply hash-map options)))
     (apply original clauses options)))
 
 (defn- park-go-block
@@ -81,10 +95,30 @@
     (park-go-block state block #(impl/put! port value (a/fn-handler %)))
     (original state block port value)))
 
+(defn- restart-in-go-block
+  "Calls start with the bindings of the parked go block of state, and callback with its result."
+  [state callback start]
+  (let [thread-frame (Var/getThreadBindingFrame)
+        resume (try
+                 (Var/resetThreadBindingFrame (ioc/aget-object state ioc/BINDINGS-IDX))
+                 (when-let [box (start)]
+                   (ioc/aset-object state ioc/BINDINGS-IDX (Var/getThreadBindingFrame))
+                   #(callback @box))
+                 (catch Throwable e #(throw-in-go-block state e))
+                 (finally (Var/resetThreadBindingFrame thread-frame)))]
+    (when resume (resume))))
+
+(defn- start-parking-alts [state callback clauses options]
+  (let [restart #(start-parking-alts state callback clauses options)
+        on-error #(if (instance? UntakenOfferException %)
+                    (restart-in-go-block state callback restart)
+                    (throw-in-go-block state %))]
+    (first (start-alts (vary-meta callback assoc ::adapter/on-error on-error) clauses options))))
+
 (defn- select-parking [original state block clauses & options]
   (if (any-remote? clauses)
     (let [{:as option-map} options]
-      (park-go-block state block #(first (adapter/start-alts % clauses option-map))))
+      (park-go-block state block #(start-parking-alts state % clauses option-map)))
     (apply original state block clauses options)))
 
 (defonce ^:private installation

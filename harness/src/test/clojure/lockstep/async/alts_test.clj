@@ -3,6 +3,7 @@
   (:require [clojure.core.async :as a]
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
+            [lockstep.async.adapter :as adapter]
             [lockstep.async.fixtures
              :refer [*client* *other-client* connect-client create-name run-with-cluster
                      take-value]]
@@ -31,33 +32,35 @@
 (defn- open-channels [client names]
   (mapv #(lsa/auto-ack (lsa/chan client % 1000)) names))
 
-(defn- forward-values
-  "Puts each value of channels on output, until one of them is closed."
+(defn- start-waiting-call
+  "Starts an alts! on channels, which puts its value and channels on output."
   [channels output]
-  (a/thread (loop []
-              (when-some [value (first (a/alts!! channels))]
-                (a/>!! output value)
-                (recur)))))
+  (adapter/start-alts (with-meta #(a/put! output [(first %) channels]) {}) channels {}))
 
-(deftest a-value-costs-at-most-five-requests-however-many-clients-wait
-  (with-open [cluster (start-monitored-server)]
-    (let [names (vec (repeatedly 3 create-name))
-          [producer & workers :as clients] (vec (repeatedly 13 #(ls/connect (testing/servers cluster))))
-          channels (open-channels producer names)
-          output (a/chan)
-          transfer-value (fn [value]
-                           (a/>!! (channels (mod value 3)) value)
-                           (take-value output))]
-      (try
-        (let [loops (vec (for [worker workers, _ (range 2)]
-                           (forward-values (open-channels worker names) output)))
-              _ (run! transfer-value (range 50))
-              initial-count (count-requests cluster)]
-          (is (= (range 200) (mapv transfer-value (range 200))))
-          (is (<= (- (count-requests cluster) initial-count) (* 5 200)))
+;; A value needs a put, a poll, an acknowledgement and the wait of the next call. That call also
+;; renews its wait on each other channel from which a timer has removed the lost clause.
+(deftest a-value-costs-three-requests-and-one-for-each-clause-however-many-clients-wait
+  (doseq [channel-count [1 3]]
+    (with-open [cluster (start-monitored-server)]
+      (let [names (vec (repeatedly channel-count create-name))
+            [producer & workers :as clients] (vec (repeatedly 13 #(ls/connect (testing/servers cluster))))
+            channels (open-channels producer names)
+            output (a/chan)
+            transfer-value (fn [value]
+                             (a/>!! (channels (mod value channel-count)) value)
+                             (let [[taken worker-channels] (take-value output)]
+                               (start-waiting-call worker-channels output)
+                               taken))]
+        (try
+          (doseq [worker workers, _ (range 2)]
+            (start-waiting-call (open-channels worker names) output))
+          (run! transfer-value (range 50))
+          (let [initial-count (count-requests cluster)]
+            (is (= (range 200) (mapv transfer-value (range 200))))
+            (is (<= (quot (- (count-requests cluster) initial-count) 200) (+ 3 channel-count))))
           (run! a/close! channels)
-          (run! take-value loops))
-        (finally (run! #(.close ^Closeable %) clients))))))
+          (dotimes [_ (* 2 (count workers))] (take-value output))
+          (finally (run! #(.close ^Closeable %) clients)))))))
 
 (deftest waiting-calls-of-one-client-get-a-burst-in-order
   (let [name (create-name)

@@ -3,7 +3,6 @@
   (:require [clojure.core.async :as a]
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
-            [lockstep.async.adapter :as adapter]
             [lockstep.async.fixtures
              :refer [*client* *other-client* await-value create-name take-value wait-until]]
             [lockstep.core :as ls])
@@ -147,19 +146,6 @@
       (is (true? (= (into [] (or xform identity) (range put-count)) @values)))
       (wait-until #(= put-count (count @results)))
       (is (= #{true} (set @results))))))
-
-(deftest unbuffered-put-without-a-taker-loses-after-an-outage
-  (let [channels (vec (repeatedly 10 #(lsa/chan *client* (create-name))))
-        results (a/chan 10 (map pop))]
-    (doseq [channel channels]
-      (adapter/start-alts (with-meta #(a/put! results %) {})
-                          [[channel :value] channel (a/timeout 3000)]
-                          {:priority true}))
-    (take-value (a/timeout 1500))
-    (.holdReplies *gate*)
-    (try (take-value (a/timeout 3500))
-         (finally (.releaseReplies *gate*)))
-    (is (= (repeat 10 [nil]) (repeatedly 10 #(take-value results))))))
 
 (deftest outputs-of-a-step-stay-adjacent-beyond-the-request-window
   (let [channel-name (create-name)

@@ -3,7 +3,10 @@ package lockstep.async;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clojure.java.api.Clojure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clauses and transactions that follow a put that cannot complete. */
@@ -31,12 +34,18 @@ class BlockedPutsTest {
     assertThat(runScenario("requeues-behind-puts?", 15)).isEqualTo(true);
   }
 
+  @ParameterizedTest
+  @CsvSource({"alts!!,false", "alts!!,true", "alts!,false", "alts!,true"})
+  void putWithoutATakerLosesAfterAnOutage(String operation, boolean isParked) {
+    assertThat(runScenario("put-loses-after-an-outage?", List.of(operation, isParked))).isEqualTo(true);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "an unbuffered alts! put wins without a taker if its withdrawal gets no answer",
+      value = "an unbuffered put of do-alts wins without a taker if its withdrawal gets no answer",
       withExceptions = AssertionError.class)
-  void putWithoutATakerLosesAfterAnOutage() {
-    assertThat(runScenario("puts-lose-in-an-outage?", 40)).isEqualTo(true);
+  void putOfDoAltsWithoutATakerLosesAfterAnOutage() {
+    putWithoutATakerLosesAfterAnOutage("do-alts", true);
   }
 
   private static Object runScenario(String functionName, Object argument) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
@@ -29,6 +30,10 @@ public final class Channels {
   final TransducerRegistry transducers = new TransducerRegistry();
   final Semaphore closeWatcherPermits = new Semaphore(CloseWatcher.MAX_WATCHER_COUNT);
   final Object token = new Object();
+
+  /** Measures, in nanoseconds, how long a {@link ClauseOffer} has waited. Tests replace it. */
+  volatile LongSupplier offerClock = System::nanoTime;
+
   private final HeldDeliveries heldDeliveries;
   private final OrderedExecutor orderedExecutor;
   private volatile boolean isClosed;

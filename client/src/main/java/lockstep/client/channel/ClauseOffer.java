@@ -3,6 +3,7 @@ package lockstep.client.channel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
@@ -20,7 +21,6 @@ final class ClauseOffer implements ResultHandler {
   private static final long INITIAL_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_BACKOFF_EXPONENT = 6;
   private static final long UNORDERED_START_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** The result of the put, if the clause is committed. */
   final CompletableFuture<Supplier<Boolean>> outcome = new CompletableFuture<>();
@@ -76,9 +76,9 @@ final class ClauseOffer implements ResultHandler {
       // Without an answer a taker may have the value, so no other clause may win.
       var unused =
           isUntaken.thenAccept(
-              needsPut -> {
-                if (needsPut) {
-                  channel.writer.submitEncodedValue(value, outcome::complete);
+              wasUntaken -> {
+                if (wasUntaken) {
+                  handleLateWithdrawal();
                 }
               });
       return handler.commit();
@@ -88,29 +88,30 @@ final class ClauseOffer implements ResultHandler {
     }
   }
 
+  private void handleLateWithdrawal() {
+    if (handler.canRestartCall()) {
+      outcome.complete(
+          () -> {
+            throw new UntakenOfferException();
+          });
+    } else {
+      channel.writer.submitEncodedValue(value, outcome::complete);
+    }
+  }
+
   private void awaitAnswer() {
-    long startNanos = System.nanoTime();
-    while (!isUntaken.isDone() && !mustWithdraw(System.nanoTime() - startNanos)) {
+    LongSupplier clock = channel.channels.offerClock;
+    long startNanos = clock.getAsLong();
+    while (!isUntaken.isDone() && !mustWithdraw(clock.getAsLong() - startNanos)) {
       var unused = ShardProbes.await(isUntaken, CHECK_INTERVAL_NANOS);
     }
     if (!isUntaken.isDone()) {
       reservation.cancelPut();
     }
-    // A commit without an answer cannot end the call sooner; it only unblocks other threads.
-    while (!isUntaken.isDone() && canKeepLock(System.nanoTime() - startNanos)) {
-      var unused = ShardProbes.await(isUntaken, ShardProbes.ACTIVITY_CHECK_INTERVAL_NANOS);
-    }
     long deadlineNanos = System.nanoTime() + ShardProbes.TIMEOUT_NANOS;
     while (!isUntaken.isDone() && deadlineNanos - System.nanoTime() > 0) {
       var unused = ShardProbes.await(isUntaken, deadlineNanos - System.nanoTime());
     }
-  }
-
-  private boolean canKeepLock(long elapsedNanos) {
-    return isParked
-        && elapsedNanos < OUTAGE_TIMEOUT_NANOS
-        && handler.isGateShared()
-        && !handler.getGate().hasBlockedLocalClause();
   }
 
   private boolean mustWithdraw(long elapsedNanos) {

@@ -26,7 +26,6 @@ public final class PollGate {
 
   // Each waiter sets its flag again when it wakes up.
   private volatile boolean hasWaitingLocalClause;
-  private volatile boolean hasBlockedLocalClause;
   private volatile boolean hasWaitingPoll;
 
   /**
@@ -38,7 +37,6 @@ public final class PollGate {
     lock.lock();
     try {
       while (isPolling && !canSuspend) {
-        hasBlockedLocalClause = true;
         hasWaitingLocalClause = true;
         changed.awaitUninterruptibly();
       }
@@ -93,11 +91,6 @@ public final class PollGate {
     return hasWaitingLocalClause || hasSuspendedClause;
   }
 
-  /** Returns whether a thread waits that cannot suspend its local clause. */
-  boolean hasBlockedLocalClause() {
-    return hasBlockedLocalClause;
-  }
-
   boolean hasWaitingPoll() {
     return hasWaitingPoll;
   }
@@ -115,7 +108,6 @@ public final class PollGate {
       isPolling = false;
       hasSuspendedClause = false;
       hasWaitingLocalClause = false;
-      hasBlockedLocalClause = false;
       hasWaitingPoll = false;
       changed.signalAll();
       List<Runnable> dueRestarts = List.copyOf(restarts);

@@ -10,8 +10,8 @@ public interface PortHandler {
   /** Returns the gate that the local clauses of the call pass before they take that lock. */
   PollGate getGate();
 
-  /** Returns whether the local clauses of the call are known to use {@link #getGate}. */
-  default boolean isGateShared() {
+  /** Returns whether the caller starts the call again after an {@link UntakenOfferException}. */
+  default boolean canRestartCall() {
     return false;
   }
 
