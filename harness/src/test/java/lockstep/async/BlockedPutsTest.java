@@ -37,7 +37,8 @@ class BlockedPutsTest {
   @ParameterizedTest
   @CsvSource({"alts!!,false", "alts!!,true", "alts!,false", "alts!,true"})
   void putWithoutATakerLosesAfterAnOutage(String operation, boolean isParked) {
-    assertThat(runScenario("put-loses-after-an-outage?", List.of(operation, isParked))).isEqualTo(true);
+    assertThat(runScenario("put-loses-after-an-outage?", List.of(operation, isParked)))
+        .isEqualTo(true);
   }
 
   @Test

@@ -218,7 +218,17 @@ class ArbitraryMessagesTest {
         case 7 -> new Operation.Offer(choose(names), VALUE);
         case 8 -> new Operation.Reserve(name, random.nextBoolean());
         case 9 -> new Operation.PutReserved(name, generateNumber(), VALUE);
-        case 28, 29 -> new Operation.PutPart(name, List.of(VALUE), generateNumber(), random.nextBoolean(), random.nextBoolean(), 0, random.nextInt(2), random.nextInt(2), random.nextBoolean());
+        case 28, 29 ->
+            new Operation.PutPart(
+                name,
+                List.of(VALUE),
+                generateNumber(),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                0,
+                random.nextInt(2),
+                random.nextInt(2),
+                random.nextBoolean());
         case 10 -> new Operation.CancelReservation(name, generateNumber());
         case 11, 12 -> new Operation.AddDemand(name, random.nextInt(3), (int) generateNumber());
         case 13 ->

@@ -17,6 +17,7 @@ import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.ResultHandler;
+import lockstep.client.core.TakeHandler;
 import lockstep.client.core.Withdrawable;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
@@ -288,13 +289,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
   public @Nullable Delivery<T> poll() {
     LocalTransaction.checkClusterAccess(this);
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
-    startPoll(channels.runtime.getTimeoutNanos(), outcome::complete);
+    startPoll(channels.runtime.getTimeoutNanos(), TakeOutcome.createHandler(outcome::complete));
     return channels.getHeldDeliveries().assignToCallingThread(accept(outcome.join()));
   }
 
-  Cancellable startPoll(long timeoutNanos, Consumer<TakeOutcome> receiver) {
+  Cancellable startPoll(long timeoutNanos, TakeHandler handler) {
     channels.parkedClauses.removeInactive(name);
-    return channels.core.poll(name, timeoutNanos, TakeOutcome.createHandler(receiver));
+    return channels.core.poll(name, timeoutNanos, handler);
   }
 
   /** Hands what a take got to the application. A value that cannot be decoded is given back. */

@@ -5,9 +5,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import lockstep.client.core.Cancellable;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,11 @@ final class TakeClause {
   private final RemoteChannel<?> channel;
   final PortHandler handler;
 
-  /** The position among the parked takes of its channel. Guarded by {@link ParkedClauses}. */
-  long number;
+  /** The position among the parked takes of its channel. 0 until {@link ParkedClauses} sets it. */
+  volatile long number;
+
+  /** The value of a poll that had timed out. It is removed under the lock of the call. */
+  private final AtomicReference<TakeOutcome.@Nullable Taken> lateValue = new AtomicReference<>();
 
   /** The clause won with what {@code result} returns or throws. */
   private record Selection(Supplier<@Nullable Object> result, PortCallback callback) {}
@@ -63,6 +68,7 @@ final class TakeClause {
    * the number of polls that the shard is known to have answered.
    */
   static int resumeAll(List<TakeClause> clauses) {
+    clauses.forEach(TakeClause::selectLateValue);
     int answeredCount = 0;
     for (Attempt attempt : pollLocked(clauses)) {
       Selection selection = attempt.selection;
@@ -76,10 +82,54 @@ final class TakeClause {
 
   /** Ends a parked clause with an outcome that has no value. */
   void end(TakeOutcome outcome) {
+    selectLateValue();
     PortCallback callback = ShardProbes.commitIfActive(handler);
     if (callback != null) {
       finish(new Selection(() -> ChannelPort.acceptValue(channel, outcome), callback));
     }
+  }
+
+  private Cancellable startPoll(CompletableFuture<TakeOutcome> outcome) {
+    return channel.startPoll(
+        ShardProbes.TIMEOUT_NANOS,
+        TakeOutcome.createHandler(outcome::complete, this::tryKeepLateValue));
+  }
+
+  /** A clause that still waits keeps the value, which could otherwise return behind later ones. */
+  private boolean tryKeepLateValue(TakeOutcome.Taken taken) {
+    if (number == 0 || !handler.isActive() || !lateValue.compareAndSet(null, taken)) {
+      return false;
+    }
+    channel.channels.runtime.getPortExecutor().execute(this::selectLateValue);
+    return true;
+  }
+
+  private void selectLateValue() {
+    if (lateValue.get() == null) {
+      return;
+    }
+    Selection selection = null;
+    handler.getLock().lock();
+    try {
+      TakeOutcome.Taken taken = lateValue.getAndSet(null);
+      if (taken != null && handler.isActive() && !taken.epoch().hasEnded()) {
+        selection = selectValue(taken);
+      } else if (taken != null) {
+        channel.submitUnanswered(
+            new Operation.Nack(taken.delivered().id(), /* isFailure= */ false));
+      }
+    } finally {
+      handler.getLock().unlock();
+    }
+    if (selection != null) {
+      finish(selection);
+    }
+  }
+
+  /** Commits the active clause under its lock. Returns null if the value cannot be decoded. */
+  private @Nullable Selection selectValue(TakeOutcome.Taken taken) {
+    Delivery<?> delivery = ChannelPort.decodeOrSkip(channel, taken);
+    return delivery == null ? null : new Selection(() -> delivery, handler.commit());
   }
 
   private void finish(Selection selection) {
@@ -133,7 +183,7 @@ final class TakeClause {
 
     Attempt(TakeClause clause) {
       this.clause = clause;
-      poll = clause.channel.startPoll(ShardProbes.TIMEOUT_NANOS, future::complete);
+      poll = clause.startPoll(future);
     }
 
     /** A poll that is still unsent has taken nothing, so it need not hold up a ready clause. */
@@ -147,7 +197,7 @@ final class TakeClause {
     void awaitLocked(List<Attempt> batch) {
       while (!awaitPoll(batch) && !clause.handler.getGate().hasSuspendedClause()) {
         future = new CompletableFuture<>();
-        poll = clause.channel.startPoll(ShardProbes.TIMEOUT_NANOS, future::complete);
+        poll = clause.startPoll(future);
       }
     }
 
@@ -159,11 +209,8 @@ final class TakeClause {
         batch.forEach(Attempt::cancelIfOtherClauseIsReady);
       }
       if (outcome instanceof TakeOutcome.Taken taken) {
-        Delivery<?> delivery = ChannelPort.decodeOrSkip(clause.channel, taken);
-        if (delivery == null) {
-          return false;
-        }
-        selection = new Selection(() -> delivery, clause.handler.commit());
+        selection = clause.selectValue(taken);
+        return selection != null;
       } else if (isReadyWithoutValue(outcome)) {
         selection =
             new Selection(

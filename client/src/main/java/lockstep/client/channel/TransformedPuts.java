@@ -276,7 +276,8 @@ final class TransformedPuts {
       List<List<byte[]>> parts = PutBatches.split(values);
       requestCount = parts.size();
       long putId = parts.size() == 1 ? 0 : PutBatches.createPutId();
-      LongFunction<Operation> firstPut = sequence -> createPut(parts, putId, 0, sequence, ignoresRoom);
+      LongFunction<Operation> firstPut =
+          sequence -> createPut(parts, putId, 0, sequence, ignoresRoom);
       if (reservation == null) {
         writer.submit(firstPut.apply(0), this);
       } else {
@@ -287,11 +288,21 @@ final class TransformedPuts {
       }
     }
 
-    private Operation createPut(List<List<byte[]>> parts, long putId, int index, long sequence, boolean isContinuation) {
+    private Operation createPut(
+        List<List<byte[]>> parts, long putId, int index, long sequence, boolean isContinuation) {
       List<byte[]> values = parts.get(index);
       if (parts.size() > 1) {
         boolean isLast = index == parts.size() - 1;
-        return new Operation.PutPart(name, values, sequence, isContinuation, canHoldInputs, expectedId, putId, index, isLast);
+        return new Operation.PutPart(
+            name,
+            values,
+            sequence,
+            isContinuation,
+            canHoldInputs,
+            expectedId,
+            putId,
+            index,
+            isLast);
       }
       return canHoldInputs
           ? new Operation.PutAccumulated(name, values, sequence, isContinuation, expectedId, false)

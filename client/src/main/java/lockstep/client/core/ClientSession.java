@@ -326,7 +326,9 @@ final class ClientSession {
         || request.operation instanceof Operation.CancelReservation) {
       request.fail(RequestFailure.createUnavailable("the session ended"));
       return;
-    } else if (request.operation instanceof Operation.PutPart part && part.index() > 0 && !carriedPutIds.contains(part.putId())) {
+    } else if (request.operation instanceof Operation.PutPart part
+        && part.index() > 0
+        && !carriedPutIds.contains(part.putId())) {
       request.failAsUnresolvable("the session ended between the parts of the put");
       return;
     }
@@ -347,7 +349,16 @@ final class ClientSession {
     } else if (request.operation instanceof Operation.PutPart put) {
       carriedPutIds.add(put.putId());
       request.operation =
-          new Operation.PutPart(put.channel(), put.values(), 0, put.isContinuation(), put.isAccumulated(), put.channelId(), put.putId(), put.index(), put.isLast());
+          new Operation.PutPart(
+              put.channel(),
+              put.values(),
+              0,
+              put.isContinuation(),
+              put.isAccumulated(),
+              put.channelId(),
+              put.putId(),
+              put.index(),
+              put.isLast());
     }
     window.add(request);
   }

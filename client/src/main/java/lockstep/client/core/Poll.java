@@ -6,7 +6,10 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
-/** A take that does not wait. If it times out, a value that it turns out to hold is given back. */
+/**
+ * A take that does not wait. If it times out, a value that it turns out to hold is offered to its
+ * handler, or else given back.
+ */
 final class Poll extends ClientCommand implements Cancellable {
   private final CommandQueue commands;
   final ObjectName channel;
@@ -57,7 +60,8 @@ final class Poll extends ClientCommand implements Cancellable {
               @Override
               public void handleFailure(RequestFailure failure) {
                 if (failure.resolution() != null) {
-                  var unused = failure.resolution().thenAccept(result -> giveBack(session, result));
+                  var unused =
+                      failure.resolution().thenAccept(result -> handleLateResult(session, result));
                 }
                 fail(
                     failure.kind() == RequestFailure.Kind.SHARD_UNREACHABLE
@@ -83,10 +87,10 @@ final class Poll extends ClientCommand implements Cancellable {
     }
   }
 
-  private static void giveBack(ClientSession session, Result result) {
+  private void handleLateResult(ClientSession session, Result result) {
     if (result instanceof Result.Taken taken) {
       TakerEpoch epoch = session.takers.findEpoch(taken.delivery());
-      if (epoch != null) {
+      if (epoch != null && !handler.tryKeepLateDelivery(taken.delivery(), epoch)) {
         session.takers.unseenValues.undoMatches(
             List.of(new UnseenValues.Match(null, taken.delivery(), epoch)));
       }

@@ -2,7 +2,10 @@ package lockstep.client.core;
 
 import lockstep.protocol.DeliveredValue;
 
-/** Receives the outcome of one take. Exactly one method is called, once, on the event loop. */
+/**
+ * Receives the outcome of one take. Exactly one {@code handle} method is called, once, on the event
+ * loop.
+ */
 public interface TakeHandler {
   /** The client holds {@code delivery} until it submits an ack or a nack, or {@code epoch} ends. */
   void handleDelivery(DeliveredValue delivery, TakerEpoch epoch);
@@ -15,4 +18,9 @@ public interface TakeHandler {
 
   /** Nothing was taken. The kind is never {@code OUTCOME_UNKNOWN}. */
   void handleFailure(RequestFailure failure);
+
+  /** Offers the value of a poll that has timed out. With the result false, it is given back. */
+  default boolean tryKeepLateDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+    return false;
+  }
 }

@@ -6,10 +6,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
@@ -35,10 +37,11 @@ final class ScriptedCluster implements EventLoop, Network {
 
   private record Task(long time, long order, Runnable action) {}
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::time).thenComparingLong(Task::order));
+  private final Queue<Task> tasks =
+      new PriorityBlockingQueue<>(
+          1, Comparator.comparingLong(Task::time).thenComparingLong(Task::order));
   private final int shardCount;
-  private long now = -123_456_789;
+  private volatile long now = -123_456_789;
   private long taskCount;
 
   final List<Server> servers = NODE_IDS.stream().map(Server::new).toList();
@@ -97,7 +100,7 @@ final class ScriptedCluster implements EventLoop, Network {
   }
 
   @Override
-  public void schedule(long delayNanos, Runnable task) {
+  public synchronized void schedule(long delayNanos, Runnable task) {
     tasks.add(new Task(now + delayNanos, taskCount++, task));
   }
 
@@ -109,7 +112,7 @@ final class ScriptedCluster implements EventLoop, Network {
     long end = now + TimeUnit.MILLISECONDS.toNanos(millis);
     while (!tasks.isEmpty() && tasks.element().time() <= end) {
       Task task = tasks.remove();
-      now = Math.max(now, task.time());
+      now = Math.max(nanoTime(), task.time());
       task.action().run();
     }
     now = end;
@@ -117,7 +120,7 @@ final class ScriptedCluster implements EventLoop, Network {
 
   /** Moves the clock without running tasks, as a stopped process sees it. */
   void pauseMillis(long millis) {
-    now += TimeUnit.MILLISECONDS.toNanos(millis);
+    now = nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
   @Override
@@ -181,6 +184,14 @@ final class ScriptedCluster implements EventLoop, Network {
 
     void announceLeadership(long term) {
       send(new ServerMessage.RouteChanged(new ShardRoute(0, term, nodeId, NODE_IDS)));
+    }
+
+    /** Waits for a message that another thread causes, without advancing the clock. */
+    void awaitMessage() {
+      while (inbox.isEmpty()) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        advanceMillis(0);
+      }
     }
 
     /** Returns and removes the messages received so far. */

@@ -174,7 +174,7 @@ public final class ChannelRequests {
       if (channel.parkedWrites.stream().anyMatch(parked -> parked.isPartOf(session, part))) {
         return parkRequest(channel, session, sequence, put);
       }
-    } else     if (!hasReservation) {
+    } else if (!hasReservation) {
       boolean mustWait =
           put.isContinuation()
               ? channel.parkedWrites.stream()

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
@@ -93,11 +92,7 @@ public final class StagedPuts {
 
   void capture(SnapshotWriter snapshot) {
     // Each record is encoded into one array, so each part has its own.
-    snapshot.addAll(
-        CODEC,
-        puts.values().stream()
-            .map(put -> put.withParts(List.of()))
-            .toList());
+    snapshot.addAll(CODEC, puts.values().stream().map(put -> put.withParts(List.of())).toList());
     puts.values().forEach(put -> snapshot.addAll(PART_CODEC, put.parts));
   }
 
