@@ -14,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of creating, closing and deleting a channel among the transactions that put on it. */
 class ChannelChangeTest {
@@ -194,9 +193,6 @@ class ChannelChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction's put overtakes that of a visible one with which it shares no key",
-      withExceptions = AssertionError.class)
   void putFollowsVisibleTransactionOfAShardWithHigherPositions() {
     ObjectName other = fixture.createName("other", 0);
     writer.call(new Operation.CreateChannel(other, BUFFER));

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class CallRunner {
   private final LeaderLog log;
   private final StuckPuts stuckPuts;
-  private final RankClock clock;
   private final ShardState state;
   private final Evaluator evaluator;
   private final KeyScheduler scheduler;
@@ -35,14 +34,12 @@ final class CallRunner {
   CallRunner(
       LeaderLog log,
       StuckPuts stuckPuts,
-      RankClock clock,
       Evaluator evaluator,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
       WithheldResults withheldResults) {
     this.log = log;
     this.stuckPuts = stuckPuts;
-    this.clock = clock;
     this.evaluator = evaluator;
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
@@ -114,26 +111,31 @@ final class CallRunner {
     if (hasStuckPut(completed)) {
       return Footprint.EMPTY;
     }
+    List<ObjectName> claimedChannels = listClaimedChannels(completed);
+    if (!claimedChannels.isEmpty()) {
+      // Only an attempt can wait for a PutBound.
+      Footprint addition = footprint.findAddition(List.of(), claimedChannels);
+      recordDiscovery(call, addition);
+      return addition;
+    }
     RequestId request = new RequestId(state.shard, sessionId, sequence);
     executeTransaction(
         new Command.Execute(
-            log.takeAttemptId(), findLocalPosition(completed), request, List.of(), outcome),
+            log.takeAttemptId(), findPosition(0), request, List.of(), outcome),
         completed,
         view);
     return null;
   }
 
-  /** A claim on one of the channels may have committed, and the caller may have read its writes. */
-  private long findLocalPosition(Evaluation.Completed completed) {
-    long bound = 0;
-    for (Evaluation.Put put : completed.puts()) {
-      bound = Math.max(bound, state.heldPuts.findHighestClaimedPosition(put.channel()));
-    }
-    // The coordinator rounds the position of a claim up to its own shard number.
-    return findPosition(
-        bound == 0
-            ? 0
-            : clock.createRank(bound + Limits.MAX_SHARD_COUNT, 0, log.context.nanoTime()));
+  /** Returns the channels of this shard on which both {@code completed} and a claim put. */
+  List<ObjectName> listClaimedChannels(Evaluation.Completed completed) {
+    return completed.puts().isEmpty()
+        ? List.of()
+        : completed.puts().stream()
+            .map(Evaluation.Put::channel)
+            .filter(state.heldPuts::hasClaims)
+            .distinct()
+            .toList();
   }
 
   boolean hasStuckPut(Evaluation.Completed completed) {
@@ -154,7 +156,7 @@ final class CallRunner {
       }
     }
     return footprint.putChannels().isEmpty()
-        || footprint.putChannels().stream().allMatch(state::isLocal);
+        || footprint.putChannels().stream().allMatch(channel -> state.isLocal(channel) && !state.heldPuts.hasClaims(channel));
   }
 
   /**

@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import lockstep.shard.ordering.Ticket;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,9 @@ final class ParticipantLeader {
   private final class RemoteAttempt extends Ticket {
     Proposal proposal;
     List<ObjectName> turnChannels = List.of();
+
+    /** Null until a proposal with a channel is granted. */
+    @Nullable PutBound putBound;
 
     long maxValueBytes = Sequencer.UNRESERVED_BYTES_PER_KEY;
 
@@ -68,6 +74,7 @@ final class ParticipantLeader {
   private final RankClock clock;
   private final CoordinatorSelector selector;
   private final OriginLeader origin;
+  private final PositionQueries positionQueries;
   private final ChannelChanges channelChanges;
   private final IdTable<RemoteAttempt> attempts = new IdTable<>();
 
@@ -85,6 +92,7 @@ final class ParticipantLeader {
       RankClock clock,
       CoordinatorSelector selector,
       OriginLeader origin,
+      PositionQueries positionQueries,
       ChannelChanges channelChanges) {
     this.log = log;
     this.roundTrips = roundTrips;
@@ -94,6 +102,7 @@ final class ParticipantLeader {
     this.clock = clock;
     this.selector = selector;
     this.origin = origin;
+    this.positionQueries = positionQueries;
     this.channelChanges = channelChanges;
     state = log.state;
     lastCheckNanos = log.context.nanoTime();
@@ -221,8 +230,17 @@ final class ParticipantLeader {
   private void sendGrant(RemoteAttempt attempt, boolean canOmit) {
     attempt.sentNanos = log.context.nanoTime();
     Footprint footprint = attempt.proposal.footprint();
+    if (!footprint.putChannels().isEmpty()) {
+      if (attempt.putBound == null) {
+        attempt.putBound = new PutBound(() -> sendRaisedBound(attempt));
+      }
+      positionQueries.extendBound(attempt.putBound, attempt.coordinator, footprint.putChannels());
+      if (refuseIfUnbounded(attempt, attempt.putBound)) {
+        return;
+      }
+    }
     LinkMessage.GrantedValues values =
-        ClaimReader.readValues(log, attempt, footprint, canOmit, attempt.maxValueBytes);
+        ClaimReader.readValues(log, attempt, footprint, attempt.putBound, canOmit, attempt.maxValueBytes);
     log.context.sendToShard(
         attempt.coordinator,
         new LinkMessage.Granted(
@@ -233,10 +251,33 @@ final class ParticipantLeader {
             values == null ? ClaimReader.readSizes(state, footprint) : List.of()));
   }
 
-  /** Drops {@code attempt}, which holds nothing. */
-  private void refuseAttempt(RemoteAttempt attempt) {
+  private void sendRaisedBound(RemoteAttempt attempt) {
+    PutBound bound = requireNonNull(attempt.putBound);
+    if (attempt.isHolding() && !bound.isPending() && !refuseIfUnbounded(attempt, bound)) {
+      log.context.sendToShardImmediately(
+          attempt.coordinator,
+          new LinkMessage.RaiseBound(
+              attempt.getId(), attempt.proposal.step(), log.context.getTerm(), bound.position));
+    }
+  }
+
+  /** Asks the coordinator to abort {@code attempt} if {@code bound} lacks one of its channels. */
+  private boolean refuseIfUnbounded(RemoteAttempt attempt, PutBound bound) {
+    boolean isUnbounded = !bound.channels.containsAll(attempt.proposal.footprint().putChannels());
+    if (isUnbounded) {
+      sendRefusal(attempt);
+    }
+    return isUnbounded;
+  }
+
+  private void sendRefusal(RemoteAttempt attempt) {
     log.context.sendToShardImmediately(
         attempt.coordinator, new LinkMessage.Refused(attempt.getId()));
+  }
+
+  /** Drops {@code attempt}, which holds nothing. */
+  private void refuseAttempt(RemoteAttempt attempt) {
+    sendRefusal(attempt);
     removeAttempt(attempt);
   }
 

@@ -26,6 +26,10 @@ final class StuckPuts {
     }
   }
 
+  boolean isStuck(ObjectName channel) {
+    return channels.contains(channel);
+  }
+
   boolean hasStuckChannel(Footprint footprint) {
     return !channels.isEmpty() && footprint.putChannels().stream().anyMatch(channels::contains);
   }

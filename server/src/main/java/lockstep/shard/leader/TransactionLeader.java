@@ -26,6 +26,7 @@ final class TransactionLeader {
   private final LinkTransport transport;
   private final LinkRoundTrips roundTrips;
   private final StuckPuts stuckPuts;
+  private final PositionQueries positionQueries;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
   private final CoordinatorSelector selector;
@@ -46,6 +47,7 @@ final class TransactionLeader {
     remoteObjects = new RemoteObjects(state, log.memory.grantedValues);
     releaseWaiters = new ReleaseWaiters(log, scheduler);
     stuckPuts = new StuckPuts(log);
+    positionQueries = new PositionQueries(log, roundTrips, stuckPuts);
     channelChanges = new ChannelChanges(log, stuckPuts);
     probeResponder =
         new ProbeResponder(log, clock, scheduler, channelChanges, this::sendProbeReply);
@@ -53,7 +55,7 @@ final class TransactionLeader {
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
     CallRunner runner =
-        new CallRunner(log, stuckPuts, clock, evaluator, scheduler, remoteObjects, withheldResults);
+        new CallRunner(log, stuckPuts, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
             log,
@@ -62,6 +64,7 @@ final class TransactionLeader {
             scheduler,
             sequencer,
             selector,
+            positionQueries,
             this::handleLocalDecline,
             this::findPredecessor);
     origin =
@@ -77,6 +80,7 @@ final class TransactionLeader {
             clock,
             selector,
             origin,
+            positionQueries,
             channelChanges);
     linkRestarts = new LinkRestarts(log, transport, coordinator);
 
@@ -116,6 +120,12 @@ final class TransactionLeader {
       transport.handleAcknowledgement(source, acknowledgement);
     } else if (message instanceof LinkMessage.PutsAppended appended) {
       withheldResults.handleAppended(source, appended.attemptId());
+    } else if (message instanceof LinkMessage.QueryPosition query) {
+      positionQueries.handleQuery(source, query);
+    } else if (message instanceof LinkMessage.HighestPosition reply) {
+      positionQueries.handleReply(source, reply);
+    } else if (message instanceof LinkMessage.RaiseBound bound) {
+      coordinator.handleRaisedBound(source, bound);
     } else if (message instanceof LinkMessage.BusyKeys busyKeys) {
       selector.handleBusyKeys(busyKeys);
       origin.resumeDispatch();
@@ -148,6 +158,7 @@ final class TransactionLeader {
     selector.handleReset(shard);
     participant.handleReset(shard);
     sequencer.handleReset(shard);
+    positionQueries.handleReset(shard);
     withheldResults.handleReset(shard);
     origin.handleReset(shard);
   }
@@ -155,6 +166,7 @@ final class TransactionLeader {
   void handleTick() {
     transport.handleTick();
     stuckPuts.handleTick();
+    positionQueries.handleTick();
     remoteObjects.forgetAcknowledgedWrites(transport);
     selector.handleTick();
     participant.handleTick();

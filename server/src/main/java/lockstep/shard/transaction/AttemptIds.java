@@ -27,6 +27,11 @@ public final class AttemptIds {
     return (firstId ^ secondId) >>> COUNTER_BITS == 0;
   }
 
+  /** Returns the id with counter 0 in the term of {@code id}. */
+  static long getBaseId(long id) {
+    return id & ~COUNTER_MASK;
+  }
+
   static boolean isLegacy(long id) {
     return (id >>> COUNTER_BITS & 1) == 0;
   }

@@ -1,0 +1,184 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.shard.ShardFixture.Envelope;
+import lockstep.shard.link.LinkCommand;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shard 0 has high positions, and its decisions are slow to reach the channel on shard 1. */
+class VisiblePutOrderTest {
+  private static final ChannelBuffer BUFFER = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 100);
+  private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final Predicate<Envelope> IS_DELAYED_DECISION =
+      envelope -> envelope.source() == 0 && envelope.hasCommand(LinkCommand.Decision.class);
+
+  private final ShardFixture fixture = new ShardFixture(3);
+  private final List<TestClient> clients =
+      List.of(fixture.connect(0), fixture.connect(1), fixture.connect(2));
+  private final ObjectName channel = fixture.createName("events", 1);
+
+  @BeforeEach
+  void createChannel() {
+    fixture.reconnectsDetachedClients = true;
+    clients.get(1).call(new Operation.CreateChannel(channel, BUFFER));
+  }
+
+  private ObjectName getKey(int shard) {
+    return fixture.createName("key", shard);
+  }
+
+  private void writeAndPut(int shard, String value, boolean isPredicted) {
+    clients
+        .get(shard)
+        .transact(
+            List.of(getKey(shard)),
+            List.of(),
+            isPredicted ? List.of(channel) : List.of(),
+            run -> run.append(getKey(shard), value) + run.put(channel, value));
+  }
+
+  private void commitVisibleTransaction() {
+    ObjectName other = fixture.createName("other", 0);
+    clients.get(0).call(new Operation.CreateChannel(other, BUFFER));
+    for (int count = 0; count < BUFFER.size(); count++) {
+      clients.get(0).transact(List.of(), run -> "" + run.put(other, "c"));
+    }
+    writeAndPut(0, "a", true);
+    fixture.settle();
+    assertThat(fixture.readValue(getKey(0))).isEqualTo("a");
+  }
+
+  private List<String> takeValues() {
+    fixture.settle();
+    fixture.releaseMessages();
+    fixture.checkQuiescence();
+    TestClient taker = fixture.connect(1);
+    taker.demand(channel, BUFFER.size());
+    return taker.getDeliveredValues();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "2,true", "2,false"})
+  void putFollowsVisibleTransaction(int shard, boolean isPredicted) {
+    fixture.holdMessages(IS_DELAYED_DECISION);
+    commitVisibleTransaction();
+    writeAndPut(shard, "b", isPredicted);
+    assertThat(takeValues()).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        LinkMessage.QueryPosition.class,
+        LinkMessage.HighestPosition.class,
+        LinkMessage.RaiseBound.class
+      })
+  void lostMessageIsRepeated(Class<?> type) {
+    fixture.holdMessages(IS_DELAYED_DECISION.or(envelope -> type.isInstance(envelope.message())));
+    commitVisibleTransaction();
+    writeAndPut(2, "b", true);
+    fixture.settle();
+    assertThat(fixture.readValue(getKey(2))).isEmpty();
+    fixture.holdMessages(IS_DELAYED_DECISION);
+    fixture.advanceTime(SECOND);
+    assertThat(fixture.readValue(getKey(2))).isEqualTo("b");
+    assertThat(takeValues()).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void orderSurvivesAFailoverDuringTheQuery(int shard) {
+    fixture.holdMessages(
+        IS_DELAYED_DECISION.or(
+            envelope -> envelope.message() instanceof LinkMessage.QueryPosition));
+    commitVisibleTransaction();
+    writeAndPut(2, "b", true);
+    fixture.settle();
+    fixture.holdMessages(IS_DELAYED_DECISION);
+    fixture.failOver(shard);
+    clients.get(shard).reconnect();
+    assertThat(takeValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void transactionsOfOneEntryShareAQuery() {
+    fixture.holdMessages(IS_DELAYED_DECISION);
+    commitVisibleTransaction();
+    for (int count = 0; count < 20; count++) {
+      writeAndPut(1, "b", true);
+    }
+    assertThat(takeValues()).hasSize(21).startsWith("a");
+    assertThat(fixture.findMessages(LinkMessage.QueryPosition.class)).hasSize(1);
+  }
+
+  @Test
+  void replyFromBeforeATransactionDoesNotBoundIt() {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    writeAndPut(0, "", true);
+    fixture.settle();
+    List<Envelope> grants = fixture.takeHeldMessages();
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.HighestPosition);
+    writeAndPut(1, "concurrent", true);
+    fixture.settle();
+    List<Envelope> replies = fixture.takeHeldMessages();
+    fixture.holdMessages(IS_DELAYED_DECISION);
+    fixture.messagesInFlight.addAll(grants);
+    commitVisibleTransaction();
+    writeAndPut(2, "b", true);
+    fixture.settle();
+    fixture.messagesInFlight.addAll(replies);
+    assertThat(takeValues()).containsSubsequence("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void transactionReleasesItsKeysIfTheQueriedShardIsLost(int shard) {
+    fixture.holdMessages(IS_DELAYED_DECISION);
+    commitVisibleTransaction();
+    fixture.shards.get(0).isDown = true;
+    clients
+        .get(shard)
+        .transact(
+            List.of(getKey(1), getKey(2)),
+            List.of(),
+            List.of(channel),
+            run -> run.append(getKey(1), "b") + run.append(getKey(2), "b") + run.put(channel, "b"));
+    fixture.advanceTime(SECOND);
+    assertThat(fixture.readValue(getKey(1))).isEmpty();
+    assertThat(fixture.readValue(getKey(2))).isEmpty();
+    fixture.shards.get(0).isDown = false;
+    assertThat(takeValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction in flight reads a write that followed another one, and puts before it",
+      withExceptions = AssertionError.class)
+  void putOfATransactionInFlightFollowsVisibleTransaction() {
+    fixture.holdMessages(
+        envelope -> envelope.target() == 2 && envelope.message() instanceof LinkMessage.Granted);
+    clients
+        .get(2)
+        .transact(
+            List.of(getKey(2)),
+            List.of(),
+            List.of(channel),
+            run -> "" + run.put(channel, run.append(getKey(2), "b")));
+    fixture.settle();
+    commitVisibleTransaction();
+    clients.get(2).append("after a: ", getKey(2));
+    assertThat(takeValues()).isNotEqualTo(List.of("after a: b", "a"));
+  }
+}
