@@ -7,3 +7,9 @@ An atomic commit cannot be two rendezvous at different times. So a transaction t
 all its channels, so it first waits its turn on any that has parked puts.
 
 `PutAdmissionTest.transactionOnTwoUnbufferedChannelsNeedsNoTakerOnBothAtOnce` failed without the fix. Without a taker, such a transaction runs twice.
+
+## What remains
+
+Such a transaction commits although nobody takes from the unbuffered channel, also if its other channels have buffers. It cannot wait for that taker: a program that takes from the other
+channel first works with two `>!!`s, and would deadlock, since neither value is visible before the commit. The manual of 0.2.0 promised a transaction only a wait for room, and that release
+gave it room for one value in every unbuffered channel. `SeveralChannelsTest.putOnAnUnbufferedChannelWaitsForATaker` is expected to fail, and the other test there shows that program.

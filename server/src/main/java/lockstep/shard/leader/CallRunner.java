@@ -7,7 +7,6 @@ import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Footprint;
@@ -120,8 +119,7 @@ final class CallRunner {
     }
     RequestId request = new RequestId(state.shard, sessionId, sequence);
     executeTransaction(
-        new Command.Execute(
-            log.takeAttemptId(), findPosition(0), request, List.of(), outcome),
+        new Command.Execute(log.takeAttemptId(), findPosition(0), request, List.of(), outcome),
         completed,
         view);
     return null;
@@ -156,7 +154,8 @@ final class CallRunner {
       }
     }
     return footprint.putChannels().isEmpty()
-        || footprint.putChannels().stream().allMatch(channel -> state.isLocal(channel) && !state.heldPuts.hasClaims(channel));
+        || footprint.putChannels().stream()
+            .allMatch(channel -> state.isLocal(channel) && !state.heldPuts.hasClaims(channel));
   }
 
   /**

@@ -333,7 +333,9 @@ final class CoordinatorLeader {
     sequencer.removeAttempt(attempt);
   }
 
-  /** Returns false if the bound of {@code attempt} covers {@code channels}, or else runs it again. */
+  /**
+   * Returns false if the bound of {@code attempt} covers {@code channels}, or else runs it again.
+   */
   private boolean tryAwaitPutBound(Attempt attempt, List<ObjectName> channels) {
     if (channels.isEmpty()
         || (attempt.putBound != null && attempt.putBound.channels.containsAll(channels))) {

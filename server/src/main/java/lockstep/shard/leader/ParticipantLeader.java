@@ -240,7 +240,8 @@ final class ParticipantLeader {
       }
     }
     LinkMessage.GrantedValues values =
-        ClaimReader.readValues(log, attempt, footprint, attempt.putBound, canOmit, attempt.maxValueBytes);
+        ClaimReader.readValues(
+            log, attempt, footprint, attempt.putBound, canOmit, attempt.maxValueBytes);
     log.context.sendToShard(
         attempt.coordinator,
         new LinkMessage.Granted(
