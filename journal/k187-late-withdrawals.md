@@ -17,7 +17,18 @@ came back out of order. The manual called that a failed taker, although the guar
 **Cost.** A take that was sent before an outage ignores its timeout and interrupts until the shard returns or the client is closed. `cancel` blocks as long, and otherwise for one to three round trips.
 A caller that ignores a false result holds the value until its client closes, or loses it with auto-ack. That race existed before, but lasted only while the future completed.
 
-## Open: a poll that times out
+## A poll that times out
+
+Two cases reordered a channel without need.
+
+| Case | Fix | Tests that failed without it |
+|---|---|---|
+| An `alts!` take gave its late value back although no other clause had won | The clause wins with that value | `LatePollTest.waitingClauseGetsTheValueBeforeALaterEvent` |
+| The client's next poll or take was sent behind the unanswered poll, and overtook its value. A single consumer that retried was enough | They wait in the client for that answer, and follow the undo. Their timeouts still apply | `TakersTest.passesTheValueOfAWithdrawnPollToTheNextPoll`, `takeDoesNotOvertakeTheValueOfAPollThatTimedOut` |
+
+The last release handed the value directly to the next poll. That hides a reordering if another client has taken a later value in between.
+
+## Open: another taker overtakes a call that has ended
 
 `poll!` ends at the client's timeout, and a take of `alts!` after 2 s, so that a timeout clause or another channel can win. A client without an answer cannot tell these runs apart:
 
@@ -27,6 +38,6 @@ A caller that ignores a false result holds the value until its client closes, or
 A prompt call must end without a value in the first run, so it does in the second too. There, value 1 can then only be lost, or delivered after value 2.
 
 The second run is excluded only if the shard delivers nothing until the last poll has confirmed its value. That limits a channel to one polled value per round trip and commit,
-and lets one frozen client stop every taker for 5 s. It was not built. Waiting without a limit would let one lost shard block every clause of an `alts!`, including its timeout.
+and lets one frozen client stop every taker for 5 s. It was not built. Waiting without a limit would let one lost shard block every clause of an `alts!`, including its timeout, and break the documented timeout of `poll!`.
 
 The value is not lost. It returns with a higher delivery count, and uses no attempt. `TakersTest.pollThatTimesOutKeepsTheOrder` is expected to fail.

@@ -263,6 +263,19 @@ class ChannelTest {
   }
 
   @Test
+  void unseenValueReturnsToItsPositionWithoutCountingAsFailure() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8, "a", "b", "c");
+    worker.demand(channel, 2);
+    worker.call(new Operation.Nack(worker.deliveries.get(1).id(), false));
+    worker.call(new Operation.Nack(worker.deliveries.get(0).id(), true));
+    otherWorker.demand(channel, 3);
+    assertThat(otherWorker.getDeliveredValues()).containsExactly("a", "b", "c");
+    assertThat(otherWorker.deliveries)
+        .extracting(DeliveredValue::deliveryCount)
+        .containsExactly(2, 1, 1);
+  }
+
+  @Test
   void overtakenUnseenValueReturnsToItsPositionAsARedelivery() {
     createChannel(ChannelBuffer.Kind.FIXED, 8, "a", "b", "c");
     worker.demand(channel, 2);

@@ -60,8 +60,13 @@ final class Poll extends ClientCommand implements Cancellable {
               @Override
               public void handleFailure(RequestFailure failure) {
                 if (failure.resolution() != null) {
+                  session.takers.countExpiredPolls(channel, 1);
                   var unused =
-                      failure.resolution().thenAccept(result -> handleLateResult(session, result));
+                      failure
+                          .resolution()
+                          .thenAccept(result -> handleLateResult(session, result))
+                          .whenComplete(
+                              (ignored, error) -> session.takers.countExpiredPolls(channel, -1));
                 }
                 fail(
                     failure.kind() == RequestFailure.Kind.SHARD_UNREACHABLE

@@ -105,6 +105,13 @@ final class Takers {
     }
   }
 
+  /** Changes the count of unanswered polls whose values later takes must not overtake. */
+  void countExpiredPolls(ObjectName channel, int change) {
+    Taker taker = takers.computeIfAbsent(channel, Taker::new);
+    taker.withdrawnTakes.expiredPollCount += change;
+    markChanged(taker);
+  }
+
   private void renewDemand(ObjectName channel) {
     Taker taker = takers.get(channel);
     if (taker != null) {
@@ -366,6 +373,7 @@ final class Takers {
         }
       } else if (takes.isEmpty()
           && withdrawnCount == 0
+          && withdrawnTakes.expiredPollCount == 0
           && !withdrawnTakes.tryAwaitUndo(() -> markChanged(this))) {
         takers.remove(channel, this);
       }

@@ -28,6 +28,9 @@ final class WithdrawnTakes {
   /** The deliveries that the withdrawals are known to have come too late for. */
   private int missedCount;
 
+  /** The polls that have timed out, and that the shard has not answered. */
+  int expiredPollCount;
+
   void addTake(Take take) {
     takes.add(take);
     addedCount++;
@@ -49,13 +52,17 @@ final class WithdrawnTakes {
 
   /** Returns whether a new take could overtake a value that its own take can no longer accept. */
   boolean delaysTakes() {
-    return !deferredActions.isEmpty()
+    return expiredPollCount > 0
+        || !deferredActions.isEmpty()
         || (!takes.isEmpty() && !takes.stream().allMatch(Take::isPending));
   }
 
   /** A poll has no demand through which it could get an earlier value. */
   boolean delaysPolls() {
-    return !takes.isEmpty() || !matches.isEmpty() || !deferredActions.isEmpty();
+    return expiredPollCount > 0
+        || !takes.isEmpty()
+        || !matches.isEmpty()
+        || !deferredActions.isEmpty();
   }
 
   /**
@@ -122,7 +129,8 @@ final class WithdrawnTakes {
       matches.clear();
       unseenValues.undoMatches(batch);
     }
-    while (!deferredActions.isEmpty()
+    while (expiredPollCount == 0
+        && !deferredActions.isEmpty()
         && deferredActions.element().addedCount <= addedCount - takes.size()) {
       dueActions.add(deferredActions.remove().action);
     }

@@ -286,6 +286,59 @@ class TakersTest {
     assertThat(leader.drainOperations()).containsExactly(createGiveBack(4));
   }
 
+  /** Leaves request 1, a poll that has timed out, unanswered. */
+  private void expirePoll() {
+    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), new RecordingHandler());
+    leader.acceptAttach();
+    cluster.advanceMillis(1500);
+    leader.drain();
+  }
+
+  @Test
+  void passesTheValueOfAWithdrawnPollToTheNextPoll() {
+    expirePoll();
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    assertThat(leader.drainOperations()).isEmpty();
+    leader.reply(1, new Result.Taken(createValue(4, 1)));
+    assertThat(leader.drainOperations())
+        .containsExactly(createUndo(4), new Operation.Poll(CHANNEL));
+    leader.reply(2, DONE);
+    leader.reply(3, new Result.Taken(createValue(4, 1)));
+    assertThat(handler.events).containsExactly("value 4");
+  }
+
+  @Test
+  void takeDoesNotOvertakeTheValueOfAPollThatTimedOut() {
+    expirePoll();
+    client.take(CHANNEL, handler);
+    assertThat(leader.drainOperations()).isEmpty();
+    leader.reply(1, new Result.Taken(createValue(4, 1)));
+    assertThat(leader.drainOperations())
+        .containsExactly(createUndo(4), new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  @Test
+  void takesBehindAnUnansweredPollEndByTimeoutWithdrawalAndClose() {
+    expirePoll();
+    client.take(CHANNEL, handler).withdraw(Withdrawable.Mode.ACCEPT);
+    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), handler);
+    client.take(CHANNEL, handler);
+    cluster.advanceMillis(1500);
+    assertThat(handler.events).containsExactly("empty", UNAVAILABLE);
+    var unused = client.close();
+    cluster.advanceMillis(3000);
+    assertThat(handler.events).containsExactly("empty", UNAVAILABLE, UNAVAILABLE);
+  }
+
+  @Test
+  void takeBehindAnUnansweredPollStartsInTheNextSession() {
+    expirePoll();
+    client.take(CHANNEL, handler);
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    leader.acceptAttach(SESSION_ID + 1, 1);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
   @Test
   void cancelsOnlyAPollThatWasNotSent() {
     client.poll(CHANNEL, NO_TIMEOUT, handler).cancel();
