@@ -72,7 +72,12 @@ class RepeatedForceTest {
       do {
         counters = CompletableFuture.supplyAsync(() -> client.call("read-counters", 1));
         while (!counters.isDone()) {
-          RolledBackDiskTest.forceLeader(cluster);
+          CommandOutcome outcome =
+              CommandOutcome.runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss");
+          // The first command only ends the wait for node 0, and may see the receipt take effect.
+          if (!outcome.errors().contains("stopped again")) {
+            outcome.requireOutput();
+          }
         }
       } while (counters.isCompletedExceptionally());
       assertThat(counters.join()).isEqualTo(List.of(0L));

@@ -52,12 +52,7 @@ class RolledBackDiskTest {
         "a leader",
         Duration.ofSeconds(60),
         () -> {
-          CommandOutcome result =
-              runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss");
-          if (result.errors().contains("stopped again")) {
-            return result.errors();
-          }
-          String output = result.requireOutput();
+          String output = runForce(cluster);
           return cluster.getStatus().hasAllLeaders() ? null : output;
         });
   }
@@ -101,9 +96,6 @@ class RolledBackDiskTest {
       for (int count = 0; count < WRITE_COUNT; count++) {
         client.call("increment-counters!");
       }
-      // The reads wait until every shard has applied the last transaction, which `force` would
-      // abort.
-      client.call("read-counters", 3);
     }
     cluster.kill(0);
     cluster.kill(1);
