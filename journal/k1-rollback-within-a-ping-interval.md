@@ -21,8 +21,12 @@ Found by a model that checked this entry. A reset followed by a refusal counted 
 rolled back later. A refusal now ends only a boot that was never verified. `WitnessTest.firewallThatRejectsIsNotTakenForAnExit` failed without that.
 A crash that resets the connection, where it would normally close in order, now counts as a power loss.
 
-One case remains (`WitnessTest.firewallThatRejectsDoesNotHideAWholeBoot`): the rule begins while the server is stopped or starting, hides all of its next boot,
-and the disk is rolled back to before that. The witness then receives exactly the packets of a server that stayed stopped, and the disk is the same too.
+A rule that began while the server was stopped could still hide all of its next boot. That boot needs a peer to commit, and the witness can see the rule in that peer:
+its port is refused within 3.75 s of a ping, which is too soon for a reboot, and no exit follows. The witness then vouches for no longer restart without that peer.
+`WitnessTest.firewallThatRejectsDoesNotHideAWholeBoot` failed without that. The cost is the same wait after a peer's crash that resets its connection.
+
+One case remains (`WitnessTest.firewallThatRejectsDoesNotHideTheBootsOfAMajority`): that peer too is stopped, or already silent, when the rule begins.
+The witness then receives exactly the packets of two servers that stayed down, and the rolled-back disk is the same too.
 Distrusting refusals would make every restart of over 3.75 s need `force` while another server is down, which the guarantees rule out.
 
 ## Tests and cost

@@ -47,6 +47,9 @@ public final class Witness {
 
     private boolean hasSuccessor;
 
+    /** When its port was first refused, if that was soon after {@link #runningNanos}. */
+    private @Nullable Long refusalNanos;
+
     /** The peers with which a later boot that has no record may have committed entries. */
     private final Set<Integer> gapNodeIds = new TreeSet<>();
 
@@ -77,6 +80,7 @@ public final class Witness {
       }
       hasReceivedPong = true;
       runningNanos = pongNanos;
+      refusalNanos = null;
       if (end != null && pongNanos - end.nanos() > 0) {
         // A proxy or a firewall closed or refused the connection, not the peer's host.
         end = null;
@@ -98,6 +102,22 @@ public final class Witness {
                   readClock(), lastPing == null ? List.of() : lastPing.exchangingPeerIds());
         }
       }
+    }
+
+    private void observeRefusal() {
+      if (!isVerified) {
+        observeAbsence();
+      } else if (refusalNanos == null && readClock() - runningNanos < maxGapNanos) {
+        refusalNanos = readClock();
+      }
+    }
+
+    /**
+     * Returns whether a firewall explains the refusals best: no exit has followed them, and the
+     * host had no time to reboot before them.
+     */
+    private boolean isBehindFirewall() {
+      return end == null && refusalNanos != null && readClock() - refusalNanos >= maxSilenceNanos;
     }
 
     /** Records the time since the last check, if a whole boot may have promised something in it. */
@@ -162,10 +182,21 @@ public final class Witness {
    * running process, so it ends only the boots that did not complete their start.
    */
   synchronized void observeAbsence(int nodeId) {
-    recordsByNode.getOrDefault(nodeId, List.of()).stream()
-        .filter(record -> !record.isVerified)
-        .forEach(BootRecord::observeAbsence);
+    List<Integer> hiddenNodeIds =
+        directory.listPeerIds(peer -> peer.getNodeId() != nodeId && isHidden(peer.getNodeId()));
+    for (BootRecord record : recordsByNode.getOrDefault(nodeId, List.of())) {
+      record.observeRefusal();
+      if (!record.hasSuccessor && readClock() - record.runningNanos >= maxGapNanos) {
+        // The firewall that hides those peers may also hide a later boot of this node.
+        record.gapNodeIds.addAll(hiddenNodeIds);
+      }
+    }
     observeUnservedPort(nodeId, readClock());
+  }
+
+  private boolean isHidden(int nodeId) {
+    List<BootRecord> records = recordsByNode.getOrDefault(nodeId, List.of());
+    return !records.isEmpty() && records.get(records.size() - 1).isBehindFirewall();
   }
 
   /** Reports that at {@code nanos} no process served the port of {@code nodeId}. */

@@ -119,10 +119,6 @@ class WitnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a shard serves an earlier state if a firewall that rejects hides a whole boot, which a rollback then undoes",
-      withExceptions = AssertionError.class)
   void firewallThatRejectsDoesNotHideAWholeBoot() {
     nodes.scheduler.runFor(SECOND);
     restarted.startOutage(false);
@@ -130,6 +126,28 @@ class WitnessTest {
     nodes.scheduler.runFor(SECOND);
     Runnable reconnect = nodes.rejectConnections(witness.getHost(), List.of(restarted, holder));
     restarted.endOutage();
+    nodes.writeIncrements(0, 20);
+    rollBack(image, /* isPowerLoss= */ false);
+    reconnect.run();
+
+    assertWritesSurvive(20);
+  }
+
+  /** The witness receives the same packets as if both servers had stayed stopped. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "a shard serves an earlier state if a firewall that rejects hides a whole boot of two servers, and a rollback undoes one",
+      withExceptions = AssertionError.class)
+  void firewallThatRejectsDoesNotHideTheBootsOfAMajority() {
+    nodes.scheduler.runFor(SECOND);
+    restarted.startOutage(false);
+    holder.startOutage(false);
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    nodes.scheduler.runFor(SECOND);
+    Runnable reconnect = nodes.rejectConnections(witness.getHost(), List.of(restarted, holder));
+    restarted.endOutage();
+    holder.endOutage();
     nodes.writeIncrements(0, 20);
     rollBack(image, /* isPowerLoss= */ false);
     reconnect.run();
