@@ -16,7 +16,7 @@ replicas. `force` ends that.
 
 - The term exposes a regrown log, and the terms in the snapshot expose one that was compacted since.
 - A cluster that starts twice from one cold snapshot would elect the same term twice. The first election after a restart therefore skips a random
-  number of terms below 1,024. So a regrown log passes once in 1,024 rollbacks.
+  number of terms below 1,024.
 - The proof is not stored. A client that still runs presents it again after a restart of all servers.
 
 ## Tests and cost
@@ -26,7 +26,11 @@ replicas. `force` ends that.
 
 Each reply and read has about 11 more bytes, and a leader hashes one SHA-256 block per log entry.
 
-## What remains
+## A repeated term
 
-`LostWritesTest.clientExposesARollbackAfterTheLogHasRegrownInTheSameTerm` restores one snapshot until a term repeats. Equal disks can differ only by chance or by a clock,
-and neither fits in a term: a jump of 32,768 already means that `force` ran, also in released data. The fix is a random id per term, in the log, the snapshot and the receipt. It was not built.
+The skip left a regrown log undetected once in 1,024 rollbacks. More random bits do not fit in a term: a jump of 32,768 already means that `force` ran, also in released data.
+
+A leader's first entry, which was empty, now holds a random id of 42 bits. Snapshots keep it, and receipts carry and sign it. Terms of released formats have no id, and match any.
+`LostWritesTest.clientExposesARollbackAfterTheLogHasRegrownInTheSameTerm` restores one snapshot until a term repeats. It failed without the fix, with and without a compaction.
+
+Each reply, read and `Append` has 6 more bytes.

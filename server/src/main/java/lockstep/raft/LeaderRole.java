@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderRole implements Role {
   private static final byte[] NO_PAYLOAD = new byte[0];
 
+  /** Every reply to a client has a term id, which takes six bytes up to this value. */
+  private static final long MAX_TERM_ID = (1L << 42) - 1;
+
   private final RaftState state;
   private final RaftLog log;
   private final long termStartIndex;
@@ -38,7 +41,7 @@ public final class LeaderRole implements Role {
     termStartIndex = log.getLastIndex() + 1;
     lastProgressNanos = state.host.nanoTime();
     configureReplicators(state.getMembership());
-    propose(NO_PAYLOAD);
+    appendEntry(LogEntry.createTermStart(state.getTerm(), 1 + state.host.nextRandom(MAX_TERM_ID)));
   }
 
   /** Appends an entry and sends it, in parallel with the leader's own sync. Returns its index. */

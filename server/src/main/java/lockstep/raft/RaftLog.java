@@ -23,10 +23,14 @@ public final class RaftLog {
 
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
 
+  /** By term. Terms of formats 1 and 2, and those of seeds, have no id. */
+  private final NavigableMap<Long, Long> termIds = new TreeMap<>();
+
   private long baseIndex;
   private long syncedIndex;
   private long cacheBytes;
   private long lastTerm;
+  private long lastTermId;
   private long lastTermStartIndex;
   private Membership lastMembership;
   private long lastMembershipIndex;
@@ -73,13 +77,31 @@ public final class RaftLog {
   }
 
   public EntryId getEntryId(long index) {
-    return new EntryId(getTerm(index), index);
+    return createEntryId(getTerm(index), index);
+  }
+
+  private EntryId createEntryId(long term, long index) {
+    return new EntryId(term, index, getTermId(term));
+  }
+
+  /** Returns the {@link EntryId#termId} of {@code term}, or 0 if the log knows none. */
+  public long getTermId(long term) {
+    return term == lastTerm ? lastTermId : termIds.getOrDefault(term, 0L);
+  }
+
+  /** Returns whether this log has {@code term} from another leader than that of {@code termId}. */
+  public boolean hasOtherTermId(long term, long termId) {
+    long ownId = termId == 0 ? 0 : getTermId(term);
+    return ownId != 0 && ownId != termId;
   }
 
   /** Returns whether {@code entry} is known to be in the log, or in the snapshot before it. */
   public boolean hasEntry(EntryId entry) {
     Map.Entry<Long, Long> term = terms.floorEntry(entry.index());
-    return entry.index() <= getLastIndex() && term != null && term.getValue() == entry.term();
+    return entry.index() <= getLastIndex()
+        && term != null
+        && term.getValue() == entry.term()
+        && !hasOtherTermId(entry.term(), entry.termId());
   }
 
   /** The opposite of {@link #hasEntry}, except that both are false before the first known term. */
@@ -100,7 +122,7 @@ public final class RaftLog {
   public List<EntryId> listTermStarts(long index) {
     return terms.headMap(index, true).descendingMap().entrySet().stream()
         .limit(MAX_EARLIER_TERM_COUNT)
-        .map(start -> new EntryId(start.getValue(), start.getKey()))
+        .map(start -> createEntryId(start.getValue(), start.getKey()))
         .toList();
   }
 
@@ -108,7 +130,10 @@ public final class RaftLog {
   public void restoreEarlierTerms(List<EntryId> termStarts) {
     long baseTerm = getTerm(baseIndex);
     terms.headMap(baseIndex, true).clear();
-    termStarts.forEach(start -> terms.put(start.index(), start.term()));
+    for (EntryId start : termStarts) {
+      terms.put(start.index(), start.term());
+      termIds.put(start.term(), start.termId());
+    }
     setBaseTerm(baseTerm);
     refreshLatestValues();
   }
@@ -122,6 +147,7 @@ public final class RaftLog {
         && terms.firstKey() < getFloorEntry(terms, baseIndex).getKey()) {
       terms.pollFirstEntry();
     }
+    termIds.headMap(getFirstKnownTerm()).clear();
   }
 
   public boolean contains(long index, long term) {
@@ -180,6 +206,7 @@ public final class RaftLog {
     cacheBytes += entry.getSizeBytes();
     if (entry.term() != lastTerm) {
       terms.put(getLastIndex(), entry.term());
+      termIds.put(entry.term(), entry.readTermId());
       refreshLatestValues();
     }
     if (entry.membership() != null) {
@@ -194,6 +221,7 @@ public final class RaftLog {
     removeFromCache((int) Math.max(0, firstRemovedIndex - getFirstCachedIndex()), cache.size());
     positions.size((int) (firstRemovedIndex - baseIndex - 1));
     terms.tailMap(firstRemovedIndex, true).clear();
+    termIds.tailMap(getFloorEntry(terms, Long.MAX_VALUE).getValue(), false).clear();
     memberships.tailMap(firstRemovedIndex, true).clear();
     syncedIndex = Math.min(syncedIndex, firstRemovedIndex - 1);
     refreshLatestValues();
@@ -204,6 +232,7 @@ public final class RaftLog {
     positions.clear();
     removeFromCache(0, cache.size());
     terms.clear();
+    termIds.clear();
     memberships.clear();
     baseIndex = base.index();
     syncedIndex = base.index();
@@ -260,6 +289,7 @@ public final class RaftLog {
     Map.Entry<Long, Long> last = getFloorEntry(terms, Long.MAX_VALUE);
     lastTermStartIndex = last.getKey();
     lastTerm = last.getValue();
+    lastTermId = termIds.getOrDefault(lastTerm, 0L);
     lastMembershipIndex = memberships.lastKey();
     lastMembership = getFloorEntry(memberships, lastMembershipIndex).getValue();
   }

@@ -21,6 +21,7 @@ public sealed interface RaftMessage {
       long term,
       long previousIndex,
       long previousTerm,
+      long previousTermId,
       List<LogEntry> entries,
       long commitIndex,
       long readRound)
@@ -65,5 +66,6 @@ public sealed interface RaftMessage {
    * by a follower. The effect is that of a delayed {@link Append} from that leader.
    */
   @Tag(7)
-  record LogSuffix(long term, long previousIndex, List<LogEntry> entries) implements RaftMessage {}
+  record LogSuffix(long term, long termId, long previousIndex, List<LogEntry> entries)
+      implements RaftMessage {}
 }

@@ -110,11 +110,14 @@ public final class RaftReplica {
 
   /**
    * Returns whether {@code message} shows a current leader whose log differs from an entry that
-   * this replica knows to be committed. That takes the loss of data on a majority.
+   * this replica knows to be committed, or has one of its terms from another leader. That takes the
+   * loss of data on a majority.
    */
   public boolean contradictsCommittedLog(RaftMessage message) {
     if (!(message instanceof Append append) || append.term() < getTerm()) {
       return false;
+    } else if (hasOtherTermId(append)) {
+      return true;
     }
     long index = Math.min(getCommitIndex(), append.previousIndex() + append.entries().size());
     if (index < append.previousIndex()) {
@@ -128,6 +131,15 @@ public final class RaftReplica {
     return index < baseIndex
         ? term > state.log.getTerm(baseIndex)
         : term != state.log.getTerm(index);
+  }
+
+  private boolean hasOtherTermId(Append append) {
+    for (LogEntry entry : append.entries()) {
+      if (state.log.hasOtherTermId(entry.term(), entry.readTermId())) {
+        return true;
+      }
+    }
+    return state.log.hasOtherTermId(append.previousTerm(), append.previousTermId());
   }
 
   public void handleMessage(ReplicaAddress source, RaftMessage message) {

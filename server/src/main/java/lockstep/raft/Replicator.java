@@ -246,11 +246,13 @@ final class Replicator {
   private void sendAppend(List<LogEntry> entries) {
     // While a replica waits for a snapshot, it rejects a heartbeat at the base, and so answers.
     long previousIndex = Math.max(nextIndex - 1, log.getBaseIndex());
+    long previousTerm = log.getTerm(previousIndex);
     send(
         new Append(
             state.getTerm(),
             previousIndex,
-            log.getTerm(previousIndex),
+            previousTerm,
+            log.getTermId(previousTerm),
             entries,
             state.getCommitIndex(),
             leader.getReadRound()));

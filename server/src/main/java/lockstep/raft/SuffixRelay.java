@@ -45,13 +45,15 @@ final class SuffixRelay {
       }
     }
     relayedTerm = term;
-    state.send(candidate, new LogSuffix(term, request.lastIndex(), entries));
+    state.send(candidate, new LogSuffix(term, log.getTermId(term), request.lastIndex(), entries));
     return true;
   }
 
   /** Appends {@code suffix}, which is of the current term, if it continues the log. */
   boolean tryAppend(LogSuffix suffix) {
-    if (suffix.previousIndex() != log.getLastIndex() || log.getLastTerm() != suffix.term()) {
+    if (suffix.previousIndex() != log.getLastIndex()
+        || log.getLastTerm() != suffix.term()
+        || log.hasOtherTermId(suffix.term(), suffix.termId())) {
       return false;
     }
     suffix.entries().forEach(state::appendEntry);

@@ -96,7 +96,7 @@ final class EntryApplier {
   }
 
   static void applyEntry(StateMachine target, long index, LogEntry entry) {
-    if (entry.payload().length > 0) {
+    if (entry.hasCommands()) {
       target.applyEntry(index, entry.payload());
     }
   }

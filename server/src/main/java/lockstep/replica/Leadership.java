@@ -97,7 +97,7 @@ public final class Leadership implements LeaderContext {
   /** A missing entry ends the term: either a later leader committed it, or the shard lost it. */
   private void detectMissingEntry(CommitReceipt receipt) {
     if (missingEntry == null && checkReceipt(receipt) == ReceiptStatus.MISSING) {
-      missingEntry = new EntryId(receipt.term(), receipt.index());
+      missingEntry = new EntryId(receipt.term(), receipt.index(), receipt.termId());
       missingEntryRound = leader.startReadRound();
     }
   }

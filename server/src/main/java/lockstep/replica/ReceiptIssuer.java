@@ -22,7 +22,7 @@ final class ReceiptIssuer {
   private final long key;
 
   private final MessageDigest digest;
-  private final ByteBuffer signedBytes = ByteBuffer.allocate(4 * Long.BYTES);
+  private final ByteBuffer signedBytes = ByteBuffer.allocate(5 * Long.BYTES);
 
   /** By the low bits of the index. Replies name the commit index, the last or the open entry. */
   private final @Nullable CommitReceipt[] recentReceipts = new CommitReceipt[8];
@@ -46,7 +46,9 @@ final class ReceiptIssuer {
     CommitReceipt receipt = recentReceipts[slot];
     if (receipt == null || receipt.index() != index) {
       long entryTerm = index > log.getLastIndex() ? term : log.getTerm(index);
-      receipt = new CommitReceipt(entryTerm, index, computeSignature(entryTerm, index), recoveryId);
+      EntryId entry = new EntryId(entryTerm, index, log.getTermId(entryTerm));
+      receipt =
+          new CommitReceipt(entryTerm, index, computeSignature(entry), recoveryId, entry.termId());
       recentReceipts[slot] = receipt;
     }
     return receipt;
@@ -55,24 +57,27 @@ final class ReceiptIssuer {
   ReceiptStatus checkReceipt(CommitReceipt receipt) {
     if (receipt.index() > 0 && receipt.recoveryId() < recoveryId) {
       return ReceiptStatus.DISCARDED;
-    } else if (receipt.index() <= 0 || log.contains(receipt.index(), receipt.term())) {
+    } else if (receipt.index() <= 0
+        || (log.contains(receipt.index(), receipt.term())
+            && !log.hasOtherTermId(receipt.term(), receipt.termId()))) {
       return ReceiptStatus.PRESENT;
     }
-    EntryId entry = new EntryId(receipt.term(), receipt.index());
+    EntryId entry = new EntryId(receipt.term(), receipt.index(), receipt.termId());
     if (!RemovalCheck.containsCommit(log, entry)
         && RecoveryGate.hasSkippedTerms(receipt.term(), term)) {
       return ReceiptStatus.DISCARDED;
     } else if (!log.lacksEntry(entry)) {
       return ReceiptStatus.PRESENT;
     }
-    return receipt.signature() == computeSignature(receipt.term(), receipt.index())
+    return receipt.signature() == computeSignature(entry)
         ? ReceiptStatus.MISSING
         : ReceiptStatus.FORGED;
   }
 
   /** The input has a fixed length, so a hash that starts with the key is a sound MAC. */
-  private long computeSignature(long entryTerm, long index) {
-    signedBytes.clear().putLong(key).putLong(shard).putLong(entryTerm).putLong(index);
+  private long computeSignature(EntryId entry) {
+    signedBytes.clear().putLong(key).putLong(shard);
+    signedBytes.putLong(entry.term()).putLong(entry.index()).putLong(entry.termId());
     return ByteBuffer.wrap(digest.digest(signedBytes.array())).getLong();
   }
 }

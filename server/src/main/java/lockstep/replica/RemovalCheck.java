@@ -31,8 +31,8 @@ final class RemovalCheck {
   /** Returns whether terms were skipped before {@code term}, since this log was last checked. */
   boolean hasMissedSkippedTerms(long term) {
     RaftLog log = raft.getLog();
-    return log.getLastIndex() > 0
-        && RecoveryGate.hasSkippedTerms(Math.max(log.getLastTerm(), confirmedTerm), term);
+    long checkedTerm = Math.max(log.getTerm(raft.getCommitIndex()), confirmedTerm);
+    return log.getLastIndex() > 0 && RecoveryGate.hasSkippedTerms(checkedTerm, term);
   }
 
   /**
@@ -40,8 +40,7 @@ final class RemovalCheck {
    * loss was accepted, two histories can have nearby terms, and a snapshot shows no conflict.
    */
   boolean requiresConfirmation(RaftMessage message) {
-    if (message instanceof RaftMessage.SnapshotRequired
-        && Epochs.getLinkEpoch(raft.getLog().getLastTerm()) > 0) {
+    if (message instanceof RaftMessage.SnapshotRequired && mayHaveTwoHistories()) {
       return !isConfirmed(message.term());
     }
     return message instanceof RaftMessage.LeaderMessage && hasMissedSkippedTerms(message.term());
@@ -50,8 +49,13 @@ final class RemovalCheck {
   /** Returns whether this replica's own commits show that it has the history of {@code route}. */
   boolean hasFollowed(Route route) {
     return raft.getLog().getLastIndex() == 0
-        || getLastCommit().term() == route.term()
+        || (getLastCommit().term() == route.term() && !mayHaveTwoHistories())
         || raft.getLog().getMembership(raft.getCommitIndex()).hasRemoved(raft.getReplicaId());
+  }
+
+  /** Returns whether a loss was ever accepted, which a rollback can make an operator repeat. */
+  private boolean mayHaveTwoHistories() {
+    return Epochs.getLinkEpoch(raft.getLog().getLastTerm()) > 0;
   }
 
   boolean hasCommitAfter(long term) {
@@ -96,7 +100,7 @@ final class RemovalCheck {
       context.sendToNode(
           leader,
           new ReplicaMessage.EntryQuery(
-              shard, getLastCommit(), log.getEntryId(log.getLastIndex())));
+              shard, findRequiredEntry(), log.getEntryId(log.getLastIndex())));
     }
   }
 
@@ -121,6 +125,19 @@ final class RemovalCheck {
   /** Records that the leaders up to {@code term} may overwrite this replica. */
   void handleConfirmation(long term) {
     confirmedTerm = Math.max(confirmedTerm, term);
+  }
+
+  /**
+   * Returns the last entry that the leader must have. The first entry after skipped terms counts as
+   * committed, because a leader that lacks it may stem from another skip.
+   */
+  private EntryId findRequiredEntry() {
+    RaftLog log = raft.getLog();
+    return log.listTermStarts(log.getLastIndex()).stream()
+        .filter(start -> start.index() > raft.getCommitIndex())
+        .filter(start -> RecoveryGate.hasSkippedTerms(log.getTerm(start.index() - 1), start.term()))
+        .findFirst()
+        .orElseGet(this::getLastCommit);
   }
 
   private EntryId getLastCommit() {

@@ -55,7 +55,7 @@ public sealed interface ReplicaMessage {
   /**
    * Asks the leader whether it has every entry of the sender's log that may have committed.
    *
-   * @param lastCommit the last entry that the sender knows to be committed
+   * @param lastCommit the last entry that the sender counts as committed
    */
   @Tag(22)
   record EntryQuery(int shard, EntryId lastCommit, EntryId lastEntry) implements ReplicaMessage {}

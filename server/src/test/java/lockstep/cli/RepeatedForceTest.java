@@ -73,7 +73,8 @@ class RepeatedForceTest {
         counters = CompletableFuture.supplyAsync(() -> client.call("read-counters", 1));
         while (!counters.isDone()) {
           CommandOutcome outcome =
-              CommandOutcome.runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss");
+              CommandOutcome.runCommand(
+                  "force", "--servers", cluster.getServerList(), "--accept-data-loss");
           // The first command only ends the wait for node 0, and may see the receipt take effect.
           if (!outcome.errors().contains("stopped again")) {
             outcome.requireOutput();

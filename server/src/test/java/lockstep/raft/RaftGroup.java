@@ -84,8 +84,8 @@ final class RaftGroup {
     RaftLog log = get(node).getLog();
     return LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex())
         .mapToObj(index -> hosts.get(node).savedEntries.get(log.getPosition(index)))
+        .filter(LogEntry::hasCommands)
         .map(entry -> new String(entry.payload(), UTF_8))
-        .filter(payload -> !payload.isEmpty())
         .toList();
   }
 

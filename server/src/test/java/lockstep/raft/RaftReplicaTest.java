@@ -98,11 +98,13 @@ class RaftReplicaTest {
     group.get(1).handleNodeFailure(0);
     long lastIndex = group.get(1).getLog().getLastIndex();
     List<LogEntry> entries = List.of(new LogEntry(1, null, new byte[] {1}));
-    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(1, lastIndex + 1, entries)));
-    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(0, lastIndex, entries)));
+    long termId = group.get(1).getLog().getTermId(1);
+    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(1, termId + 1, lastIndex, entries)));
+    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(1, termId, lastIndex + 1, entries)));
+    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(0, termId, lastIndex, entries)));
     assertThat(group.get(1).getLog().getLastIndex()).isEqualTo(lastIndex);
 
-    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(1, lastIndex, entries)));
+    group.deliver(new Envelope(2, 1, new RaftMessage.LogSuffix(1, termId, lastIndex, entries)));
     assertThat(group.get(1).getLog().getLastIndex()).isEqualTo(lastIndex + 1);
   }
 

@@ -344,15 +344,100 @@ class LostWritesTest {
         .anyMatch(server -> nodes.getReplicaStatus(server, 0).role() == ReplicaRole.DIVERGED);
   }
 
+  /** Both histories have acknowledged writes, and no file shows which command was the later. */
   @Test
-  @ExpectedToFail(
-      value =
-          "a shard can stop when a server returns with the history of an earlier force that a rollback hid",
-      withExceptions = AssertionError.class)
-  void laterOfTwoForcesWithOneEpochKeepsServingWithLowerTerms() {
+  void shardWaitsForAnOperatorIfTheLaterForceHasLowerTerms() {
     forceTwiceWithOneEpoch(3996, 4000);
+    CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+    nodes.assertUnanswered(read);
+    assertThat(nodes.getPeers(servers.get(0)))
+        .allMatch(server -> nodes.getReplicaStatus(server, 0).role() == ReplicaRole.DIVERGED);
 
-    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1 + WRITE_COUNT);
+    servers.forEach(server -> server.startOutage(false));
+    servers.get(0).recordDamage();
+    servers.get(0).getDisk().erase();
+    nodes.cluster.forgetCommittedLogs();
+    servers.forEach(SimulatedServer::endOutage);
+    assertThat(nodes.awaitResult(read)).isEqualTo(1 + WRITE_COUNT);
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  /** Restores one snapshot and runs one command on two majorities, until both elect one term. */
+  @ParameterizedTest
+  @ValueSource(ints = {WRITE_COUNT, COMPACTING_WRITE_COUNT})
+  void bothHistoriesAreKeptIfTwoForcesElectTheSameTerm(int laterWriteCount) {
+    servers.forEach(server -> server.startOutage(false));
+    List<SimulatedDisk.Image> images = captureAllDisks();
+    Map<Long, SimulatedDisk.Image> imagesByTerm = new HashMap<>();
+    SimulatedServer returning = servers.get(0);
+    for (int count = 0; count < 300; count++) {
+      long firstTerm = forceAndWrite(servers.subList(0, 2), images);
+      servers.subList(0, 2).forEach(server -> server.startOutage(false));
+      imagesByTerm.put(firstTerm, returning.getDisk().captureImage());
+      SimulatedDisk.Image image = imagesByTerm.get(forceAndWrite(servers.subList(1, 3), images));
+      if (image != null) {
+        nodes.writeIncrements(0, laterWriteCount);
+        returning.getDisk().restoreImage(image, /* isInPlace= */ true);
+        startWithOwnHistory(returning);
+
+        assertThat(nodes.getReplicaStatus(returning, 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+        assertThat(nodes.awaitResult(nodes.connectClient().readCount(0)))
+            .isEqualTo(1 + laterWriteCount);
+        return;
+      }
+      servers.subList(1, 3).forEach(server -> server.startOutage(false));
+    }
+    throw new IllegalStateException("no term was repeated");
+  }
+
+  @Test
+  void replicaIsKeptIfItSavedNoCommitSinceAForceWhoseRangeIsRepeated() {
+    nodes.scheduler.runFor(SECOND);
+    long commitIndex = nodes.getReplicaStatus(servers.get(2), 0).commitIndex();
+    servers.forEach(server -> server.startOutage(false));
+    List<SimulatedDisk.Image> images = captureAllDisks();
+    forceAndWrite(servers.subList(0, 2), images);
+    // Node 2 receives all entries since the command at once, and stops before it saves a commit.
+    SimulatedServer returning = servers.get(2);
+    returning.endOutage();
+    nodes.scheduler.runFor(10 * MILLISECOND);
+    while (nodes.getReplicaStatus(returning, 0).lastIndex() == commitIndex) {
+      nodes.scheduler.runFor(MILLISECOND);
+    }
+    nodes.scheduler.runFor(10 * MILLISECOND);
+    servers.forEach(server -> server.startOutage(false));
+    forceAndWrite(servers.subList(0, 2), images);
+    skipTermsByRestarts(servers.subList(0, 2));
+    startWithOwnHistory(returning);
+
+    ReplicaStatus returned = nodes.getReplicaStatus(returning, 0);
+    assertThat(returned.role()).isEqualTo(ReplicaRole.DIVERGED);
+    assertThat(returned.commitIndex()).isEqualTo(commitIndex);
+  }
+
+  /**
+   * Starts {@code majority} from {@code images}, forces it with a constant epoch and time, and
+   * writes once. Returns the term of that write.
+   */
+  private long forceAndWrite(List<SimulatedServer> majority, List<SimulatedDisk.Image> images) {
+    nodes.cluster.forgetCommittedLogs();
+    for (SimulatedServer server : majority) {
+      server.getDisk().restoreImage(images.get(servers.indexOf(server)), /* isInPlace= */ true);
+      server.endOutage();
+    }
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters(1, 1000);
+    nodes.writeIncrements(0, 1);
+    nodes.scheduler.runFor(SECOND);
+    return nodes.getReplicaStatus(nodes.getLeader(0), 0).term();
+  }
+
+  private void skipTermsByRestarts(List<SimulatedServer> majority) {
+    for (int count = 0; count < 8; count++) {
+      nodes.scheduler.runFor(10 * SECOND);
+      majority.get(count % 2).startOutage(false);
+      majority.get(count % 2).endOutage();
+    }
   }
 
   /**
@@ -369,11 +454,7 @@ class LostWritesTest {
     nodes.scheduler.runFor(3 * SECOND);
     nodes.cluster.skipAbsentVoters(1, firstUnixSeconds);
     // Each restart can skip terms, so the first history uses more of them than the second.
-    for (int count = 0; count < 8; count++) {
-      nodes.scheduler.runFor(10 * SECOND);
-      firstMajority.get(count % 2).startOutage(false);
-      firstMajority.get(count % 2).endOutage();
-    }
+    skipTermsByRestarts(firstMajority);
     nodes.writeIncrements(0, COMPACTING_WRITE_COUNT);
     firstMajority.forEach(server -> server.startOutage(true));
     servers.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
@@ -459,12 +540,9 @@ class LostWritesTest {
   }
 
   /** Restores one cold snapshot until the shard repeats a term in which a client has written. */
-  @Test
-  @ExpectedToFail(
-      value =
-          "a running client misses a rollback of all disks if the regrown log repeats its term, once in 1,024 times",
-      withExceptions = AssertionError.class)
-  void clientExposesARollbackAfterTheLogHasRegrownInTheSameTerm() {
+  @ParameterizedTest
+  @ValueSource(ints = {WRITE_COUNT, COMPACTING_WRITE_COUNT})
+  void clientExposesARollbackAfterTheLogHasRegrownInTheSameTerm(int laterWriteCount) {
     servers.forEach(server -> server.startOutage(false));
     List<SimulatedDisk.Image> images = captureAllDisks();
     servers.forEach(SimulatedServer::endOutage);
@@ -478,13 +556,21 @@ class LostWritesTest {
       long term = nodes.getReplicaStatus(nodes.getLeader(0), 0).term();
       Client earlierClient = clientsByTerm.put(term, client);
       if (earlierClient != null) {
-        nodes.writeIncrements(0, WRITE_COUNT);
+        nodes.writeIncrements(0, laterWriteCount);
+        if (laterWriteCount == COMPACTING_WRITE_COUNT) {
+          // Only the snapshots have the first entry of the term.
+          servers.forEach(server -> server.startOutage(false));
+          servers.forEach(SimulatedServer::endOutage);
+        }
         reconnectionsByTerm.get(term).run();
         nodes.assertUnanswered(earlierClient.readCount(0));
+        assertThat(servers)
+            .allMatch(server -> nodes.getReplicaStatus(server, 0).role() == ReplicaRole.OUTDATED);
         return;
       }
       reconnectionsByTerm.put(term, nodes.separate(client.host, servers));
     }
+    throw new IllegalStateException("no term was repeated");
   }
 
   @Test

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One deterministic change to a {@link ShardState}. A log entry is a series of encoded commands.
  *
  * <p>A command with a {@code sequence} either admits that request of the session, or continues it
- * if it is pending.
+ * if it is pending. Tag 150 is reserved for the entry that starts a term.
  */
 public sealed interface Command {
   Codec<Command> CODEC = Codec.of(Command.class);
