@@ -17,11 +17,12 @@ Refusing was rejected because a function that only returns a map with its `keySe
 
 Overlapping views without their source become views of one collection that holds only their elements (`OverlappingViews`). Disjoint ones stay copies, so adding to one page of a list does not invalidate the others.
 
-**Open.** A wrapper of a collection whose comparator cannot be stored looks up by `equals`:
-the JVM does not give out the code of a non-serializable lambda, and refusing the wrapper broke working programs (see k164).
-Only a lookup that misses can be wrong, but refusing those is not exact either: most comparators agree with `equals`, and only their code could show that.
+**Refused: a wrapper of a collection whose comparator cannot be stored.** It was copied, and looked keys up by `equals`. The JVM does not give out the code of a non-serializable lambda,
+and only that code could show whether it agrees with `equals`. So the wrapper is now refused like the collection behind it, which also refuses programs that worked (see k164).
+Refusing only a lookup that misses would fail after the value was stored, and probing the comparator with variants of the keys finds only some disagreements.
+A field of a Java record is still copied if a trial of the constructor restores a comparator of the same class.
 
 **Tests.** `values-keep-their-identity-where-it-shows`, and in `JavaConstantsTest` `storedViewFollowsItsCollection`, `repeatedViewIsOneObject`, `wrapperKeepsASerializableLambda`,
-`overlappingViewsFollowEachOther` and `overlappingListsShareOnlyTheirOwnElements`, failed without the fix. `wrapperKeepsANonSerializableLambda` is expected to fail.
+`overlappingViewsFollowEachOther`, `overlappingListsShareOnlyTheirOwnElements` and `wrapperIsRefusedIfItsComparatorCannotBeStored`, failed without the fix.
 
 **Cost.** An identity table for a value with several dates. A second encoding of a value with a view. On JDK 24 and later, a warning about `Unsafe` if that value has another mutable collection.

@@ -13,6 +13,10 @@ is found by both versions. The test also showed that a server did not convert `^
 **Open.** The older version still misses a key whose added field has a default other than nil, so the map gets two entries. Rejected:
 - Omitting a Clojure zero in keys. Stored validators and comparators would see nil again (k160).
 - Refusing the older version's write. It lacks the newer constructor, so it cannot tell a default from another key, and valid programs would be refused.
+- Storing null for a Java field that the constructor restores from null. Without any deploy, a reader that lacks the class would see nil, and a later change of the default would change stored keys.
+- Marking such fields in the encoding. Every write would run the constructor once for each field of each key, with arguments that the program never passes.
+
+None of these was built.
 
 **Tests.** `keys-that-conversion-makes-equal-keep-their-values`, and in `JavaVersionsTest` `versionsShareAKeyWhoseFieldWasWidened`, `keysThatConversionMakesEqualKeepTheirValues`
 and `versionWithACoarserEqualityKeepsAllElements`, failed without the fix. `olderVersionFindsAKeyWhoseAddedFieldHasItsDefault` is expected to fail.

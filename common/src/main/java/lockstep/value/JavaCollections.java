@@ -88,10 +88,10 @@ public final class JavaCollections {
 
   /**
    * Returns the collection whose kind, comparator and identity {@code collection} is encoded with:
-   * the innermost one that it wraps. It does not enter one that has no encoding, such as one that a
-   * non-serializable lambda sorts.
+   * the innermost one that it wraps. It does not enter {@link Properties} with defaults, which the
+   * wrapper hides.
    */
-  static Object findBackingCollection(Object collection, CodeResolver codeResolver) {
+  static Object findBackingCollection(Object collection) {
     Object wrapped =
         WRAPPED_FIELDS
             .get(collection.getClass())
@@ -100,12 +100,19 @@ public final class JavaCollections {
     if (wrapped == null || !isSupported(wrapped.getClass())) {
       return collection;
     }
-    return hasDefaults(wrapped) || !canEncodeComparator(findComparator(wrapped), codeResolver)
-        ? collection
-        : findBackingCollection(wrapped, codeResolver);
+    return hasDefaults(wrapped) ? collection : findBackingCollection(wrapped);
   }
 
-  private static boolean canEncodeComparator(
+  /**
+   * Returns the comparator behind {@code value}, if that is a wrapper that is not itself sorted.
+   */
+  static @Nullable Comparator<?> findHiddenComparator(@Nullable Object value) {
+    return (value instanceof Map || value instanceof Set) && findComparator(value) == null
+        ? findComparator(findBackingCollection(value))
+        : null;
+  }
+
+  static boolean canEncodeComparator(
       @Nullable Comparator<?> comparator, CodeResolver codeResolver) {
     if (comparator == null
         || comparator instanceof DecodedComparator
@@ -159,11 +166,13 @@ public final class JavaCollections {
     return isMutable(collection) || CollectionViews.isView(collection);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   static void writeCollection(ValueWriter writer, Object collection) {
     if (!ValueWriter.isImmutableJavaCollection(collection)) {
       writer.onMutableValue(collection);
     }
-    Object backing = findBackingCollection(collection, writer.codeResolver);
+    Object backing =
+        collection == writer.rebuiltWrapper ? collection : findBackingCollection(collection);
     Kind kind = getKind(backing);
     writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
     if (kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET) {

@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,13 +101,8 @@ final class JavaRecordFactory {
     if (Arrays.stream(values).noneMatch(JavaRecordFactory::isJavaCollection)) {
       return;
     }
-    @Nullable Object[] copies;
-    try {
-      copies = getFieldValues(constructRecord(values));
-    } catch (ReflectiveOperationException e) {
-      if (e.getCause() instanceof Error error && isFatal(error)) {
-        throw error;
-      }
+    @Nullable Object[] copies = tryConstructFields(values);
+    if (copies == null) {
       return;
     }
     for (int index = 0; index < fields.length; index++) {
@@ -117,6 +114,35 @@ final class JavaRecordFactory {
           Reflection.setValue(fields[index], record, copies[index]);
         }
       }
+    }
+  }
+
+  /**
+   * Returns whether the constructor sorts an unsorted copy of the field at {@code index} as in
+   * {@code record}. That field must hold a wrapper of a map or a set with a comparator.
+   */
+  boolean restoresComparator(Object record, int index) {
+    @Nullable Object[] values = getFieldValues(record);
+    Object wrapper = Objects.requireNonNull(values[index]);
+    Object comparator = Objects.requireNonNull(JavaCollections.findHiddenComparator(wrapper));
+    values[index] =
+        wrapper instanceof Map<?, ?> map
+            ? new LinkedHashMap<>(map)
+            : new LinkedHashSet<>((Set<?>) wrapper);
+    @Nullable Object[] copies = tryConstructFields(values);
+    return copies != null
+        && comparator.getClass().isInstance(JavaCollections.findHiddenComparator(copies[index]));
+  }
+
+  /** Returns the fields of a record of {@code values}, or null if the constructor throws. */
+  private @Nullable Object @Nullable [] tryConstructFields(@Nullable Object[] values) {
+    try {
+      return getFieldValues(constructRecord(values));
+    } catch (ReflectiveOperationException e) {
+      if (e.getCause() instanceof Error error && isFatal(error)) {
+        throw error;
+      }
+      return null;
     }
   }
 

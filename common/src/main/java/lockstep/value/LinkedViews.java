@@ -76,7 +76,7 @@ final class LinkedViews {
 
     @Override
     protected void writeComposite(Object value) {
-      Object backing = JavaCollections.findBackingCollection(value, codeResolver);
+      Object backing = JavaCollections.findBackingCollection(value);
       boolean isCollection = ValueKind.of(value.getClass()) == ValueKind.JAVA_COLLECTION;
       if (!(isCollection ? JavaCollections.hasIdentity(backing) : value instanceof Object[])) {
         super.writeComposite(value);

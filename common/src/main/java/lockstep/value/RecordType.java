@@ -183,11 +183,18 @@ final class RecordType {
     writeHeader(writer, layout.descriptor);
     writer.output.writeVarLong(keys.length);
     for (int index = 0; index < keys.length; index++) {
-      writer.writeEntry(
-          keys[index],
+      Object value =
           isJavaRecord
               ? Reflection.getValue(fields[index], record)
-              : ((ILookup) record).valAt(keys[index]));
+              : ((ILookup) record).valAt(keys[index]);
+      if (isJavaRecord
+          && !JavaCollections.canEncodeComparator(
+              JavaCollections.findHiddenComparator(value), writer.codeResolver)
+          && getJavaFactory((Record) record).restoresComparator(record, index)) {
+        writer.rebuiltWrapper = value;
+      }
+      writer.writeEntry(keys[index], value);
+      writer.rebuiltWrapper = null;
     }
     writer.writeValue(isJavaRecord ? null : fields[0].get(record));
   }

@@ -47,6 +47,9 @@ public class ValueWriter {
   int depth;
   int largeObjectCount;
 
+  /** The record field being written, if the record's constructor restores its comparator. */
+  @Nullable Object rebuiltWrapper;
+
   private @Nullable List<RecordDescriptor> recordDescriptors;
   private @Nullable Map<StackTraceElement, Integer> frameIndexes;
   private @Nullable SharedObjects sharedObjects;
@@ -267,9 +270,7 @@ public class ValueWriter {
       sharedObjects = new SharedObjects();
     }
     Object identity =
-        kind == ValueKind.JAVA_COLLECTION
-            ? JavaCollections.findBackingCollection(value, codeResolver)
-            : value;
+        kind == ValueKind.JAVA_COLLECTION ? JavaCollections.findBackingCollection(value) : value;
     int index = sharedObjects.findIndex(identity);
     if (index >= 0 && (kind != ValueKind.JAVA_COLLECTION || isSharedCollection(value, identity))) {
       output.writeHeader(Tags.SHARED_OBJECT, index);

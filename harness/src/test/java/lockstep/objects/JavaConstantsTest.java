@@ -34,7 +34,6 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares lambdas that use static fields, records and enums with their local execution. */
 @SuppressWarnings({"ImmutableEnumChecker", "JdkObsolete", "ReferenceEquality"})
@@ -134,6 +133,8 @@ class JavaConstantsTest {
       rates = Collections.unmodifiableMap(copy);
     }
   }
+
+  record RateHolder(Map<String, Long> rates) {}
 
   enum State {
     AT_DEPOT,
@@ -434,17 +435,11 @@ class JavaConstantsTest {
   void wrapperOfACollectionWithoutAnEncodingIsCopied() {
     Properties defaults = new Properties();
     defaults.setProperty("south", "2");
-    List<Map<Object, Object>> maps =
-        List.of(
-            new TreeMap<>(Comparator.comparing(Object::toString).reversed()),
-            new TreeMap<>(Collator.getInstance()),
-            new Properties(defaults));
-    for (Map<Object, Object> map : maps) {
-      map.put("north", "1");
-      Map<Object, Object> wrapper = Collections.unmodifiableMap(map);
-      assertSameResult("north", zone -> wrapper.get(zone));
-      assertSameResult(wrapper, stored -> ((Map<?, ?>) stored).get("north"));
-    }
+    Map<Object, Object> map = new Properties(defaults);
+    map.put("north", "1");
+    Map<Object, Object> wrapper = Collections.unmodifiableMap(map);
+    assertSameResult("north", zone -> wrapper.get(zone));
+    assertSameResult(wrapper, stored -> ((Map<?, ?>) stored).get("north"));
   }
 
   @Test
@@ -525,11 +520,31 @@ class JavaConstantsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a wrapper of a collection that a non-serializable lambda sorts looks up by equals",
-      withExceptions = AssertionError.class)
-  void wrapperKeepsANonSerializableLambda() {
-    assertWrapperIgnoresCase(String::compareToIgnoreCase);
+  void wrapperIsRefusedIfItsComparatorCannotBeStored() {
+    List<Comparator<? super String>> comparators =
+        List.of(
+            String::compareToIgnoreCase,
+            Comparator.comparing(String::length).reversed(),
+            Collator.getInstance());
+    for (Comparator<? super String> comparator : comparators) {
+      Map<String, Long> rates = new TreeMap<>(comparator);
+      rates.put("north", 1L);
+      Map<String, Long> wrapper = Collections.unmodifiableMap(rates);
+      for (Object value :
+          List.of(
+              wrapper,
+              Collections.synchronizedMap(wrapper),
+              Collections.unmodifiableSet(rates.keySet()),
+              new RateHolder(wrapper),
+              List.of(RateTable.DEFAULT, RateTable.DEFAULT.rates()))) {
+        assertThatThrownBy(() -> runShipped(value, stored -> stored))
+            .isInstanceOf(LockstepException.class)
+            .hasMessageContaining("the comparator of a sorted collection");
+        assertThatThrownBy(() -> runShipped(0L, unused -> value.toString()))
+            .isInstanceOf(LockstepException.class)
+            .hasMessageContaining("the comparator of a sorted collection");
+      }
+    }
   }
 
   private static void assertWrapperIgnoresCase(Comparator<String> comparator) {
