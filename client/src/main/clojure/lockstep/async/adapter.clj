@@ -9,8 +9,8 @@
             [lockstep.async.local-clauses :as local-clauses])
   (:import [clojure.core.async.impl.buffers DroppingBuffer FixedBuffer PromiseBuffer SlidingBuffer]
            [java.util.concurrent.locks Lock]
-           [lockstep.client.channel CallerContext ChannelPort ChannelPort$Completed Delivery PollGate
-            PortCallback PortHandler RemoteChannel]
+           [lockstep.client.channel CallerContext ChannelPort ChannelPort$Completed Delivery HeldDeliveries
+            PollGate PortCallback PortHandler RemoteChannel]
            [lockstep.client.runtime LocalTransaction UncaughtErrors]
            [lockstep.protocol ChannelBuffer ChannelBuffer$Kind]))
 
@@ -151,7 +151,9 @@
   [channel callback]
   (if (and (not (::on-error (meta callback))) (callers/find-awaited-promise callback))
     (ChannelPort$Completed. (ChannelPort/takeBlocking channel))
-    (ChannelPort/take channel (wrap-single-callback callback))))
+    (let [go-state (or (::go-state (meta callback)) (callers/find-go-state callback))]
+      (ChannelPort/take channel (cond->> (wrap-single-callback callback)
+                                  (nil? go-state) (HeldDeliveries/recordRequester channel))))))
 
 (defn- start-put [channel value handler]
   (if (identical? handler ignoring-handler)

@@ -269,6 +269,17 @@
     (is (nil? (ls/dosync (lsa/ack! channel :permit))))
     (is (zero? (:held (lsa/get-stats channel))))))
 
+(deftest thread-that-takes-again-after-a-revocation-passes-the-fence
+  (let [channel-name (create-name)
+        channel (doto (recreate-with-permit! channel-name) take-value)]
+    (recreate-with-permit! channel-name)
+    (is (false? (lsa/held? channel :permit)))
+    (take-value channel)
+    (is (= (repeat 4 true) (check-permit channel)))
+    (is (= (repeat 4 :lockstep/delivery-revoked) (await-value (start-plain-thread #(check-permit channel)))))
+    (take-value (recreate-with-permit! channel-name))
+    (is (= (repeat 4 :lockstep/delivery-revoked) (check-permit channel)))))
+
 (deftest go-blocks-and-callbacks-identify-the-keyword-that-they-took
   (doseq [[label take-and-call] {"<!" (fn [channel f] (a/go (binding [*job* 1] (a/<! channel) (f))))
                                  "alts!" (fn [channel f] (a/go (a/alts! [channel]) (a/<! (a/timeout 1)) (f)))

@@ -92,17 +92,14 @@
 
 (deftest held-asks-the-shard
   (doseq [check [lsa/held? (fn [channel value] (ls/dosync (lsa/held? channel value)))]
-          [token take-from expected] [[:token a/<!! true]
-                                      [[:token] take-value true]
-                                      [:token take-value :lockstep/delivery-revoked]]]
+          [token take-from] [[:token a/<!!] [[:token] take-value] [:token take-value]]]
     (let [channel-name (create-name)
           acquire #(doto (lsa/chan *client* channel-name 1) (lsa/put! token) take-from)
           channel (acquire)]
       (is (true? (check channel token)))
       (lsa/delete! (lsa/chan *other-client* channel-name))
       (is (false? (check channel token)))
-      (is (= expected (try (check (acquire) token)
-                           (catch clojure.lang.ExceptionInfo e (:type (ex-data e)))))))))
+      (is (true? (check (acquire) token))))))
 
 (deftest timed-out-handler-cannot-use-the-redelivery
   (doseq [[task run] [[:shared-instance #(%)] [{:id 1} #(%)] [{:id 1} #(await-value (future (%)))]]

@@ -87,6 +87,9 @@ public final class Delivery<T> {
   /** The thread whose blocking take returned a scalar value; guarded like {@link #claimCount}. */
   CallerContext.@Nullable ThreadState taker;
 
+  /** The thread that called {@code take!}, if a callback has received a shared object. */
+  volatile RevokedSharedValues.@Nullable Requester requester;
+
   /** Whether its handler has not ended, even if timed out; guarded like {@link #claimCount}. */
   boolean isHandlerRunning;
 

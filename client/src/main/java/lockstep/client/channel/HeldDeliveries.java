@@ -199,6 +199,37 @@ public final class HeldDeliveries {
     assignToCallingThread(delivery);
   }
 
+  /**
+   * Wraps the {@code callback} of a {@code take!}, to record the calling thread in its delivery.
+   */
+  public static PortCallback recordRequester(RemoteChannel<?> channel, PortCallback callback) {
+    CallerContext caller = CallerContext.captureContext();
+    // A callback or a go block shares its thread with unrelated ones.
+    if (!caller.takenDeliveries.isEmpty()) {
+      return callback;
+    }
+    RevokedSharedValues.Requester requester =
+        channel.channels.getHeldDeliveries().createRequester(caller);
+    return new PortCallback() {
+      @Override
+      public void handleResult(@Nullable Object result) {
+        if (result instanceof Delivery<?> delivery && !delivery.hasUniqueValue) {
+          delivery.requester = requester;
+        }
+        callback.handleResult(result);
+      }
+
+      @Override
+      public void handleError(Throwable error) {
+        callback.handleError(error);
+      }
+    };
+  }
+
+  private synchronized RevokedSharedValues.Requester createRequester(CallerContext caller) {
+    return revokedSharedValues.createRequester(caller.thread);
+  }
+
   private static boolean hasNoKnownHolder(Delivery<?> delivery) {
     return delivery.taker == null && !delivery.isHandled;
   }
@@ -267,7 +298,9 @@ public final class HeldDeliveries {
             ? findEqual(channel, value, isEligible.and(other -> isAvailableTo(other, caller)))
             : findOwnDelivery(channel, value, caller, isEligible);
     Delivery<?> delivery =
-        own != null || isFinished ? own : guessDelivery(channel, value, isEligible, isCheck);
+        own != null || isFinished
+            ? own
+            : guessDelivery(channel, value, caller, isEligible, isCheck);
     if (delivery != null) {
       addClaim(delivery);
       delivery.isGuessed |= own == null;
@@ -282,7 +315,9 @@ public final class HeldDeliveries {
       return null;
     }
     Delivery<?> own = findOwnDelivery(channel, value, caller, any -> true);
-    return own != null ? own : guessDelivery(channel, value, any -> true, /* isCheck= */ false);
+    return own != null
+        ? own
+        : guessDelivery(channel, value, caller, any -> true, /* isCheck= */ false);
   }
 
   /** Asks the shard whether the delivery that {@code value} stands for is held. */
@@ -297,7 +332,9 @@ public final class HeldDeliveries {
         }
         own = findOwnDelivery(channel, value, caller, any -> true);
         delivery =
-            own != null ? own : guessDelivery(channel, value, any -> true, /* isCheck= */ true);
+            own != null
+                ? own
+                : guessDelivery(channel, value, caller, any -> true, /* isCheck= */ true);
       }
       if (delivery == null || delivery.isHeld()) {
         return delivery != null;
@@ -358,7 +395,11 @@ public final class HeldDeliveries {
   }
 
   private @Nullable Delivery<?> guessDelivery(
-      RemoteChannel<?> channel, Object value, Predicate<Delivery<?>> isEligible, boolean isCheck) {
+      RemoteChannel<?> channel,
+      Object value,
+      CallerContext caller,
+      Predicate<Delivery<?>> isEligible,
+      boolean isCheck) {
     Delivery<?> oldest = findEqual(channel, value, isEligible);
     while (oldest != null && oldest.isHandlerRunning && oldest.isRevoked()) {
       markRevoked(oldest);
@@ -377,7 +418,7 @@ public final class HeldDeliveries {
     } else if (oldest != null
         && isCheck
         && !oldest.hasUniqueValue
-        && revokedSharedValues.containsValue(channel.getName(), oldest.getValue())) {
+        && revokedSharedValues.isAmbiguous(oldest, caller.thread)) {
       throw new LockstepException(
           ErrorType.DELIVERY_REVOKED,
           "an earlier delivery of "

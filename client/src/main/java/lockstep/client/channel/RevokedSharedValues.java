@@ -1,7 +1,7 @@
 package lockstep.client.channel;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import lockstep.protocol.ObjectName;
 
 /**
@@ -14,18 +14,40 @@ final class RevokedSharedValues {
 
   private record Entry(ObjectName channel, Object value) {}
 
-  private final Set<Entry> entries = new LinkedHashSet<>();
+  /** A thread that called {@code take!} after {@code revocationCount} revocations. */
+  record Requester(CallerContext.ThreadState thread, long revocationCount) {}
+
+  /** The number of each value's latest revocation, in ascending order. */
+  private final Map<Entry, Long> revocationNumbers = new LinkedHashMap<>();
+
+  private long revocationCount;
 
   void addValue(ObjectName channel, Object value) {
     Entry entry = new Entry(channel, value);
-    entries.remove(entry);
-    entries.add(entry);
-    if (entries.size() > MAX_ENTRY_COUNT) {
-      entries.remove(entries.iterator().next());
+    revocationNumbers.remove(entry);
+    revocationNumbers.put(entry, ++revocationCount);
+    if (revocationNumbers.size() > MAX_ENTRY_COUNT) {
+      revocationNumbers.remove(revocationNumbers.keySet().iterator().next());
     }
   }
 
-  boolean containsValue(ObjectName channel, Object value) {
-    return !entries.isEmpty() && entries.contains(new Entry(channel, value));
+  Requester createRequester(CallerContext.ThreadState thread) {
+    return new Requester(thread, revocationCount);
+  }
+
+  /**
+   * Returns whether {@code thread} could mean a revoked delivery instead of the equal {@code
+   * delivery}. It means the latter if it requested that after the revocation was known.
+   */
+  boolean isAmbiguous(Delivery<?> delivery, CallerContext.ThreadState thread) {
+    Long number =
+        revocationNumbers.isEmpty()
+            ? null
+            : revocationNumbers.get(new Entry(delivery.getId().channel(), delivery.getValue()));
+    Requester requester = delivery.requester;
+    return number != null
+        && (requester == null
+            || !requester.thread().equals(thread)
+            || requester.revocationCount() < number);
   }
 }
