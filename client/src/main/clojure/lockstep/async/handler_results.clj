@@ -8,9 +8,12 @@
             [clojure.core.async.impl.channels]
             [clojure.core.async.impl.dispatch :as dispatch]
             [clojure.core.async.impl.ioc-macros :as ioc])
-  (:import [clojure.core.async.impl.channels ManyToManyChannel]
+  (:import [clojure.core.async.impl.buffers FixedBuffer]
+           [clojure.core.async.impl.channels ManyToManyChannel]
            [java.lang.reflect Field]
-           [java.util.concurrent CompletableFuture CompletionStage ExecutionException Future]
+           [java.util Queue]
+           [java.util.concurrent AbstractExecutorService CompletableFuture CompletionStage ExecutionException
+            Executor Future]
            [lockstep.client.channel CallerContext]))
 
 (set! *warn-on-reflection* true)
@@ -22,12 +25,14 @@
 (defn- register-block! [^ManyToManyChannel channel outcome]
   (reset-meta! (.closed channel) {::delivery @CallerContext/CONVEYED_DELIVERY ::outcome outcome}))
 
+(defn- call-with-outcome [^CompletableFuture outcome f]
+  (try (doto (f) (->> (.complete outcome)))
+       (catch Throwable e (.completeExceptionally outcome e) (throw e))))
+
 (defn- start-thread [original f & arguments]
   (if @CallerContext/CONVEYED_DELIVERY
-    (let [outcome (CompletableFuture.)
-          run-body #(try (doto (f) (->> (.complete outcome)))
-                         (catch Throwable e (.completeExceptionally outcome e) (throw e)))]
-      (doto (apply original run-body arguments) (register-block! outcome)))
+    (let [outcome (CompletableFuture.)]
+      (doto (apply original #(call-with-outcome outcome f) arguments) (register-block! outcome)))
     (apply original f arguments)))
 
 (defn- index-gensym-fields
@@ -71,8 +76,65 @@
                        ^::observed? (fn [_] (try (machine state)
                                                  (catch Throwable e (record-go-error! state e) (throw e))))))))
 
+(defn- find-thread-channel
+  "Returns the channel of task, if that is the closure with which thread-call starts a thread."
+  [task]
+  (when (.startsWith (.getName (class task)) "clojure.core.async$thread_call$")
+    (some (fn [^Field field] (when (= "c" (.getName field)) (.get (doto field (.setAccessible true)) task)))
+          (.getDeclaredFields (class task)))))
+
+(defn- peek-result [^ManyToManyChannel channel]
+  (.peek ^Queue (.buf ^FixedBuffer (.buf channel))))
+
+(defn- closing-after-exception?
+  "Returns true if the caller of close! on this thread's stack is the exception handler of a go block."
+  []
+  (->> (.getStackTrace (Thread/currentThread))
+       (map #(.getClassName ^StackTraceElement %))
+       (drop-while #(not= % (.getName ManyToManyChannel)))
+       (remove #(re-find #"^clojure\.core\.async\.impl\.(channels|protocols)" %))
+       first
+       (= "clojure.core.async.impl.ioc_macros$run_state_machine_wrapped")))
+
+(defn- observe-direct-linked-go-block!
+  "The block closes its channel before it rethrows an exception, so that exception is not available."
+  [^ManyToManyChannel channel]
+  (let [outcome (CompletableFuture.)]
+    (register-block! channel outcome)
+    (add-watch (.closed channel) ::outcome
+               (fn [_ _ _ _]
+                 (if (closing-after-exception?)
+                   (.completeExceptionally
+                    outcome
+                    (IllegalStateException.
+                     "the handler's direct-linked go block threw an exception, which went to the uncaught exception handler"))
+                   (.complete outcome (peek-result channel)))))))
+
+(defn- observe-direct-linked-task
+  "Registers the block that task starts, unless a wrapper has. Returns the task to execute."
+  ^Runnable [^Runnable task]
+  (when-let [channel (find-go-channel task)]
+    (when-not (get-block-metadata channel)
+      (observe-direct-linked-go-block! channel)))
+  (if-let [channel (find-thread-channel task)]
+    (let [outcome (CompletableFuture.)]
+      (register-block! channel outcome)
+      #(call-with-outcome outcome (fn [] (.run task) (peek-result channel))))
+    task))
+
+(defn- get-executor
+  "Wraps dispatch/executor-for. That is not defined by defn, so direct-linked code calls its Var too."
+  [original workload]
+  (let [^Executor executor (original workload)]
+    (if @CallerContext/CONVEYED_DELIVERY
+      (proxy [AbstractExecutorService] []
+        (execute [task] (.execute executor (observe-direct-linked-task task))))
+      executor)))
+
 (defonce ^:private installation
   (delay
+    ;; Older versions of core.async lack this Var.
+    (some-> (resolve 'clojure.core.async.impl.dispatch/executor-for) (alter-var-root #(partial get-executor %)))
     (alter-var-root #'a/thread-call #(partial start-thread %))
     (alter-var-root #'dispatch/run (fn [original] #(do (register-go-block! %) (original %))))
     (alter-var-root #'ioc/run-state-machine-wrapped (fn [original] #(do (observe-go-errors! %) (original %))))

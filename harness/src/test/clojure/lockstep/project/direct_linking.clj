@@ -39,12 +39,21 @@
   (binding [*compiler-options* {:direct-linking true}]
     (eval '[#(a/thread (a/alts!! % :priority true)) #(a/go (a/alts! % :priority true))])))
 
-(def ^:private start-failing-block
+(def ^:private block-starters
   (binding [*compiler-options* {:direct-linking true}]
-    (eval '(fn [_] (a/go (throw (ex-info "failed" {})))))))
+    (eval '[#(a/go (%))
+            #(a/go (a/<! (a/timeout 20)) (%))
+            #(a/thread (%))
+            #(a/io-thread (%))
+            #(a/go (a/thread (%)))
+            #(a/thread (a/go (%)))])))
 
 (require '[lockstep.async :as lsa] '[lockstep.async.fixtures :refer [await-value take-value wait-until]]
          '[lockstep.core :as ls])
+
+;; A stack trace could otherwise interleave with a line of the output.
+(Thread/setDefaultUncaughtExceptionHandler
+ (reify Thread$UncaughtExceptionHandler (uncaughtException [_ _ _])))
 
 (defn- start-blocked-thread [f]
   (let [outcome (promise)
@@ -72,10 +81,13 @@
       (await-value polled)
       (a/>!! channel :later)
       (println "selected" (first (take-value result)))))
-  (let [channel (doto (lsa/chan client "handled" 1) (lsa/put! :task) a/close!)
-        dead-letters (a/chan 1)]
-    (await-value (.getCompletion (lsa/consume channel start-failing-block :max-attempts 1 :dead-letter dead-letters)))
-    (println "dead letter" (a/poll! dead-letters))))
+  (doseq [start-block block-starters
+          body [#(throw (ex-info "failed" {})) (constantly nil) (constantly :result)]]
+    (let [channel (doto (lsa/chan client (str (gensym "handled")) 1) (lsa/put! :task) a/close!)
+          dead-letters (a/chan 1)]
+      (await-value (.getCompletion (lsa/consume channel (fn [_] (start-block body))
+                                                :max-attempts 1 :dead-letter dead-letters)))
+      (println "dead letter" (a/poll! dead-letters)))))
 
 (let [outcomes (with-open [^java.io.Closeable client (ls/connect (first *command-line-args*))]
                  (let [source (lsa/chan client "source")

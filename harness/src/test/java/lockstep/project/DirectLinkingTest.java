@@ -6,7 +6,6 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class DirectLinkingTest {
@@ -52,12 +51,7 @@ class DirectLinkingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "consume acknowledges at once if its handler returns a go block or a thread that was"
-              + " direct-linked before lockstep.async loaded",
-      withExceptions = AssertionError.class)
   void handlerEndsWithItsGoBlock() {
-    assertThat(output.lines()).contains("dead letter :task");
+    assertThat(output).contains("dead letter :task\ndead letter nil\ndead letter nil\n".repeat(6));
   }
 }
