@@ -7,6 +7,7 @@
              :refer [*client* *other-client* await-value catch-type connect-client create-name
                      run-with-cluster take-value wait-until]])
   (:import [java.io File]
+           [java.lang.ref Reference]
            [lockstep.client.channel RemoteChannel]))
 
 (set! *warn-on-reflection* true)
@@ -75,6 +76,12 @@
       (catch-type (a/close! batches))
       (is (= [(if rejected? [error-type] []) [1 2 4] true]
              [errors (apply concat (poll-all channel-name)) (.isClosed batches)])))))
+
+(deftest failing-lazy-element-does-not-discard-its-batch
+  (let [channel-name (create-name)
+        pairs (doto (lsa/chan *client* channel-name 8 (partition-all 2)) (a/>!! 1))]
+    (is (thrown? RuntimeException (a/>!! pairs (iterate #(/ % 0) 1))))
+    (is (= [[1]] (poll-all channel-name)))))
 
 (deftest batch-over-the-size-limit-is-split
   (let [channel-name (create-name)
@@ -147,3 +154,61 @@
       (run! await-value puts)
       (recreate-channel! channel-name)
       (is (= [true []] [(a/>!! groups 3) (poll-all channel-name)])))))
+
+(deftest close-awaits-any-number-of-handles
+  (doseq [create-filler-name [(constantly (create-name)) create-name]]
+    (with-open [producer (connect-client)]
+      (let [open-pairs #(doto (lsa/chan producer % 1 (partition-all 2)) (a/>!! :first))
+            channel-name (create-name)
+            fillers (doall (pmap open-pairs (mapv (fn [_] (create-filler-name)) (range 2100))))
+            pairs (open-pairs channel-name)]
+        (a/close! (lsa/chan *other-client* channel-name))
+        (is (= [[:first]] (poll-all channel-name)))
+        (Reference/reachabilityFence [fillers pairs])))))
+
+(deftest put-is-refused-if-a-close-could-not-await-its-input
+  (with-open [producer (connect-client)]
+    (let [[extra-name & names] (mapv #(str "{one-shard}" %) (range 2049))
+          open-pairs #(lsa/chan producer % 8 (partition-all 2))
+          handles (doall (pmap #(doto (open-pairs %) (a/>!! :first)) names))
+          pairs (open-pairs extra-name)]
+      (is (= (repeat 3 :lockstep/limit-exceeded)
+             (map #(catch-type (% pairs :refused)) [a/>!! a/offer! #(a/alts!! [[%1 %2]])])))
+      (is (true? (a/>!! (first handles) :second)))
+      (a/close! (lsa/chan *other-client* (first names)))
+      (is (true? (a/>!! pairs :accepted)))
+      (a/close! (lsa/chan *other-client* extra-name))
+      (is (= [[:accepted]] (poll-all extra-name)))
+      (Reference/reachabilityFence handles))))
+
+(defn- collect-triples [reducer]
+  (let [batch (volatile! [])]
+    (fn ([result] (reducer (cond-> result (seq @batch) (reducer @batch))))
+      ([result value]
+       (let [values (vswap! batch conj value)]
+         (if (= 3 (count values))
+           (do (vreset! batch []) (reducer result values))
+           result))))))
+
+(deftest invalid-input-discards-no-input-that-is-regrouped-with-it
+  (doseq [[xform expected] [[(comp (partition-all 3) cat) [1 2 4]]
+                            [(comp (partition-all 4) cat) [1 2 4]]
+                            [(comp (partition-all 3) cat (map #(hash-map :id %))) [{:id 1} {:id 2} {:id 4}]]
+                            [(comp (partition-all 3) (map set)) [#{1 2} #{4}]]
+                            [(comp (partition-all 10) (map reverse)) [[4 2 1]]]
+                            [(comp (partition-by #{1 4}) (map set)) [#{1} #{2} #{4}]]
+                            [collect-triples [[1 2] [4]]]]]
+    (let [channel-name (create-name)
+          channel (lsa/chan *client* channel-name 8 xform)]
+      (run! #(catch-type (a/>!! channel %)) [1 2 (File. "label.pdf")])
+      (is (true? (a/>!! channel 4)))
+      (a/close! channel)
+      (is (= expected (poll-all channel-name))))))
+
+(deftest computed-output-is-refused-as-a-whole
+  (doseq [xform [(comp (partition-all 2) (map #(conj % :end)))
+                 (comp (drop 1) (mapcat #(vector :start %)))]]
+    (let [channel-name (create-name)
+          channel (doto (lsa/chan *client* channel-name 8 xform) (a/>!! 1))]
+      (is (= [:lockstep/function-rejected []]
+             [(catch-type (a/>!! channel (File. "label.pdf"))) (poll-all channel-name)])))))

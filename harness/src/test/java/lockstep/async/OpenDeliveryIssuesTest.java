@@ -8,12 +8,9 @@ import clojure.java.api.Clojure;
 import clojure.lang.IFn;
 import clojure.lang.Keyword;
 import java.io.File;
-import java.lang.ref.Reference;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
@@ -75,41 +72,14 @@ class OpenDeliveryIssuesTest {
   @Test
   @ExpectedToFail(
       value =
-          "another client's close loses the inputs of a transducer whose client uses over 2,048",
-      withExceptions = AssertionError.class)
-  void closeAwaitsAnyNumberOfTransducers() throws Exception {
-    IFn partitionPairs = (IFn) Clojure.var("clojure.core/partition-all").invoke(2L);
-    try (LockstepClient producer = LockstepClient.connect(cluster.getServerList())) {
-      RemoteChannel<Object> watched = openChannel(producer, "watched");
-      List<RemoteChannel<Object>> handles =
-          Stream.generate(() -> watched.withTransducer(partitionPairs, null)).limit(2048).toList();
-      handles.stream()
-          .map(handle -> handle.putAsync("first"))
-          .toList()
-          .forEach(CompletableFuture::join);
-      openChannel(producer, "unwatched").withTransducer(partitionPairs, null).put("first");
-      RemoteChannel<Object> channel = openChannel(otherClient, "unwatched");
-      channel.close();
-      try {
-        assertThat(channel.take()).isNotNull();
-      } finally {
-        Reference.reachabilityFence(handles);
-      }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "earlier inputs are lost with an invalid output of a transducer whose last step is not"
-              + " partition-all or partition-by",
+          "earlier inputs are lost with an invalid output that a transducer has computed from them",
       withExceptions = AssertionError.class)
   void invalidOutputDiscardsNoEarlierInput() throws Exception {
     IFn transducer =
         (IFn)
             Clojure.var("clojure.core/eval")
-                .invoke(Clojure.read("(comp (partition-all 2) (map set))"));
-    RemoteChannel<Object> channel = openChannel(client, "sets").withTransducer(transducer, null);
+                .invoke(Clojure.read("(comp (partition-all 2) (map frequencies))"));
+    RemoteChannel<Object> channel = openChannel(client, "counts").withTransducer(transducer, null);
     channel.put("valid");
     var unused = catchThrowable(() -> channel.put(new File("invalid")));
     channel.close();

@@ -71,7 +71,10 @@ final class ChannelWriter {
       ChannelWriter plainWriter = new ChannelWriter(channels, name, null, wasClosed);
       transducer =
           channels.transducers.addTransducer(
-              name, this, lock -> new TransformedPuts(channels, plainWriter, name, lock, state));
+              name,
+              this,
+              (lock, watcher) ->
+                  new TransformedPuts(channels, plainWriter, name, lock, watcher, state));
     }
   }
 

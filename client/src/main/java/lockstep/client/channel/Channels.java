@@ -1,6 +1,7 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -27,8 +28,9 @@ public final class Channels {
   final ParkedClauses parkedClauses;
   final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
-  final TransducerRegistry transducers = new TransducerRegistry();
-  final Semaphore closeWatcherPermits = new Semaphore(CloseWatcher.MAX_WATCHER_COUNT);
+  final TransducerRegistry transducers =
+      new TransducerRegistry(name -> new CloseWatcher(this, name));
+  final Map<Integer, Semaphore> closeWatcherPermitsByShard = new ConcurrentHashMap<>();
   final Object token = new Object();
 
   /** Measures, in nanoseconds, how long a {@link ClauseOffer} has waited. Tests replace it. */

@@ -1,6 +1,7 @@
 package lockstep.client.channel;
 
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.RequestFailure;
@@ -8,44 +9,55 @@ import lockstep.client.core.ResultHandler;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
 
-/** Puts the final outputs of this client's transducers when another client closes a channel. */
-final class CloseWatcher implements ResultHandler {
-  /** The limit for one client. Each watcher uses one of the requests that a session may park. */
+/**
+ * Puts the final outputs of this client's transducers when another client closes their channel. All
+ * handles of the channel share it. Thread-safe.
+ */
+final class CloseWatcher {
+  /** The limit for one shard. Each watcher uses one of the requests that a session may park. */
   static final int MAX_WATCHER_COUNT = 2048;
 
   private final Channels channels;
   private final ObjectName name;
-  private volatile boolean isWatching;
-  private volatile Cancellable request = () -> {};
+  private int handleCount;
+  private @Nullable Watch currentWatch;
 
   CloseWatcher(Channels channels, ObjectName name) {
     this.channels = channels;
     this.name = name;
   }
 
-  /** Idempotent. The caller holds the lock of the channel's transducers. */
-  void startWatching() {
-    if (!isWatching && channels.closeWatcherPermits.tryAcquire()) {
-      isWatching = true;
-      request =
-          channels.core.submit(new Operation.AwaitClose(name), null, ClientCore.NO_TIMEOUT, this);
+  synchronized void addHandle() {
+    handleCount++;
+  }
+
+  synchronized void removeHandle() {
+    Watch watch = currentWatch;
+    if (--handleCount == 0 && watch != null) {
+      currentWatch = null;
+      watch.request.cancel();
     }
   }
 
-  void stopWatching() {
-    request.cancel();
-  }
-
-  @Override
-  public void handleResult(Result result) {
-    releasePermit();
-    if (result instanceof Result.Closed) {
-      channels
-          .runtime
-          .getPortExecutor()
-          .execute(() -> channels.transducers.callExclusively(name, this::flushAndAllowClose));
+  /** Returns false if the shard already has {@link #MAX_WATCHER_COUNT} others. Idempotent. */
+  synchronized boolean tryStartWatching() {
+    if (currentWatch != null || handleCount == 0) {
+      return true;
     }
+    Semaphore permits =
+        channels.closeWatcherPermitsByShard.computeIfAbsent(
+            name.getShard(channels.core.getShardCount()),
+            shard -> new Semaphore(MAX_WATCHER_COUNT));
+    if (!permits.tryAcquire()) {
+      return false;
+    }
+    Watch watch = new Watch(permits);
+    currentWatch = watch;
+    watch.request =
+        channels.core.submit(new Operation.AwaitClose(name), null, ClientCore.NO_TIMEOUT, watch);
+    return true;
   }
 
   private Cancellable flushAndAllowClose() {
@@ -57,13 +69,39 @@ final class CloseWatcher implements ResultHandler {
         release, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(() -> {}));
   }
 
-  @Override
-  public void handleFailure(RequestFailure failure) {
-    releasePermit();
+  private synchronized void endWatch(Watch watch) {
+    watch.permits.release();
+    if (watch.equals(currentWatch)) {
+      currentWatch = null;
+    }
   }
 
-  private void releasePermit() {
-    channels.closeWatcherPermits.release();
-    isWatching = false;
+  /** One {@link Operation.AwaitClose}, which holds one of {@code permits}. */
+  private final class Watch implements ResultHandler {
+    final Semaphore permits;
+    Cancellable request = () -> {};
+
+    Watch(Semaphore permits) {
+      this.permits = permits;
+    }
+
+    @Override
+    public void handleResult(Result result) {
+      endWatch(this);
+      if (result instanceof Result.Closed) {
+        channels
+            .runtime
+            .getPortExecutor()
+            .execute(
+                () ->
+                    channels.transducers.callExclusively(
+                        name, CloseWatcher.this::flushAndAllowClose));
+      }
+    }
+
+    @Override
+    public void handleFailure(RequestFailure failure) {
+      endWatch(this);
+    }
   }
 }

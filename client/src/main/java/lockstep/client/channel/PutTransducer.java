@@ -4,9 +4,11 @@ import clojure.lang.AFn;
 import clojure.lang.IFn;
 import clojure.lang.RT;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.handle.LockstepException;
 import lockstep.handle.PutOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +20,16 @@ final class PutTransducer {
   private final List<Object> outputs = new ArrayList<>();
   private boolean isComplete;
   private boolean hasInput;
+  private final boolean canHoldInputs;
+  private boolean hasWithheldInput;
+  final RecentInputs recentInputs = new RecentInputs();
   private PutOptions lastOptions = PutOptions.DEFAULTS;
 
   PutTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
     this.exceptionHandler = exceptionHandler;
     this.transducer = transducer;
     this.reducer = createReducer();
+    canHoldInputs = ReducerSteps.canHoldInputs(reducer, OutputCollector.class);
   }
 
   private final class OutputCollector extends AFn {
@@ -48,12 +54,24 @@ final class PutTransducer {
 
   /** Returns false if no output can contain an earlier input. */
   boolean canHoldInputs() {
-    return ReducerSteps.canHoldInputs(reducer, OutputCollector.class);
+    return canHoldInputs;
   }
 
-  /** Returns whether the last step is {@code partition-all} or {@code partition-by}. */
-  boolean emitsPartitions() {
-    return ReducerSteps.endsWithPartition(reducer, OutputCollector.class);
+  /** Returns whether it can hold inputs, and one of them has had no output of its own. */
+  boolean hasWithheldInput() {
+    return hasWithheldInput;
+  }
+
+  /**
+   * Returns whether the last step partitions, or {@code output} only groups inputs. If its {@code
+   * encodingError} is no refusal, it may be a lazy sequence that cannot be realized.
+   */
+  boolean isPartition(Collection<?> output, RuntimeException encodingError) {
+    return (output instanceof List
+            && ReducerSteps.endsWithPartition(reducer, OutputCollector.class))
+        || (hasWithheldInput
+            && encodingError instanceof LockstepException
+            && recentInputs.isPartition(output));
   }
 
   /** Returns whether the transducer has terminated early or been completed. */
@@ -70,10 +88,12 @@ final class PutTransducer {
   List<Object> transform(Object input, PutOptions options) {
     lastOptions = options;
     hasInput = true;
-    if (RT.isReduced(runStep(() -> reducer.invoke(outputs, input)))) {
-      return complete();
+    boolean isReduced = RT.isReduced(runStep(() -> reducer.invoke(outputs, input)));
+    if (canHoldInputs) {
+      hasWithheldInput |= outputs.isEmpty();
+      recentInputs.addInput(input, !outputs.isEmpty());
     }
-    return removeOutputs();
+    return isReduced ? complete() : removeOutputs();
   }
 
   /** Returns the final outputs. Idempotent. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import lockstep.protocol.ObjectName;
@@ -33,7 +34,7 @@ final class TransducerRegistry {
   }
 
   /** A close holds {@code lock} from its flush to its submission, so no put comes between them. */
-  private record ChannelEntries(Object lock, Set<Entry> entries) {}
+  private record ChannelEntries(Object lock, CloseWatcher closeWatcher, Set<Entry> entries) {}
 
   private final ReferenceQueue<Object> collectedTokens = new ReferenceQueue<>();
   private final Map<ObjectName, ChannelEntries> entriesByChannel = new HashMap<>();
@@ -41,24 +42,37 @@ final class TransducerRegistry {
   /** The entries of unreachable handles. Each stays until its outputs have entered the channel. */
   private final Queue<Entry> flushedEntries = new ArrayDeque<>();
 
+  private final Function<ObjectName, CloseWatcher> watcherFactory;
+
+  TransducerRegistry(Function<ObjectName, CloseWatcher> watcherFactory) {
+    this.watcherFactory = watcherFactory;
+  }
+
   /**
-   * Adds what {@code factory} returns for the lock of {@code channel}, until {@code handleToken} is
-   * unreachable. Also flushes the transducers whose handles are no longer reachable.
+   * Adds what {@code factory} returns for the lock and the watcher of {@code channel}, until {@code
+   * handleToken} is unreachable. Also flushes the transducers whose handles are no longer
+   * reachable.
    */
   TransformedPuts addTransducer(
-      ObjectName channel, Object handleToken, Function<Object, TransformedPuts> factory) {
+      ObjectName channel,
+      Object handleToken,
+      BiFunction<Object, CloseWatcher, TransformedPuts> factory) {
     Reference<?> reference;
     while ((reference = collectedTokens.poll()) != null) {
       Entry entry = (Entry) reference;
       entry.puts.flushTransducer();
-      entry.puts.closeWatcher.stopWatching();
+      entry.puts.closeWatcher.removeHandle();
       retireEntry(entry);
     }
     synchronized (this) {
       ChannelEntries group =
           entriesByChannel.computeIfAbsent(
-              channel, name -> new ChannelEntries(new Object(), new LinkedHashSet<>()));
-      TransformedPuts puts = factory.apply(group.lock());
+              channel,
+              name ->
+                  new ChannelEntries(
+                      new Object(), watcherFactory.apply(name), new LinkedHashSet<>()));
+      TransformedPuts puts = factory.apply(group.lock(), group.closeWatcher());
+      group.closeWatcher().addHandle();
       group.entries().add(new Entry(handleToken, puts, collectedTokens));
       return puts;
     }

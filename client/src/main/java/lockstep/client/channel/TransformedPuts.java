@@ -2,16 +2,20 @@ package lockstep.client.channel;
 
 import clojure.lang.Util;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import lockstep.client.channel.ChannelWriter.PutListener;
 import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
 import lockstep.handle.PutOptions;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -52,6 +56,7 @@ final class TransformedPuts {
       ChannelWriter writer,
       ObjectName name,
       Object channelLock,
+      CloseWatcher closeWatcher,
       PutTransducer transducer) {
     this.channels = channels;
     this.writer = writer;
@@ -59,7 +64,7 @@ final class TransformedPuts {
     this.channelLock = channelLock;
     this.transducer = transducer;
     canHoldInputs = transducer.canHoldInputs();
-    closeWatcher = new CloseWatcher(channels, name);
+    this.closeWatcher = closeWatcher;
   }
 
   /** With {@code hadRoom}, the caller was granted a reservation and must not wait for room. */
@@ -94,11 +99,17 @@ final class TransformedPuts {
           writer.createHandler(outcome -> listener.handleOutcome(() -> requireClosed(outcome))));
       return;
     }
+    if (canHoldInputs && !closeWatcher.tryStartWatching()) {
+      throw new LockstepException(
+          ErrorType.LIMIT_EXCEEDED,
+          writer.describePut()
+              + " failed with no effect: this client already puts through transducers that can hold"
+              + " inputs on "
+              + CloseWatcher.MAX_WATCHER_COUNT
+              + " open channels of the same shard; close or delete one, or use another client");
+    }
     try {
       List<Object> outputs = transducer.transform(input.value(), input.options());
-      if (canHoldInputs) {
-        closeWatcher.startWatching();
-      }
       List<RuntimeException> inputErrors = new ArrayList<>(0);
       List<byte[]> values =
           encodeOutputs(
@@ -109,7 +120,8 @@ final class TransformedPuts {
                 } else {
                   writer.reportError(error);
                 }
-              });
+              },
+              inputErrors::add);
       if (!inputErrors.isEmpty()) {
         new Batch(null, writer::reportIfDropped).submitValues(values, reservation, false);
         throw inputErrors.get(0);
@@ -133,21 +145,33 @@ final class TransformedPuts {
     return false;
   }
 
-  /** Throws for an invalid output, unless it is a partition; see {@link PartitionEncoder}. */
+  /**
+   * Throws for an invalid output, unless that could discard earlier inputs.
+   *
+   * @param onRejection gets each omitted input, and each omitted element of a partition
+   * @param onInvalidOutput gets the error of each other omitted output
+   */
   private List<byte[]> encodeOutputs(
-      List<Object> outputs, BiConsumer<Object, RuntimeException> onRejection) {
+      List<Object> outputs,
+      BiConsumer<Object, RuntimeException> onRejection,
+      Consumer<RuntimeException> onInvalidOutput) {
     PutOptions options = transducer.getLastOptions();
     List<byte[]> values = new ArrayList<>(outputs.size());
     for (Object output : outputs) {
       try {
         values.add(writer.encode(output, options));
       } catch (RuntimeException e) {
-        if (!(output instanceof List<?> partition) || !transducer.emitsPartitions()) {
+        if (output instanceof Collection<?> partition && transducer.isPartition(partition, e)) {
+          values.addAll(
+              PartitionEncoder.encodeValidElements(
+                  partition, part -> writer.encode(part, options), onRejection));
+        } else if (!transducer.hasWithheldInput()) {
           throw e;
+        } else if (transducer.recentInputs.containsInput(output)) {
+          onRejection.accept(output, e);
+        } else {
+          onInvalidOutput.accept(e);
         }
-        values.addAll(
-            PartitionEncoder.encodeValidElements(
-                partition, part -> writer.encode(part, options), onRejection));
       }
     }
     return values;
@@ -172,7 +196,10 @@ final class TransformedPuts {
         runOrReport(
             () ->
                 values.addAll(
-                    encodeOutputs(List.of(output), (element, e) -> writer.reportError(e))));
+                    encodeOutputs(
+                        List.of(output),
+                        (element, e) -> writer.reportError(e),
+                        writer::reportError)));
       }
       // With NO_CHANNEL_ID, the channel has refused the inputs.
       boolean hasOutputs = !values.isEmpty() && channelId != NO_CHANNEL_ID;
@@ -323,6 +350,8 @@ final class TransformedPuts {
         addOutcome(() -> writer.isAccepted(result));
       } else if (expectedId == ANY_CHANNEL_ID) {
         recordChannelId(identified.channelId());
+        // The watch that the put found may have been that of a deleted channel.
+        var unused = closeWatcher.tryStartWatching();
         addOutcome(() -> true);
       } else {
         isRefused = true;
