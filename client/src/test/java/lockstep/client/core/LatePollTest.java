@@ -100,7 +100,7 @@ class LatePollTest {
     }
   }
 
-  /** Leaves the poll, request 2, and the wait for a notice, request 3, unanswered. */
+  /** Leaves the poll, request 2, and the wait for a notice, request 4, unanswered. */
   private void parkAfterTimeout() {
     cluster.client.poll(CHANNEL, ClientCore.NO_TIMEOUT, new RecordingHandler());
     leader.acceptAttach();
@@ -112,6 +112,9 @@ class LatePollTest {
     awaitOperation(Operation.Poll.class);
     cluster.advanceMillis(3000);
     awaitOperation(Operation.AwaitNotice.class);
+    assertThat(operations)
+        .hasExactlyElementsOfTypes(
+            Operation.Poll.class, Operation.CancelReservation.class, Operation.AwaitNotice.class);
   }
 
   @ParameterizedTest
@@ -123,7 +126,7 @@ class LatePollTest {
       leader.reply(2, new Result.Taken(VALUE));
       if (!laterEvent.equals("none")) {
         leader.reply(
-            3, laterEvent.equals("end") ? new Result.Closed() : new Result.Notified(1, false));
+            4, laterEvent.equals("end") ? new Result.Closed() : new Result.Notified(1, false));
       }
       assertThat(leader.drainOperations()).isEmpty();
     } finally {
