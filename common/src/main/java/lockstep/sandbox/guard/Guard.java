@@ -12,6 +12,9 @@ public final class Guard {
 
   static final int REFERENCE_BYTES = 4;
 
+  /** Spares the nodes of persistent collections the lookup of the meter. */
+  private static final int MIN_COUNTED_BYTES = 1024;
+
   /** The threads are apart from their meters so that other threads read no written cache line. */
   @SuppressWarnings("ArrayRecordComponent")
   private record CountedMeters(Thread[] threads, Meter[] meters) {}
@@ -61,7 +64,16 @@ public final class Guard {
   }
 
   public static void checkArrayLength(int length, int elementBytes) {
-    checkObjectSize((long) length * elementBytes);
+    long bytes = (long) length * elementBytes;
+    checkObjectSize(bytes);
+    countAllocation(bytes);
+  }
+
+  /** Precedes the allocation of at least {@code bytes} for an array or a string. */
+  static void countAllocation(long bytes) {
+    if (bytes >= MIN_COUNTED_BYTES) {
+      Meter.getCurrent().countArray(bytes);
+    }
   }
 
   static void checkStringLength(long length) {

@@ -7,8 +7,9 @@ import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The resource account of one thread. Starting and ending a run only write fields: a run is
+ * The resource account of one thread. A run's steps and CPU time are
  * measured only after {@link Watchdog} has seen it twice, which a typical call never lets happen.
+ * The run also checks its own allocation, because it can fill the heap between two samples.
  */
 public final class Meter {
   private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::register);
@@ -16,7 +17,9 @@ public final class Meter {
   /** Lets large values pass, while an endless loop on a small one blocks its thread briefly. */
   private static final double MAX_LIMIT_FACTOR = 2.25;
 
-  /** The watchdog's finding that run {@code runNumber} exceeds a limit. */
+  private static final int MAX_SAMPLE_INTERVAL_STEPS = 1024;
+
+  /** The finding that run {@code runNumber} exceeds a limit. */
   record Overrun(long runNumber, String message, boolean isTimeout) {}
 
   private final Thread thread = Thread.currentThread();
@@ -33,6 +36,17 @@ public final class Meter {
 
   /** The watchdog reads this without synchronization, and so may see it one sample late. */
   private int inputBytes;
+
+  // Other threads read these two without synchronization too.
+  private long startAllocatedBytes;
+  private long paddingBytes;
+
+  /** The run's allocation at its last check, and the arrays that guards have announced since. */
+  private long checkedBytes;
+
+  private long announcedBytes;
+  private long nextSampleStep;
+  private int sampleIntervalSteps;
 
   private @Nullable SandboxError violation;
   private volatile Overrun overrun = new Overrun(0, "", false);
@@ -71,6 +85,12 @@ public final class Meter {
     stepCount = 0;
     stepLimit = runBudget.maxSteps();
     inputBytes = 0;
+    startAllocatedBytes = Watchdog.THREADS.getCurrentThreadAllocatedBytes();
+    paddingBytes = 0;
+    checkedBytes = 0;
+    announcedBytes = 0;
+    nextSampleStep = 0;
+    sampleIntervalSteps = 1;
     runNumber.setRelease(runNumber.getPlain() + 1);
     Watchdog.wakeIfIdle();
   }
@@ -191,7 +211,7 @@ public final class Meter {
     return violation;
   }
 
-  /** Makes the next step of that run abort it. The watchdog's thread calls this. */
+  /** Makes the next step of that run abort it. */
   void reportOverrun(Overrun found) {
     overrun = found;
   }
@@ -200,6 +220,47 @@ public final class Meter {
     if (++stepCount > stepLimit || overrun.runNumber() == runNumber.getPlain()) {
       abortIfOverLimit();
     }
+    if (stepCount >= nextSampleStep && isRunning()) {
+      sampleAllocation();
+    }
+  }
+
+  /** Samples more often while steps allocate much. */
+  private void sampleAllocation() {
+    boolean isCheckDue = measureAllocatedBytes() - checkedBytes >= AllocationLimits.CHECK_INTERVAL_BYTES;
+    sampleIntervalSteps = isCheckDue ? 1 : Math.min(2 * sampleIntervalSteps, MAX_SAMPLE_INTERVAL_STEPS);
+    nextSampleStep = stepCount + sampleIntervalSteps;
+    if (isCheckDue) {
+      checkAllocation(0);
+    }
+  }
+
+  /** Precedes the allocation of an array of {@code bytes}, and aborts a run that has no room. */
+  void countArray(long bytes) {
+    announcedBytes += bytes;
+    if (announcedBytes >= AllocationLimits.CHECK_INTERVAL_BYTES && isRunning()) {
+      paddingBytes += AllocationLimits.computePaddingBytes(bytes);
+      checkAllocation(bytes);
+    }
+  }
+
+  private void checkAllocation(long pendingBytes) {
+    announcedBytes = 0;
+    checkedBytes = measureAllocatedBytes();
+    String message = AllocationLimits.findOverrun(this, pendingBytes);
+    if (message != null) {
+      reportOverrun(new Overrun(runNumber.getPlain(), message, false));
+      abortIfOverLimit();
+    }
+  }
+
+  /** Returns what the thread has allocated since the start of its latest run. */
+  long measureAllocatedBytes() {
+    return Watchdog.THREADS.getThreadAllocatedBytes(thread.getId()) - startAllocatedBytes;
+  }
+
+  long getPaddingBytes() {
+    return paddingBytes;
   }
 
   private void abortIfOverLimit() {

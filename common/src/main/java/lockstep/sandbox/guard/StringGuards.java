@@ -51,7 +51,9 @@ public final class StringGuards {
 
   @Precheck(owners = BUILDER, methods = "append")
   public static void checkAppend(StringBuilder builder, @Nullable CharSequence text) {
-    Guard.checkStringLength(builder.length() + (text == null ? 0L : text.length()));
+    long addedLength = text == null ? 0 : text.length();
+    Guard.checkStringLength(builder.length() + addedLength);
+    Guard.countAllocation(addedLength);
   }
 
   @Precheck(
@@ -66,11 +68,13 @@ public final class StringGuards {
   @Precheck(owners = STRING, methods = "concat")
   public static void checkConcat(String first, String second) {
     Guard.checkStringLength((long) first.length() + second.length());
+    Guard.countAllocation((long) first.length() + second.length());
   }
 
   @Precheck(owners = STRING, methods = "repeat")
   public static void checkRepeat(String text, int count) {
     Guard.checkStringLength((long) text.length() * count);
+    Guard.countAllocation((long) text.length() * count);
   }
 
   @Replacement(owners = STRING, method = "join")

@@ -26,9 +26,7 @@ final class Watchdog {
   /** Consecutive samples of a waiting thread after which its waiting counts as CPU time. */
   private static final int MAX_WAITING_SAMPLE_COUNT = 1000;
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long MIN_SHARED_ALLOCATION_BYTES = 32 << 20;
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final List<Observation> OBSERVATIONS = new CopyOnWriteArrayList<>();
 
   /**
@@ -65,6 +63,16 @@ final class Watchdog {
 
   static void register(Meter meter) {
     OBSERVATIONS.add(new Observation(meter));
+  }
+
+  static List<Meter> listRunningMeters() {
+    List<Meter> meters = new ArrayList<>();
+    for (Observation observation : OBSERVATIONS) {
+      if (Meter.isRunNumber(observation.meter.getRunNumber())) {
+        meters.add(observation.meter);
+      }
+    }
+    return meters;
   }
 
   /** Follows the start of every run. */
@@ -116,14 +124,7 @@ final class Watchdog {
       }
       hasRun |= observation.runNumber != previousRunNumber;
     }
-    long totalBytes = longRuns.stream().mapToLong(run -> run.allocatedBytes).sum();
-    for (Observation run : longRuns) {
-      // The garbage collector can need twice the size of a large value to store it.
-      long freeBytes = HEAP_BYTES - 2 * run.meter.getBudget().stateBytes().getAsLong();
-      long sharedBytes =
-          Math.min(HEAP_BYTES / 3, Math.max(freeBytes / 2, MIN_SHARED_ALLOCATION_BYTES));
-      run.checkLimits(totalBytes > sharedBytes ? sharedBytes / longRuns.size() : Long.MAX_VALUE);
-    }
+    longRuns.forEach(Observation::checkLimits);
     Guard.setCountedMeters(longRuns.stream().map(run -> run.meter).toArray(Meter[]::new));
     return hasRun || !longRuns.isEmpty();
   }
@@ -144,9 +145,7 @@ final class Watchdog {
     private long runNumber;
     private long startNanos;
     private long startCpuNanos;
-    private long startAllocatedBytes;
     private long cpuNanos;
-    private long allocatedBytes;
     private int waitingSampleCount;
     private long overrunNumber;
     private long overrunCpuNanos;
@@ -166,11 +165,9 @@ final class Watchdog {
       }
       long threadId = meter.getThread().getId();
       long threadCpuNanos = THREADS.getThreadCpuTime(threadId);
-      long threadAllocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
       if (runNumber != previousRunNumber) {
         startNanos = System.nanoTime();
         startCpuNanos = threadCpuNanos;
-        startAllocatedBytes = threadAllocatedBytes;
       }
       boolean isWaiting =
           runNumber == previousRunNumber
@@ -181,30 +178,24 @@ final class Watchdog {
         startCpuNanos -= SAMPLE_PERIOD_NANOS;
       }
       cpuNanos = threadCpuNanos - startCpuNanos;
-      allocatedBytes = threadAllocatedBytes - startAllocatedBytes;
       return runNumber == previousRunNumber;
     }
 
-    void checkLimits(long heapShareBytes) {
+    void checkLimits() {
       if (System.nanoTime() - startNanos > LONG_RUN_NANOS) {
         meter.reportLongRun();
       }
-      long maxAllocatedBytes = meter.scaleLimit(meter.getBudget().maxAllocatedBytes());
+      String allocationOverrun = AllocationLimits.findOverrun(meter, 0);
       long maxCpuMillis = meter.scaleLimit(meter.getBudget().maxCpuMillis());
-      if (allocatedBytes > maxAllocatedBytes) {
-        reportOverrun(maxAllocatedBytes, "allocated bytes", "function-max-allocation");
-      } else if (allocatedBytes > heapShareBytes) {
-        reportOverrun(heapShareBytes, "allocated bytes", "heap size");
+      if (allocationOverrun != null) {
+        abortRun(new Meter.Overrun(runNumber, allocationOverrun, false));
       } else if (TimeUnit.NANOSECONDS.toMillis(cpuNanos) > maxCpuMillis) {
-        reportOverrun(maxCpuMillis, "ms of CPU time", "function-max-cpu-ms");
+        String message = describeOverrun(maxCpuMillis, "ms of CPU time", "function-max-cpu-ms");
+        abortRun(new Meter.Overrun(runNumber, message, false));
       } else if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
           > meter.getTimeoutMillis()) {
         abortRun(new Meter.Overrun(runNumber, "The function was stopped at its deadline.", true));
       }
-    }
-
-    private void reportOverrun(long limit, String unit, String settingName) {
-      abortRun(new Meter.Overrun(runNumber, describeOverrun(limit, unit, settingName), false));
     }
 
     private void abortRun(Meter.Overrun overrun) {
