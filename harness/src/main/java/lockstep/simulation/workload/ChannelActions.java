@@ -5,10 +5,8 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.checker.Effect;
@@ -21,6 +19,7 @@ import lockstep.client.core.ResultHandler;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
 import lockstep.client.core.Withdrawable;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
@@ -36,6 +35,7 @@ final class ChannelActions {
   private static final int MAX_WAITING_TAKES = 12;
 
   private final ClientContext context;
+  private final TakerExpiryCounter expiries;
   private final Scheduler scheduler;
   private final List<Take> waitingTakes = new ArrayList<>();
 
@@ -45,10 +45,8 @@ final class ChannelActions {
   private long holdEndTime;
   private boolean isDraining = true;
 
-  /** The taker epoch of the last delivery from each shard. */
-  private final Map<Integer, TakerEpoch> epochsByShard = new HashMap<>();
-
-  ChannelActions(ClientContext context) {
+  ChannelActions(ClientContext context, TakerExpiryCounter expiries) {
+    this.expiries = expiries;
     this.context = context;
     this.scheduler = context.scheduler;
   }
@@ -65,7 +63,8 @@ final class ChannelActions {
   void awaitValue(Channel channel) {
     long id = context.history.takeId();
     int takeCount = 1 + scheduler.getRandom().nextInt(3);
-    TakerEpoch epoch = epochsByShard.get(channel.name().getShard(context.core.getShardCount()));
+    int shard = channel.name().getShard(context.core.getShardCount());
+    int expiryCount = expiries.getExpiryCount(shard);
     context.submitOperation(
         id,
         List.of(),
@@ -79,7 +78,7 @@ final class ChannelActions {
             endNotices(channel, notified.noticeCount());
           } else if (!(result instanceof Result.Closed
                   || result instanceof Result.NotApplied
-                  || (result instanceof Result.WouldBlock && (epoch == null || epoch.hasEnded())))
+                  || (result instanceof Result.WouldBlock && expiries.getExpiryCount(shard) > expiryCount))
               && !(result instanceof Result.Done && channel.isTemporary())
               && !isAbsent(channel, result)) {
             throw ClientContext.createUnexpectedResult(id, result);
@@ -154,12 +153,12 @@ final class ChannelActions {
         id,
         List.of(new Effect.Put(channel.id(), HistoryRecorder.convertToValue(channel, id), false)),
         "a reservation on " + channel.name());
-    AtomicBoolean isUnbuffered = new AtomicBoolean();
+    AtomicBoolean canBeRefused = new AtomicBoolean(!canPark);
     ResultHandler handler =
         context.createHandler(
             id,
             ClientCore.NO_TIMEOUT,
-            result -> recordPutResult(id, channel, canPark && !isUnbuffered.get(), result));
+            result -> recordPutResult(id, channel, !canBeRefused.get(), result));
     context.core.reserve(
         channel.name(),
         canPark,
@@ -167,7 +166,8 @@ final class ChannelActions {
         new PutReservation.Handler() {
           @Override
           public void handleGranted(PutReservation reservation) {
-            isUnbuffered.set(reservation.isUnbuffered());
+            // Only an unbuffered reservation can lose its room, which is a take.
+            canBeRefused.set(reservation.isUnbuffered() && (channel.isTemporary() || channel.buffer().kind() == ChannelBuffer.Kind.UNBUFFERED));
             context.loop.schedule(
                 scheduler.drawLogUniform(MICROSECOND, 100 * MILLISECOND),
                 () -> {
@@ -417,7 +417,6 @@ final class ChannelActions {
 
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
-      epochsByShard.put(delivery.id().channel().getShard(context.core.getShardCount()), epoch);
       finishTake(0);
       if (isAbandoned) {
         return;

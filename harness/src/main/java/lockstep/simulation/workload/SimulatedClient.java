@@ -38,12 +38,11 @@ public final class SimulatedClient {
     host = network.addHost("client" + clientId);
     process = new SimulatedProcess(scheduler, host.toString(), 50 * MICROSECOND);
     SimulatedLoop loop = process.createLoop();
-    ClientCore core =
-        new ClientCore(
-            loop, network.attachProcess(host, process), seeds, scheduler.getRandom().split());
+    TakerExpiryCounter expiries = new TakerExpiryCounter(network.attachProcess(host, process));
+    ClientCore core = new ClientCore(loop, expiries, seeds, scheduler.getRandom().split());
     context = new ClientContext(clientId, core, loop, scheduler, profile, history);
     objects = new ObjectActions(context);
-    channels = new ChannelActions(context);
+    channels = new ChannelActions(context, expiries);
     lifecycle = new LifecycleActions(context);
     var unused = core.connect(ClientCore.NO_TIMEOUT);
   }
