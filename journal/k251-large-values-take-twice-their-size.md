@@ -20,7 +20,8 @@ compacted. MiB of arrays that fit in 1 GiB, on JDK 17:
 Counting regions in every pool was rejected. It touches each counter, and would put a cluster with such values at twice its
 limit after an upgrade.
 
-**Test.** `HeapSharesTest` allocates all pools with the server's options. It failed without the fix.
+**Test.** `HeapSharesTest` allocates all pools with the server's options. It failed without the fix. The case in which
+loaded code is also large arrays is computed, because a real allocation had only 12 to 24 MiB to spare.
 
 **Cost.** JDK 17 reserves two regions for shared classes, so small values have 30 MiB less, and a heap needs 64 MiB to start.
 Young collections copy large values. The effect on latency was not measured. Results and log entries of over 8 MiB, such as those of

@@ -10,4 +10,4 @@ leader.
 **Fix.** It ends as soon as such a shard is outdated, with an error that names the cause. It does not accept that loss, which
 was not in its plan.
 
-**Test.** `RepeatedForceTest.originalGroupRestartsAfterItHasAcceptedTheLossOfARecovery`, only when it meets that race.
+**Test.** `ForceOutcomeTest.failsIfTheShardStopsBeforeItsLeaderIsSeen`, on a scripted server. It fails without the fix.

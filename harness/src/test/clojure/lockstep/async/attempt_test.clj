@@ -171,8 +171,10 @@
       (is (= #{:slow :stop} (await-value finished-at-close))))))
 
 (deftest handler-can-await-a-thread-that-closes-its-consumer
-  (with-open [^java.io.Closeable client (ls/connect (testing/servers *cluster*) {:timeout-ms 2000})]
-    (let [channel (doto (retry-on-timeout #(lsa/chan client (create-name) 1)) (lsa/put! :stop))
+  (with-open [^java.io.Closeable client (retry-on-timeout #(ls/connect (testing/servers *cluster*) {:timeout-ms 2000}))]
+    (let [channel-name (create-name)
+          _ (lsa/put! (lsa/chan *client* channel-name 1) :stop)
+          channel (retry-on-timeout #(lsa/chan client channel-name))
           consumer (promise)]
       (deliver consumer (lsa/consume channel (fn [_] @(future (.close ^ChannelConsumer @consumer)))))
       (is (nil? (await-value (.getCompletion ^ChannelConsumer @consumer)))))))

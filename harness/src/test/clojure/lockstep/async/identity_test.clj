@@ -247,7 +247,8 @@
     (with-open [_ (lsa/consume channel
                                (fn [task] (start-plain-thread #(swap! checks conj (lsa/held? channel task))))
                                {:concurrency 8})]
-      (wait-until #(= 10000 (count @checks))))
+      (doseq [check-count (range 500 10001 500)]
+        (wait-until #(<= check-count (count @checks)))))
     (is (= {true 10000} (frequencies @checks)))))
 
 (defn- recreate-with-permit! [channel-name]

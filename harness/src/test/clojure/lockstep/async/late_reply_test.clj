@@ -4,7 +4,7 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* await-value create-name take-value wait-until]]
+             :refer [*client* await-value create-name retry-on-timeout take-value wait-until]]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
            [lockstep.async ReplyGate]
@@ -36,7 +36,7 @@
 (defn- open-channel [& values]
   (let [channel-name (create-name)]
     (run! (partial lsa/put! (lsa/chan *client* channel-name 4)) values)
-    (lsa/chan *short-timeout-client* channel-name)))
+    (retry-on-timeout #(lsa/chan *short-timeout-client* channel-name))))
 
 (defn- finish-task! [channel id]
   (lsa/ack! channel {:id id}))
@@ -68,8 +68,10 @@
 
 (deftest put-is-sent-although-the-check-for-a-closed-channel-times-out
   (let [channel-name (create-name)
-        channel (doto (lsa/chan *short-timeout-client* channel-name 1) lsa/delete! (a/>!! :refused))
+        channel (retry-on-timeout #(lsa/chan *short-timeout-client* channel-name 1))
         result (promise)]
+    (lsa/delete! (lsa/chan *client* channel-name))
+    (is (false? (a/>!! channel :refused)))
     (lsa/chan *client* channel-name 1)
     (.holdReplies *gate*)
     (try (a/put! channel :sent #(deliver result %))

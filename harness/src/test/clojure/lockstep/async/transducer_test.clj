@@ -142,7 +142,8 @@
         pairs (doto (lsa/chan *client* channel-name 1 (partition-all 2)) (a/>!! 0))]
     (dotimes [_ 16000] (a/put! pairs 0))
     (a/close! (lsa/chan *other-client* channel-name))
-    (is (= 8001 (count (take-value (a/into [] (lsa/auto-ack pairs))))))))
+    (let [source (lsa/auto-ack pairs)]
+      (is (= 8001 (count (take-while some? (repeatedly #(take-value source)))))))))
 
 (deftest input-of-overlapping-puts-is-deleted-with-its-channel
   (doseq [full? [false true]]

@@ -108,7 +108,7 @@ record ClusterDirectory(Path path) {
 
   /** Writes the configuration file of a further server, on a free port, and returns its address. */
   Address prepareAddedServer(LocalClusterOptions options, int nodeId) throws IOException {
-    Address address = new Address(HOST, findFreePorts(1, false));
+    Address address = reserveAddress();
     ConfigurationFile file = planFile(options, nodeId, address);
     applyOptions(file, options);
     file.write();
@@ -193,6 +193,10 @@ record ClusterDirectory(Path path) {
 
   private String formatRelative(Path file) {
     return path.relativize(file).toString();
+  }
+
+  static Address reserveAddress() throws IOException {
+    return new Address(HOST, findFreePorts(1, false));
   }
 
   /** Returns the first of {@code portCount} consecutive free ports. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.Polling;
+import lockstep.local.FreeAddresses;
 import lockstep.server.ConfigurationFile;
 import lockstep.server.Server;
 import lockstep.server.ServerConfiguration;
@@ -53,9 +54,7 @@ class CommandLineTest {
   }
 
   private static String findFreeAddress() throws IOException {
-    try (ServerSocket socket = bindFreePort()) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
+    return FreeAddresses.reserveAddress().toString();
   }
 
   private Path writeConfiguration(String name, int nodeId, String address, String... extraLines)

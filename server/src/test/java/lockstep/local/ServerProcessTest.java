@@ -15,7 +15,7 @@ class ServerProcessTest {
   void oneOptionSelectsTheCollector(String option, String expectedLine) throws IOException {
     List<String> command = new ArrayList<>(List.of(JavaExecutable.PATH));
     command.addAll(ServerProcess.readDefaultJvmOptions(List.of(option)));
-    command.addAll(List.of(option, "-Xmx64m", "-Xlog:gc*", "-version"));
+    command.addAll(List.of(option, "-Xmx256m", "-Xlog:gc*", "-version"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(output).contains(expectedLine).doesNotContain("MaxNewSize");

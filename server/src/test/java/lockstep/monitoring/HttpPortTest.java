@@ -12,12 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import lockstep.admin.AdminReply.MemberStatus;
-import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
@@ -170,13 +171,16 @@ class HttpPortTest {
 
       ClusterStatus status = cluster.getStatus();
       assertThat(status.nodeStatuses().get(2).replicas()).hasSize(8);
-      assertThat(
-              status.nodeStatuses().values().stream()
-                  .flatMap(node -> node.replicas().stream())
-                  .filter(replica -> replica.role() == ReplicaRole.LEADER)
-                  .flatMap(replica -> replica.members().stream()))
-          .hasSize(24)
-          .allMatch(MemberStatus::isVoter);
+      // Leadership may be moving to node 2, so the longest log stands for the leader's.
+      for (ClusterStatus.Shard shard : status.shards()) {
+        ReplicaStatus latest =
+            status.nodeStatuses().values().stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.shard() == shard.id())
+                .max(Comparator.comparingLong(ReplicaStatus::lastIndex))
+                .orElseThrow();
+        assertThat(latest.members()).hasSize(3).allMatch(MemberStatus::isVoter);
+      }
     }
   }
 

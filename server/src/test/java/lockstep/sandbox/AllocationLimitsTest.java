@@ -98,7 +98,8 @@ class AllocationLimitsTest {
     blockWatchdog();
     meter.startRun(BUDGET);
     allocateGuardedArray(MIB);
-    assertThat(countAllocationsUntilAbort(() -> allocateGuardedArray(arrayMib * MIB))).isEqualTo(expectedCount);
+    assertThat(countAllocationsUntilAbort(() -> allocateGuardedArray(arrayMib * MIB)))
+        .isEqualTo(expectedCount);
   }
 
   @Test
@@ -118,7 +119,8 @@ class AllocationLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "a call that allocates only inside JDK methods or in small objects can fill the heap before the watchdog has sampled it twice",
+      value =
+          "a call that allocates only inside JDK methods or in small objects can fill the heap before the watchdog has sampled it twice",
       withExceptions = AssertionError.class)
   void newRunChecksItsAllocationAtItsSteps() throws Exception {
     blockWatchdog();

@@ -11,8 +11,6 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +28,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
 import lockstep.admin.client.Polling;
+import lockstep.local.FreeAddresses;
 import lockstep.protocol.Authorization;
 import lockstep.protocol.Handshake;
 import lockstep.transport.Address;
@@ -307,10 +306,7 @@ class MutualTlsTest {
   }
 
   private Address startEchoServer(Network network) throws IOException {
-    Address free;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      free = new Address("127.0.0.1", socket.getLocalPort());
-    }
+    Address free = FreeAddresses.reserveAddress();
     listeners.add(network.listen(free, new EchoAcceptor()));
     return free;
   }

@@ -7,9 +7,9 @@ import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The resource account of one thread. A run's steps and CPU time are
- * measured only after {@link Watchdog} has seen it twice, which a typical call never lets happen.
- * The run also checks its own allocation, because it can fill the heap between two samples.
+ * The resource account of one thread. A run's steps and CPU time are measured only after {@link
+ * Watchdog} has seen it twice, which a typical call never lets happen. The run also checks its own
+ * allocation, because it can fill the heap between two samples.
  */
 public final class Meter {
   private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::register);
@@ -227,8 +227,10 @@ public final class Meter {
 
   /** Samples more often while steps allocate much. */
   private void sampleAllocation() {
-    boolean isCheckDue = measureAllocatedBytes() - checkedBytes >= AllocationLimits.CHECK_INTERVAL_BYTES;
-    sampleIntervalSteps = isCheckDue ? 1 : Math.min(2 * sampleIntervalSteps, MAX_SAMPLE_INTERVAL_STEPS);
+    boolean isCheckDue =
+        measureAllocatedBytes() - checkedBytes >= AllocationLimits.CHECK_INTERVAL_BYTES;
+    sampleIntervalSteps =
+        isCheckDue ? 1 : Math.min(2 * sampleIntervalSteps, MAX_SAMPLE_INTERVAL_STEPS);
     nextSampleStep = stepCount + sampleIntervalSteps;
     if (isCheckDue) {
       checkAllocation(0);

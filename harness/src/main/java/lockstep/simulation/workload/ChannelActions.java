@@ -78,7 +78,8 @@ final class ChannelActions {
             endNotices(channel, notified.noticeCount());
           } else if (!(result instanceof Result.Closed
                   || result instanceof Result.NotApplied
-                  || (result instanceof Result.WouldBlock && expiries.getExpiryCount(shard) > expiryCount))
+                  || (result instanceof Result.WouldBlock
+                      && expiries.getExpiryCount(shard) > expiryCount))
               && !(result instanceof Result.Done && channel.isTemporary())
               && !isAbsent(channel, result)) {
             throw ClientContext.createUnexpectedResult(id, result);
@@ -167,7 +168,10 @@ final class ChannelActions {
           @Override
           public void handleGranted(PutReservation reservation) {
             // Only an unbuffered reservation can lose its room, which is a take.
-            canBeRefused.set(reservation.isUnbuffered() && (channel.isTemporary() || channel.buffer().kind() == ChannelBuffer.Kind.UNBUFFERED));
+            canBeRefused.set(
+                reservation.isUnbuffered()
+                    && (channel.isTemporary()
+                        || channel.buffer().kind() == ChannelBuffer.Kind.UNBUFFERED));
             context.loop.schedule(
                 scheduler.drawLogUniform(MICROSECOND, 100 * MILLISECOND),
                 () -> {

@@ -1,0 +1,131 @@
+package lockstep.cli;
+
+import static lockstep.cli.CommandOutcome.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import lockstep.admin.AdminReply;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminRequest;
+import lockstep.admin.RecoveryRequest;
+import lockstep.admin.Survivor;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.local.FreeAddresses;
+import lockstep.protocol.HandshakeReply;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
+import lockstep.transport.Address;
+import lockstep.transport.Connection;
+import lockstep.transport.ConnectionHandler;
+import lockstep.transport.EventLoop;
+import lockstep.transport.NettyEventLoop;
+import lockstep.transport.NettyNetwork;
+import lockstep.transport.Network;
+import lockstep.wire.Codec;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code force} against a scripted server, which has one of the two voters of one shard. */
+class ForceOutcomeTest {
+  @Test
+  void failsIfTheShardStopsBeforeItsLeaderIsSeen() throws IOException {
+    CommandOutcome outcome =
+        runForce(ReplicaRole.FOLLOWER, ReplicaRole.CANDIDATE, ReplicaRole.OUTDATED);
+    assertThat(outcome.errors()).contains("shards [0] stopped again");
+    assertThat(outcome.exitCode()).isOne();
+  }
+
+  @Test
+  void awaitsTheLeaderOfAShardThatHadStoppedBeforeThePlan() throws IOException {
+    assertThat(runForce(ReplicaRole.OUTDATED, ReplicaRole.OUTDATED).requireOutput())
+        .contains("forced 1 shards");
+  }
+
+  /** The replica reports one of {@code roles} per status request, and then leads. */
+  private static CommandOutcome runForce(ReplicaRole... roles) throws IOException {
+    Address address = FreeAddresses.reserveAddress();
+    NettyEventLoop loop =
+        new NettyEventLoop("scripted", 0, /* isDaemon= */ true, Throwable::printStackTrace);
+    Closeable listener =
+        new NettyNetwork().listen(address, new ScriptedServer(address, loop, List.of(roles)));
+    try (listener) {
+      return runCommand("force", "--servers", address, "--accept-data-loss");
+    } finally {
+      loop.close();
+    }
+  }
+
+  private static final class ScriptedServer implements Network.Acceptor {
+    private final ClusterDescriptor descriptor;
+    private final EventLoop loop;
+    private final List<ReplicaRole> roles;
+    private int statusCount;
+
+    ScriptedServer(Address address, EventLoop loop, List<ReplicaRole> roles) {
+      this.loop = loop;
+      this.roles = roles;
+      descriptor =
+          new ClusterDescriptor(
+              1,
+              1,
+              1,
+              List.of(new ClusterDescriptor.Founder(0, 1, "zone")),
+              List.of(new ClusterDescriptor.NodeDescriptor(0, address, "zone")));
+    }
+
+    private AdminReply createReply(AdminRequest request) {
+      if (!(request instanceof AdminRequest.Recover recover)) {
+        ReplicaRole role =
+            statusCount < roles.size() ? roles.get(statusCount++) : ReplicaRole.LEADER;
+        var replica =
+            new AdminReply.ReplicaStatus(0, role, 1, 1, 1, 1, List.of(), List.of(), false, null);
+        return new AdminReply.NodeStatus(
+            0, 1, "zone", descriptor, 0, List.of(), List.of(replica), null);
+      } else if (recover.step() instanceof RecoveryRequest.FindSurvivors) {
+        Membership voters =
+            new Membership(List.of(new Member(0, 0, 1, true), new Member(1, 1, 1, true)), 2);
+        Survivor survivor = new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 1, 1, voters);
+        return new AdminReply.Survivors(List.of(survivor), 0, List.of());
+      }
+      return new AdminReply.Done();
+    }
+
+    @Override
+    public EventLoop selectLoop(int lane) {
+      return loop;
+    }
+
+    @Override
+    public ConnectionHandler createHandler(int lane, EventLoop selectedLoop) {
+      return new ConnectionHandler() {
+        private Connection connection;
+        private boolean isAccepted;
+
+        @Override
+        public void handleOpen(Connection opened) {
+          connection = opened;
+        }
+
+        @Override
+        public void handleFrame(byte[] frame, int length) {
+          byte[] reply;
+          if (isAccepted) {
+            AdminRequest request =
+                Codec.of(AdminRequest.class).decode(Arrays.copyOf(frame, length));
+            reply = Codec.of(AdminReply.class).encode(createReply(request));
+          } else {
+            isAccepted = true;
+            connection.finishHandshake();
+            reply = HandshakeReply.CODEC.encode(new HandshakeReply.Accepted(1, 0, 1));
+          }
+          connection.send(reply, reply.length);
+        }
+
+        @Override
+        public void handleClose(String reason) {}
+      };
+    }
+  }
+}
