@@ -39,17 +39,19 @@ final class TransactionRequest implements ResultHandler {
   /**
    * What all submissions of a transaction share, so that they run alike.
    *
+   * @param threadId that of the caller; a callback thread may make the later submissions
    * @param bindingFrame the dynamic bindings of the caller
    * @param clockSamples what the server's clock showed to the earlier submissions, or null
    */
   private record Body(
       Object function,
       boolean isBlocking,
+      long threadId,
       UUID seed,
       Object bindingFrame,
       @Nullable Object clockSamples) {
     Body withClockSamples(@Nullable Object samples) {
-      return new Body(function, isBlocking, seed, bindingFrame, samples);
+      return new Body(function, isBlocking, threadId, seed, bindingFrame, samples);
     }
 
     CapturedCall encode(List<Object> deliveryValues) {
@@ -117,6 +119,7 @@ final class TransactionRequest implements ResultHandler {
         new Body(
             function,
             isBlocking,
+            Thread.currentThread().getId(),
             CallSeeds.createSeed(),
             Calls.captureBindingFrame(isBlocking),
             null);
@@ -211,6 +214,11 @@ final class TransactionRequest implements ResultHandler {
     List<ObjectName> putChannels = new ArrayList<>();
     addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
     return putChannels;
+  }
+
+  @Override
+  public long getCallerThreadId() {
+    return body.threadId();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package lockstep.protocol;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,8 @@ public sealed interface Operation {
    * @param deliveries the deliveries that the call may acknowledge; it can acknowledge no others
    * @param putChannels the channels that the call is predicted to put on; it may put on others
    * @param isOrdered whether the call follows the session's earlier ordered calls on its one key
+   * @param fullChannels the channels with earlier puts that wait in the client. A call that puts on
+   *     one and acknowledges none of its values gets {@link Result.ChannelFull} at once.
    */
   @Tag(0)
   record Transact(
@@ -53,7 +56,8 @@ public sealed interface Operation {
       List<ObjectName> keys,
       List<DeliveryId> deliveries,
       List<ObjectName> putChannels,
-      boolean isOrdered)
+      boolean isOrdered,
+      List<ObjectName> fullChannels)
       implements Operation {
     public Transact(
         Call call,
@@ -61,6 +65,19 @@ public sealed interface Operation {
         List<DeliveryId> deliveries,
         List<ObjectName> putChannels) {
       this(call, keys, deliveries, putChannels, false);
+    }
+
+    public Transact(
+        Call call,
+        List<ObjectName> keys,
+        List<DeliveryId> deliveries,
+        List<ObjectName> putChannels,
+        boolean isOrdered) {
+      this(call, keys, deliveries, putChannels, isOrdered, List.of());
+    }
+
+    public Transact withFullChannels(Collection<ObjectName> channels) {
+      return new Transact(call, keys, deliveries, putChannels, isOrdered, List.copyOf(channels));
     }
   }
 

@@ -58,18 +58,39 @@
 (defn- acknowledge! [channel task]
   (lsa/ack! channel task))
 
+(defn- holds-value? [channel value] (lsa/held? channel value))
+
+(defn count-puts-before-transaction
+  "Returns how many of its thread's 15 puts of 1 MB on a full channel precede that of a transaction,
+  while the client holds a value. The transaction checks check-count values, and acknowledges none."
+  [check-count]
+  (with-open [cluster (TestCluster/start)
+              ^Closeable client (ls/connect (.getServerList cluster))]
+    (let [channel (doto (lsa/chan client "tasks" 1) (lsa/put! {:id 1}))
+          task (take-value channel)
+          padding (apply str (repeat 1000000 "x"))
+          port (lsa/auto-ack channel)]
+      (dotimes [_ 15] (a/put! channel padding identity))
+      (case (long check-count)
+        0 (ls/dosync-async (lsa/put! channel :end))
+        1 (ls/dosync-async (lsa/put! channel [(lsa/held? channel task)]))
+        ;; The second check makes a callback thread submit the transaction again.
+        2 (ls/dosync-async (lsa/put! channel [(lsa/held? channel task) (holds-value? channel :other)])))
+      ;; These round trips follow the barrier that finds the puts blocked.
+      (dotimes [_ 3] (lsa/get-stats channel))
+      (try (count (take-while string? (repeatedly #(take-value port))))
+           (finally (lsa/delete! channel))))))
+
 (defn requeues-behind-puts?
   "Returns whether a requeue commits after put-count puts of 1 MB by its thread on a full channel."
   [put-count]
   (with-open [cluster (TestCluster/start)
-              ^Closeable client (ls/connect (.getServerList cluster) {:timeout-ms 5000})]
+              ^Closeable client (ls/connect (.getServerList cluster))]
     (let [channel (doto (lsa/chan client "tasks" 1) (lsa/put! :tick))
           task (take-value channel)
           padding (apply str (repeat 1000000 "x"))]
       (dotimes [_ put-count] (a/put! channel padding identity))
       (try (ls/dosync (acknowledge! channel task) (lsa/put! channel task))
-           (catch Exception e
-             (if (re-find #"a transaction failed with no effect" (str (ex-message e))) false (throw e)))
            (finally (lsa/delete! channel))))))
 
 (defn- start-call

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clauses and transactions that follow a put that cannot complete. */
@@ -27,9 +28,6 @@ class BlockedPutsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a requeue with ack! in a function times out behind its thread's unsent puts",
-      withExceptions = AssertionError.class)
   void requeuePassesTheQueuedPutsOfItsThread() {
     assertThat(runScenario("requeues-behind-puts?", 15)).isEqualTo(true);
   }
@@ -39,6 +37,12 @@ class BlockedPutsTest {
   void putWithoutATakerLosesAfterAnOutage(String operation, boolean isParked) {
     assertThat(runScenario("put-loses-after-an-outage?", List.of(operation, isParked)))
         .isEqualTo(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void transactionWithoutAnAcknowledgementFollowsTheQueuedPutsOfItsThread(int checkCount) {
+    assertThat(runScenario("count-puts-before-transaction", checkCount)).isEqualTo(15);
   }
 
   @Test

@@ -91,6 +91,7 @@ public sealed interface LinkMessage {
    *
    * @param forwardNumber tells this copy from the request's earlier ones
    * @param turnChannels the channels whose parked writes the transaction precedes
+   * @param fullChannels see {@link lockstep.protocol.Operation.Transact#fullChannels}
    * @param isRetry whether the transaction has been parked or declined, or must not be rerouted
    * @param maxGuessCount how many names a run may add beyond the first that it misses
    */
@@ -102,6 +103,7 @@ public sealed interface LinkMessage {
       Footprint footprint,
       boolean canOverflow,
       List<ObjectName> turnChannels,
+      List<ObjectName> fullChannels,
       boolean isRetry,
       boolean failsFast,
       int maxGuessCount)

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.Operation;
 
 /**
  * Keeps a thread's transaction behind its earlier puts on a channel of one session. The transaction
@@ -48,28 +47,35 @@ final class PendingPuts {
       return false;
     }
     Runnable action = transaction.createResumption(session, scheduler, start);
-    if (((Operation.Transact) transaction.operation)
-        .deliveries().stream().anyMatch(id -> id.channel().equals(channel))) {
-      awaitAdmissionUnlessBlocked(put, action);
+    if (transaction.mayAcknowledge(channel)) {
+      awaitAdmissionUnlessBlocked(transaction, put, action);
     } else {
       awaitAdmission(put, transaction.deadline, action);
     }
     return true;
   }
 
-  /** A transaction that may acknowledge a value of the channel must not wait for room in it. */
-  private void awaitAdmissionUnlessBlocked(Request put, Runnable action) {
+  /** Runs {@code start} once {@code transaction} cannot overtake {@code put}. */
+  void deferTransaction(Request transaction, Request put, Runnable start) {
+    awaitAdmission(
+        put, transaction.deadline, transaction.createResumption(session, scheduler, start));
+  }
+
+  /** A transaction that acknowledges a value of the channel must not wait for room in it. */
+  private void awaitAdmissionUnlessBlocked(Request transaction, Request put, Runnable action) {
     AtomicReference<Request> barrier = new AtomicReference<>();
     Runnable onReply =
         () -> {
+          Request answered = requireNonNull(barrier.get());
           if (!put.isHandlerPending()
               || session.isClosing()
-              || (put.sequence == 0
-                  ? session.putBarriers.areWritesBlocked(requireNonNull(barrier.get()))
-                  : put.sequence < requireNonNull(barrier.get()).sequence)) {
+              || (put.sequence != 0 && put.sequence < answered.sequence)) {
+            action.run();
+          } else if (put.sequence == 0 && session.putBarriers.areWritesBlocked(answered)) {
+            transaction.addBlockedPut(put);
             action.run();
           } else {
-            awaitAdmissionUnlessBlocked(put, action);
+            awaitAdmissionUnlessBlocked(transaction, put, action);
           }
         };
     barrier.set(session.putBarriers.submitBarrier(put.getChannel(), onReply));

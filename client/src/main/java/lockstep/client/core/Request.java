@@ -1,6 +1,8 @@
 package lockstep.client.core;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.ClientMessage;
@@ -44,6 +46,10 @@ final class Request extends ClientCommand implements Cancellable {
   /** Whether the shard has answered this write to a channel with anything but a refusal. */
   boolean isAccepted;
 
+  /** The unsent put that this transaction follows on each of its {@code fullChannels}. */
+  private Map<ObjectName, Request> blockedPuts = Map.of();
+
+  private @Nullable Router router;
   private @Nullable Request precedingPut;
   private long precedingPutSequence;
 
@@ -93,7 +99,45 @@ final class Request extends ClientCommand implements Cancellable {
 
   @Override
   void start(Router router) {
+    this.router = router;
+    if (handler != null && handler.getCallerThreadId() != 0) {
+      threadId = handler.getCallerThreadId();
+    }
     followEarlierPuts(router, 0);
+  }
+
+  /** For a predicted {@code channel}. The operation omits it if a run may report a delivery. */
+  boolean mayAcknowledge(ObjectName channel) {
+    Operation.Transact transact = (Operation.Transact) operation;
+    return !transact.putChannels().contains(channel)
+        || transact.deliveries().stream().anyMatch(id -> id.channel().equals(channel));
+  }
+
+  /** Lets this transaction overtake {@code put} only if it acknowledges a value of that channel. */
+  void addBlockedPut(Request put) {
+    blockedPuts = new LinkedHashMap<>(blockedPuts);
+    blockedPuts.put(put.getChannel(), put);
+    operation = ((Operation.Transact) operation).withFullChannels(blockedPuts.keySet());
+  }
+
+  /** Submits this transaction again after its blocked put on {@code channel}, if it has one. */
+  private boolean tryFollowBlockedPut(ObjectName channel) {
+    if (isAbandoned || !blockedPuts.containsKey(channel)) {
+      return false;
+    }
+    Request put = Objects.requireNonNull(blockedPuts.remove(channel));
+    operation = ((Operation.Transact) operation).withFullChannels(blockedPuts.keySet());
+    sequence = 0;
+    Runnable submitUnlessCancelled =
+        () -> {
+          if (isHandlerPending()) {
+            submitToShard(Objects.requireNonNull(router));
+          }
+        };
+    Objects.requireNonNull(put.session)
+        .pendingPuts
+        .deferTransaction(this, put, submitUnlessCancelled);
+    return true;
   }
 
   private void followEarlierPuts(Router router, int channelIndex) {
@@ -234,6 +278,9 @@ final class Request extends ClientCommand implements Cancellable {
     } else if (result instanceof Result.ShardUnreachable unreachable) {
       fail(RequestFailure.createUnreachable(unreachable.shard()));
     } else if (result instanceof Result.ChannelFull full) {
+      if (tryFollowBlockedPut(full.channel())) {
+        return;
+      }
       fail(
           RequestFailure.createUnavailable(
               describeAbandonment()

@@ -36,6 +36,11 @@ public interface ResultHandler extends FailureHandler {
     return null;
   }
 
+  /** Returns the thread whose puts a transaction follows, or 0 for the one that submits it. */
+  default long getCallerThreadId() {
+    return 0;
+  }
+
   /** Returns a handler that runs {@code action} whatever the outcome. */
   static ResultHandler onCompletion(Runnable action) {
     return new ResultHandler() {

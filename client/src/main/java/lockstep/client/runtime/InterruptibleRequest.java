@@ -52,6 +52,11 @@ final class InterruptibleRequest implements ResultHandler {
   }
 
   @Override
+  public long getCallerThreadId() {
+    return handler.getCallerThreadId();
+  }
+
+  @Override
   public void handleResult(Result result) {
     CompletableFuture<Result> target = markFinished();
     if (target == null) {

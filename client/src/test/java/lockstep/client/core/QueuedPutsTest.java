@@ -178,6 +178,44 @@ class QueuedPutsTest {
     assertThat(leader.drainOperations()).hasExactlyElementsOfTypes(Operation.Transact.class);
   }
 
+  /** Submits a transaction with a delivery, whose run puts without acknowledging it. */
+  private Cancellable submitRefusedTransaction(Operation transaction) {
+    queueOnePut();
+    Cancellable request = client.submit(transaction, null, NO_TIMEOUT, handler);
+    leader.drain();
+    leader.reply(3, DONE);
+    assertThat(leader.drainOperations())
+        .map(operation -> ((Operation.Transact) operation).fullChannels())
+        .containsExactly(List.of(CHANNEL));
+    leader.reply(4, new Result.ChannelFull(CHANNEL));
+    cluster.advanceMillis(50);
+    assertThat(leader.drainOperations()).isEmpty();
+    return request;
+  }
+
+  /** Returns what the client sends after the admission of the queued put. */
+  private List<Operation> admitQueuedPut() {
+    leader.reply(1, DONE);
+    cluster.advanceMillis(50);
+    assertThat(leader.drainOperations()).hasSize(2).endsWith(BARRIER);
+    leader.reply(6, DONE);
+    return leader.drainOperations();
+  }
+
+  @Test
+  void transactionThatDoesNotAcknowledgeIsSentAgainAfterThePuts() {
+    submitRefusedTransaction(createTransaction(1, List.of(DELIVERY), List.of(CHANNEL)));
+    assertThat(admitQueuedPut())
+        .map(operation -> ((Operation.Transact) operation).fullChannels())
+        .containsExactly(List.of());
+  }
+
+  @Test
+  void cancelledTransactionIsNotSentAgain() {
+    submitRefusedTransaction(createTransaction(1, List.of(DELIVERY), List.of(CHANNEL))).cancel();
+    assertThat(admitQueuedPut()).isEmpty();
+  }
+
   private List<Operation> closeFullChannel(boolean flushesPuts) {
     queueOnePut();
     client.submit(

@@ -51,17 +51,15 @@ final class OperationChecks {
       LeaderSession session, Operation.Transact transact) {
     int callBytes = transact.call().payload().length;
     int keyCount = transact.keys().size() + transact.deliveries().size();
+    int channelCount = Math.max(transact.putChannels().size(), transact.fullChannels().size());
     BundleId bundleId = transact.call().bundleId();
     if (callBytes > Limits.MAX_CALL_BYTES) {
       return createLimitFailure("the call", callBytes, "bytes", Limits.MAX_CALL_BYTES);
     } else if (keyCount > Limits.MAX_TRANSACTION_KEYS) {
       return createLimitFailure("the transaction", keyCount, "keys", Limits.MAX_TRANSACTION_KEYS);
-    } else if (transact.putChannels().size() > Limits.MAX_TRANSACTION_PUTS) {
+    } else if (channelCount > Limits.MAX_TRANSACTION_PUTS) {
       return createLimitFailure(
-          "the transaction",
-          transact.putChannels().size(),
-          "channels",
-          Limits.MAX_TRANSACTION_PUTS);
+          "the transaction", channelCount, "channels", Limits.MAX_TRANSACTION_PUTS);
     } else if (session.getRunningBytes() > 2L * Limits.MAX_UNANSWERED_REQUEST_BYTES) {
       return createLimitFailure(
           "the session",
@@ -109,7 +107,8 @@ final class OperationChecks {
           2
               * (transact.keys().size()
                   + transact.deliveries().size()
-                  + transact.putChannels().size());
+                  + transact.putChannels().size()
+                  + transact.fullChannels().size());
     }
     return byteCount;
   }

@@ -94,8 +94,9 @@ final class OriginLeader {
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
     Footprint predicted = runner.addPredictions(operation.call(), footprint);
     Footprint addition =
-        operation.isOrdered()
-                && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0))
+        !operation.fullChannels().isEmpty()
+                || (operation.isOrdered()
+                    && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0)))
             ? Footprint.EMPTY
             : runner.tryRunLocally(
                 session.getId(), sequence, operation.call(), predicted, timeoutMillis);
@@ -221,6 +222,7 @@ final class OriginLeader {
             footprint,
             transaction.canOverflow(),
             transaction.turnChannels,
+            transaction.operation.fullChannels(),
             transaction.isRetry || transaction.operation.isOrdered(),
             transaction.failsFast,
             transaction.maxGuessCount);
@@ -311,6 +313,9 @@ final class OriginLeader {
     transaction.fullChannel = fullChannel;
     if (fullChannel == null && StuckKeys.hasOutage(log) && transaction.dropUnneededNames()) {
       dispatchTransaction(transaction);
+      return;
+    } else if (fullChannel != null && transaction.operation.fullChannels().contains(fullChannel)) {
+      rejectRequest(transaction.request, new Result.ChannelFull(fullChannel));
       return;
     } else if (tryFailFast(transaction)) {
       return;

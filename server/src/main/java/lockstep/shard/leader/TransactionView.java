@@ -151,6 +151,12 @@ final class TransactionView implements TransactionInput {
   @Override
   public PutAccess getPutAccess(ObjectName channel) {
     PutAccess access = findPutAccess(channel);
+    if (access == PutAccess.OPEN
+        && attempt != null
+        && attempt.job.fullChannels().contains(channel)) {
+      boolean hasDelivery = deliveries.stream().anyMatch(id -> id.channel().equals(channel));
+      access = hasDelivery ? PutAccess.OPEN_FOR_REQUEUE : PutAccess.NOT_RESERVED;
+    }
     if (access == PutAccess.OPEN_FOR_REQUEUE) {
       requeueChannels = requeueChannels.isEmpty() ? new HashSet<>() : requeueChannels;
       requeueChannels.add(channel);
