@@ -125,7 +125,7 @@ class OpenDeliveryIssuesTest {
                 shut-down #(do (.close @consumer) (.close worker) (deliver closed true))]
             (deliver consumer (lockstep.async/consume (lockstep.async/chan worker "shutdown")
                                                       (fn [_] (clojure.core.async/thread-call shut-down))))
-            @closed))
+            (or (deref closed 60000 nil) (throw (ex-info "no shutdown within 60 s" {})))))
         """;
     ((IFn) Clojure.var("clojure.core/load-string").invoke(program))
         .invoke(LockstepClient.connect(cluster.getServerList()));
