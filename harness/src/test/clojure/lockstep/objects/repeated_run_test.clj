@@ -167,16 +167,16 @@
 (def ^:dynamic *label* :root)
 
 (deftest a-further-submission-keeps-the-bindings
-  (let [channel (doto (lsa/chan client (generate-name) 1) (a/>!! 1))
-        values {:value (a/<!! channel)}]
+  (let [channel (doto (lsa/chan client (generate-name) 1) (a/>!! "1"))
+        number (parse-long (a/<!! channel))]
     (is (= :bound @(binding [*label* :bound]
-                     (ls/dosync-async (acknowledge-first! channel values) *label*))))))
+                     (ls/dosync-async (acknowledge-first! channel {:value (str number)}) *label*))))))
 
 (deftest a-further-submission-keeps-the-captured-values
-  (let [channel (doto (lsa/chan client (generate-name) 1) (a/>!! 1))
-        values {:value (a/<!! channel)}
+  (let [channel (doto (lsa/chan client (generate-name) 1) (a/>!! "1"))
+        number (parse-long (a/<!! channel))
         numbers (long-array [1])
-        result (ls/dosync-async (acknowledge-first! channel values) (aget numbers 0))]
+        result (ls/dosync-async (acknowledge-first! channel {:value (str number)}) (aget numbers 0))]
     (aset numbers 0 2)
     (is (= 1 @result))))
 

@@ -227,13 +227,15 @@ class LeaderMemoryTest {
     assertThat(memory.getPool(Use.REQUESTS).isExhausted()).isFalse();
   }
 
-  @Test
-  void transactionsOnLargeObjectsOfSeveralShardsRunAFewAtATime() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void transactionsOnLargeObjectsOfSeveralShardsRunAFewAtATime(boolean hasLocalKey) {
     TestClient client = fixture.connect(0);
     client.release(1, writeLargeValue(client) + 1);
     ObjectName remoteKey = fixture.createName("remote", 1);
+    ObjectName firstKey = hasLocalKey ? key : fixture.createName("first", 1);
     fixture.holdMessages(envelope -> true);
-    IntStream.range(0, 20).forEach(index -> client.append("a", key, remoteKey));
+    IntStream.range(0, 20).forEach(index -> client.append("a", firstKey, remoteKey));
     fixture.settle();
     assertThat(fixture.shards.get(0).getStatistics().pendingTransactionCount()).isBetween(1, 4);
     fixture.releaseMessages();
