@@ -1,6 +1,6 @@
 # Regression tests that were never seen to fail
 
-A model that wrote none of the code undid fixes of `4f8c142..f9c4bf4` in the source of `6a459f4a`, one mutation per run.
+A model that wrote none of the code undid fixes of `4f8c142..f9c4bf4` in the source of `6a459f4a` or `4b5702fb`, one mutation per run.
 Every test below passes without its mutation. No defect of the product was found.
 
 ## Tests that did not fail
@@ -18,6 +18,9 @@ Each new or changed test fails with the mutation and passes without it.
 | 0cb752f8 Dead letters of another client | Always move in a transaction | `moves-a-failing-value-to-a-channel-of-another-client` | No: both clients use one cluster | `moves-a-failing-value-to-a-channel-of-another-cluster` |
 | 6aebccd5 Records in validators | No fallback to the call's class | `validators-see-the-behavior-of-records` | No | `validators-see-the-behavior-of-records-that-their-bundle-lacks` |
 | 31d0f626 Blocking callbacks | Futures and ports share a pool | `callbacks-may-block-on-further-operations` | No | The same test also blocks on a go block |
+| 743cfb20 Exchanged values | Ignore the shard's mean size | `LeaderMemoryTest` | No: every case had a local key | `transactionsOnLargeObjectsOfSeveralShards…` also runs without one |
+| 31d0f626 Interrupted takes | An interrupted Java `take` stays active | `withdrawnTakesConsumeNothing` | No: it interrupted before the take | The same test also interrupts a waiting take, and then hangs |
+| e78497d7 Further submissions | Encode the body again | `a-further-submission-keeps-the-bindings`, `…-the-captured-values` | Not run: the first submission claimed their captured delivery | Both compute the value in the body |
 
 ## Tests that failed
 
@@ -65,14 +68,26 @@ Each new or changed test fails with the mutation and passes without it.
 | b6d6d869 Retained results | No `mustAwaitRelease` | `LeaderMemoryTest` | Yes |
 | 5b1f59e0 Loaded code | Bundles are not counted | `cacheCountsTheDecodedSizeOfConstants` | Yes |
 | 0ea4c179 Host names | Use only the first address | `connectsToTheOneRecordOfANameThatHasAServer` | Yes |
+| 18f0a3f0, ca1d478c Demand | Withdraw missing demand forever; ignore the budget | `TakersTest` | Each |
+| f67c06cc Expired sessions | Unanswered puts do not fail | `DeferredWritesTest` | Yes |
+| a220f3e8, 93786ece Memory of transactions | No estimate; forwarded calls count nothing; no check of their pool | `LeaderMemoryTest` | Each |
+| 1f0e4b53, 7ed0fa90 Closed connections | Keep each timer | `PreambleHandlerTest`, `InboundConnectionTest` | Each |
+| e9dc0635 Handshakes | No limit; always close the new connection | `PendingHandshakesTest` | Each |
+| 4b0804c5 Late replies | Forward those of a former leader | `LateReplyTest` | Yes |
+| 2859dff0, a457529d Overload | No request is late; no window; no timeout of a run | `OverloadTest` | Each |
+| 2859dff0 Client clocks | Advance during a backlog | `ClientClockTest` | Yes |
+| 2859dff0 Failing fast | Reads, or writes, ignore the flag, in the leader or the client | `FailFastTest`, `RefusalTest` | All four |
+| 31d0f626, fd230589 Watches in the client | No resubscription; no retry of a refused one; no confirmation; no budget | `WatchSubscriptionsTest` | Each |
+| e78497d7 Interrupts | A call ignores them | `an-outage-leaves-outcomes-that-can-be-resolved` | Yes, by a timeout |
+| de8532aa Runaway calls | No abort in the JDK | `RefusedFunctionTest` | It hung |
+| d23d094f Stalled calls | No report to peers; no exit | `StallGuardTest` | Each |
+| 6aebccd5 Shared objects | Share none; share only the first | `JavaConstantsTest`; `repeated-objects-stay-one-object` | Each |
 
 ## Fixes that were not reached
 
-- **Channels:** all outputs of a transducer (92737fcc); interrupted takes, completed transducers and deleted channels (31d0f626); a put whose session expires (f67c06cc); failing values that block later ones, and a worker's put on its own full channel (cbe88767); 18f0a3f0.
-- **Calls and values:** interrupts, `resolve-outcome`, and the bindings of a further submission (e78497d7); Java collections, shared objects, exception classes and data, and the tests in `codec_test.clj` and `value_differential_test.clj` (6aebccd5).
-  `a-further-submission-keeps-the-bindings` and `a-further-submission-keeps-the-captured-values` capture their delivery, so they probably no longer cause a second submission.
-- **Watches:** resubscription (31d0f626), and the client's side of fd230589.
-- **Memory:** client connections (e21bdcbe), the client's heap (31d0f626, ca1d478c), a220f3e8, 743cfb20, 93786ece, 1f0e4b53, 7ed0fa90 and e9dc0635.
-- **Availability:** a client's false log index (e21bdcbe), `force` (36448daa), runaway calls (de8532aa, 0f1a5a59, d23d094f, a457529d), routing and readiness (0ea4c179), overload (2859dff0), and late replies (4b0804c5).
+- **Channels:** all outputs of a transducer (92737fcc); interrupted takes of core.async, completed transducers and deleted channels (31d0f626); failing values that block later ones, and a worker's put on its own full channel (cbe88767).
+- **Calls and values:** `resolve-outcome` (e78497d7); Java collections, exception classes and data, and the other tests in `codec_test.clj` and `value_differential_test.clj` (6aebccd5).
+- **Memory:** client connections (e21bdcbe), and the client's heap apart from demand and watches (31d0f626, ca1d478c).
+- **Availability:** a client's false log index (e21bdcbe), `force` (36448daa), the two stalls of 0f1a5a59, and routing and readiness (0ea4c179).
 
 The range's new features and speed work were not checked.

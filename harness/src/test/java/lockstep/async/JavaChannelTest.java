@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import lockstep.client.LockstepClient;
@@ -264,6 +265,14 @@ class JavaChannelTest {
     assertThat(channel.takeAsync().cancel(false)).isTrue();
     Thread.currentThread().interrupt();
     assertThatThrownBy(channel::take).isInstanceOf(InterruptedException.class);
+    FutureTask<Delivery<Long>> waitingTake = new FutureTask<>(channel::take);
+    Thread taker = new Thread(waitingTake);
+    taker.start();
+    while (taker.isAlive() && taker.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    taker.interrupt();
+    assertThatThrownBy(waitingTake::get).hasCauseInstanceOf(InterruptedException.class);
 
     assertThat(channel.put(7L)).isTrue();
     Delivery<Long> delivery = channel.take();
