@@ -110,6 +110,80 @@ class RecoveredTransactionTest {
     }
   }
 
+  /**
+   * Shard 1 forwards a transaction that puts on its own channel, and applies the decision. Shard 0
+   * does not learn that, so the request stays bound to a claim without keys.
+   */
+  private void applyForwardedTransaction(ObjectName... keys) {
+    TestClient origin = fixture.connect(1);
+    origin.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10)));
+    fixture.holdMessages(RecoveredTransactionTest::confirmsDecision);
+    long sequence =
+        origin.transact(
+            List.of(keys),
+            List.of(),
+            List.of(channel),
+            run -> {
+              List.of(keys).forEach(key -> run.append(key, "a"));
+              return "" + run.put(channel, "task");
+            });
+    fixture.settle();
+    assertThat(origin.results).doesNotContainKey(sequence);
+    assertThat(fixture.shards.get(1).getStatistics().bufferedValueCount()).isEqualTo(1);
+  }
+
+  private static boolean confirmsDecision(ShardFixture.Envelope envelope) {
+    return envelope.message() instanceof LinkMessage.Acknowledge
+        || envelope.message() instanceof LinkMessage.PutsAppended;
+  }
+
+  private void forceCoordinator(int epoch) {
+    fixture.takeHeldMessages();
+    TestShard coordinator = fixture.shards.get(0);
+    coordinator.forceState(coordinator.copyCommittedState(), epoch);
+    fixture.failOver(0);
+    fixture.advanceTime(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void restoreDoesNotRepeatThePutOfAForwardedTransaction() throws IOException {
+    applyForwardedTransaction(localKey);
+    assertThat(restoreBackup().shards.get(1).getStatistics().bufferedValueCount()).isEqualTo(1);
+  }
+
+  @Test
+  void forceDoesNotRepeatThePutOfAForwardedTransaction() {
+    applyForwardedTransaction(localKey);
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      forceCoordinator(epoch);
+      assertThat(fixture.shards.get(1).getStatistics().bufferedValueCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void secondForceDoesNotRepeatTheWriteOfAForwardedTransaction() {
+    // A busy key makes its shard the coordinator.
+    for (int count = 0; count < 200; count++) {
+      client.transact(List.of(localKey, fixture.createName("other" + count, 1)), run -> "");
+      fixture.advanceTime(Duration.ofMillis(count % 10 == 9 ? 50 : 0));
+    }
+    applyForwardedTransaction(localKey, remoteKey);
+    fixture.connect(1).append("b", remoteKey);
+    fixture.settle();
+    assertThat(fixture.readValue(remoteKey)).isEqualTo("ab");
+    fixture.holdMessages(
+        envelope ->
+            confirmsDecision(envelope) || envelope.message() instanceof LinkMessage.Granted);
+    client.append("c", localKey, remoteKey);
+    fixture.settle();
+
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      forceCoordinator(epoch);
+      assertThat(fixture.readValue(remoteKey)).isEqualTo("ab");
+    }
+  }
+
   @Test
   void restoreAbortsAttemptThatHadNotExecuted() throws IOException {
     fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);

@@ -59,7 +59,9 @@ public final class StateRecovery {
         state.claims.copyClaims().stream()
             .filter(claim -> claim.getCoordinator() == source)
             .toList();
-    state.droppedClaims.recordClaims(source, claims);
+    // A claim without a footprint only binds a request, whose decision may have been applied.
+    state.droppedClaims.recordClaims(
+        source, claims.stream().filter(claim -> !claim.getFootprint().isEmpty()).toList());
     claims.forEach(claim -> state.participant.withdrawClaim(source, claim.getId()));
   }
 
