@@ -24,3 +24,18 @@ bin/lockstep bench dispatch --mode async --in-flight 40000 --scale 0.02 --shards
 | After | 3,249; 3,331; 3,572 | 0; 0; 0 |
 
 **Cost.** A message that is lost without a change of leader or connection is repeated 50 to 250 ms later than before.
+
+**Recovery from a lost majority** does not stall with the fix. Seven servers and the clients kept 2.9 to 3.5 of 4 cores busy. The runs alternated, and every audit passed.
+The later version also has the other fixes since 0.2.0.
+
+```sh
+bin/lockstep bench dispatch --nodes 7 --shards 32 --rate 150 --scale 0.02 --worker-processes 1 --clients 8 --warmup-s 15 --duration-s 35 --lose-majority-at 3 --recover-after-s 10 --seed 1 \
+  --server-jvm-option=-Xmx1g --server-jvm-option=-XX:ActiveProcessorCount=2 --server-jvm-option=-XX:TieredStopAtLevel=1
+```
+
+| Rate | Seconds from the restart until calm: 0.2.0 | After | p50 in ms: 0.2.0 | After |
+|---|---|---|---|---|
+| 150 | 15.2; 14.7 | 16.1; 18.4 | 15; 14 | 48; 61 |
+| 500 | 16.4 | 21.8 | 61 | 114 |
+
+The backlog drains at about the same rate, but starts to 1 to 4 s later. That delay and the higher median were not traced. At 500 a second the servers send 44 packets per task in place of 29.

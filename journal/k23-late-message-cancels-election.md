@@ -38,3 +38,6 @@ those of `verify membership --full`, and no other stall was found. A patched `si
 
 At 30,000 a second with commits of 10 ms, the latest after one power loss took 625 ms. The simulator charges nothing for computation, so a lack of CPU time
 remains the suspect. No test shows it.
+
+On 4 cores, `verify membership` had no late task at 100 a second. At 1,000 a second, tasks were late from the start until a backlog had drained at 40 s,
+and none was during the rolling restart. Each ran once, and neither showed a stall.
