@@ -210,7 +210,7 @@ final class ChannelActions {
             recordPlainResult(id, isAbsent(channel, result) ? new Result.NotApplied() : result));
   }
 
-  private static boolean isAbsent(Channel channel, Result result) {
+  static boolean isAbsent(Channel channel, Result result) {
     return channel.isTemporary() && hasFailure(result, FailureKind.NOT_FOUND);
   }
 

@@ -20,6 +20,7 @@ public final class SimulatedClient {
   final ObjectActions objects;
   final ChannelActions channels;
   final LifecycleActions lifecycle;
+  private final TransducerActions transducers;
   private final Scheduler scheduler;
   private final Host host;
   private final SimulatedProcess process;
@@ -43,6 +44,7 @@ public final class SimulatedClient {
     context = new ClientContext(clientId, core, loop, scheduler, profile, history);
     objects = new ObjectActions(context);
     channels = new ChannelActions(context, expiries);
+    transducers = new TransducerActions(context);
     lifecycle = new LifecycleActions(context);
     var unused = core.connect(ClientCore.NO_TIMEOUT);
   }
@@ -136,7 +138,14 @@ public final class SimulatedClient {
         transaction.submitTransaction(result -> followTransaction(transaction));
       }
       case WATCH -> objects.startWatch();
-      case PUT -> channels.putValue(profile.selectChannel(), false);
+      case PUT -> {
+        WorkloadProfile.Channel channel = profile.selectChannel();
+        if (channel.isTemporary() && scheduler.drawBoolean(0.5)) {
+          transducers.startStep(channel);
+        } else {
+          channels.putValue(channel, false);
+        }
+      }
       case OFFER -> channels.putValue(profile.selectChannel(), true);
       case RESERVE -> channels.reserveAndPut(profile.selectChannel());
       case TAKE -> channels.takeValue(profile.selectChannel());
