@@ -267,6 +267,10 @@ final class ParkedClauses {
           earlierTakes = takes.stream().takeWhile(take -> take.number <= lastTakeNumber).toList();
         }
         if (ending != null) {
+          // A call that waits for another shard must not delay the others.
+          earlierTakes.stream()
+              .filter(take -> !take.handler.getGate().isPolling())
+              .forEach(take -> take.end(ending));
           earlierTakes.forEach(take -> take.end(ending));
         }
         synchronized (ParkedClauses.this) {
@@ -311,6 +315,11 @@ final class ParkedClauses {
           break;
         }
         try {
+          PollGate gate = batch.get(0).handler.getGate();
+          if (!gate.awaitPollEnd(ShardProbes.ACTIVITY_CHECK_INTERVAL_NANOS)) {
+            // Another take may be able to use the notice by now.
+            continue;
+          }
           int count = TakeClause.resumeAll(batch);
           answeredCount += count;
           if (count < batch.size() && batch.stream().anyMatch(take -> take.handler.isActive())) {
@@ -325,14 +334,16 @@ final class ParkedClauses {
       return answeredCount;
     }
 
-    /** A call that is polling another channel will probably win there, so it is chosen last. */
+    /** A call with a poll or an offer under way is chosen last: it may win or stall there. */
     private List<TakeClause> selectTakes(int maxCount) {
       synchronized (ParkedClauses.this) {
         removeLeadingInactiveTakes();
         List<TakeClause> batch = new ArrayList<>();
         for (var iterator = takes.iterator(); iterator.hasNext() && batch.size() < maxCount; ) {
           TakeClause take = iterator.next();
-          if (take.handler.isActive() && pollingCallIds.add(take.handler.getCallId())) {
+          if (take.handler.isActive()
+              && !take.handler.getGate().isPolling()
+              && pollingCallIds.add(take.handler.getCallId())) {
             batch.add(take);
           }
         }

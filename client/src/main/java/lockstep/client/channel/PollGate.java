@@ -19,7 +19,7 @@ public final class PollGate {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final List<Runnable> restarts = new ArrayList<>(0);
-  private boolean isPolling;
+  private volatile boolean isPolling;
   private long deadlineNanos;
   private int localCount;
   private volatile boolean hasSuspendedClause;
@@ -84,6 +84,33 @@ public final class PollGate {
       deadlineNanos = System.nanoTime() + MAX_WAIT_NANOS;
     } finally {
       lock.unlock();
+    }
+  }
+
+  /** Returns whether a poll or an offer holds the lock of the call. */
+  boolean isPolling() {
+    return isPolling;
+  }
+
+  /** Waits as {@link #startPoll} does for another poll. Returns false if one is still running. */
+  boolean awaitPollEnd(long timeoutNanos) {
+    boolean wasInterrupted = Thread.interrupted();
+    lock.lock();
+    try {
+      long leftNanos = timeoutNanos;
+      while (isPolling && leftNanos > 0) {
+        hasWaitingPoll = true;
+        leftNanos = changed.awaitNanos(leftNanos);
+      }
+      return !isPolling;
+    } catch (InterruptedException e) {
+      wasInterrupted = true;
+      return false;
+    } finally {
+      lock.unlock();
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

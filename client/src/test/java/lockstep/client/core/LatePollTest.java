@@ -4,15 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import lockstep.client.channel.ChannelPort;
 import lockstep.client.channel.Channels;
-import lockstep.client.channel.Delivery;
-import lockstep.client.channel.PollGate;
-import lockstep.client.channel.PortCallback;
-import lockstep.client.channel.PortHandler;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.protocol.DeliveredValue;
@@ -36,61 +29,8 @@ class LatePollTest {
 
   private final ScriptedCluster cluster = ScriptedCluster.connect(1);
   private final ScriptedCluster.Server leader = cluster.servers.get(0);
-  private final Clause clause = new Clause();
+  private final ScriptedClause clause = new ScriptedClause(1);
   private final List<Operation> operations = new ArrayList<>();
-
-  private static final class Clause implements PortHandler, PortCallback {
-    final CompletableFuture<Object> result = new CompletableFuture<>();
-    private final Lock lock = new ReentrantLock();
-    private final PollGate gate = new PollGate();
-    private volatile boolean isActive = true;
-
-    @Override
-    public Lock getLock() {
-      return lock;
-    }
-
-    @Override
-    public PollGate getGate() {
-      return gate;
-    }
-
-    @Override
-    public long getCallId() {
-      return 1;
-    }
-
-    @Override
-    public boolean isOrderSignificant() {
-      return true;
-    }
-
-    @Override
-    public boolean isActive() {
-      return isActive;
-    }
-
-    @Override
-    public void runWhenWaiting(Runnable parking) {
-      parking.run();
-    }
-
-    @Override
-    public PortCallback commit() {
-      isActive = false;
-      return this;
-    }
-
-    @Override
-    public void handleResult(Object taken) {
-      result.complete(taken instanceof Delivery<?> delivery ? delivery.getValue() : taken);
-    }
-
-    @Override
-    public void handleError(Throwable error) {
-      result.completeExceptionally(error);
-    }
-  }
 
   /** Waits without advancing the clock, since another thread submits the operation. */
   private void awaitOperation(Class<? extends Operation> type) {
