@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ChannelBuffer.Kind;
@@ -216,6 +217,74 @@ class TransactionTurnTest {
     assertThat(pollValue()).isEqualTo("transaction");
     producer.demand(other, 1);
     assertThat(origins.get(1).getReturned(transaction)).isEqualTo("committed");
+  }
+
+  /**
+   * Leaves the channel empty, with its room kept for a transaction that waits for {@code other}.
+   */
+  private long startIdleTurn(ObjectName other, Runnable laterWrite) {
+    createFullChannel(producer, channel, 1);
+    createFullChannel(producer, other, 1);
+    long transaction = startTransaction(1, List.of(), channel, other);
+    laterWrite.run();
+    assertThat(pollValue()).isEqualTo("buffered");
+    return transaction;
+  }
+
+  private void findChannelEmpty(boolean isPeek) {
+    assertThat(worker.call(isPeek ? new Operation.Peek(channel) : new Operation.Poll(channel)))
+        .isEqualTo(new Result.WouldBlock());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleTurnYieldsItsRoomToOneAltsPutIfAPollingTakerStarves(boolean isPeek) {
+    ObjectName other = fixture.createName("other", 0);
+    List<Long> reservations = new ArrayList<>();
+    Runnable reserve = () -> reservations.add(producer.send(new Operation.Reserve(channel, true)));
+    long transaction = startIdleTurn(other, reserve);
+    reserve.run();
+    assertThat(producer.results).doesNotContainKey(reservations.get(0));
+    findChannelEmpty(isPeek);
+    assertThat(producer.results).containsEntry(reservations.get(0), new Result.Done());
+    findChannelEmpty(isPeek);
+    producer.call(
+        new Operation.PutReserved(
+            channel, reservations.get(0), "alts".getBytes(StandardCharsets.UTF_8)));
+    assertThat(pollValue()).isEqualTo("alts");
+    assertThat(producer.results).doesNotContainKey(reservations.get(1));
+    producer.demand(other, 1);
+    assertThat(origins.get(1).getReturned(transaction)).isEqualTo("committed");
+  }
+
+  @Test
+  void idleTurnKeepsItsRoomIfAPollGetsAParkedValue() {
+    ObjectName other = fixture.createName("other", 0);
+    long transaction = startIdleTurn(other, () -> producer.put(channel, "later"));
+    producer.send(new Operation.Reserve(channel, true));
+    assertThat(pollValue()).isEqualTo("later");
+    producer.demand(other, 1);
+    assertThat(origins.get(1).getReturned(transaction)).isEqualTo("committed");
+  }
+
+  @Test
+  void idleTurnYieldsItsRoomToALaterTransactionIfAPeekFindsNothing() {
+    ObjectName other = fixture.createName("other", 0);
+    startIdleTurn(other, () -> startTransaction(0, List.of(), channel));
+    findChannelEmpty(true);
+    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.Done());
+    assertThat(pollValue()).isEqualTo("transaction");
+    producer.demand(other, 1);
+  }
+
+  @Test
+  void repeatedPeekFindsATransactionBehindAWaitingAltsPut() {
+    createFullChannel(producer, channel, 0);
+    producer.send(new Operation.Reserve(channel, true));
+    startTransaction(1, List.of(), channel);
+    worker.call(new Operation.Peek(channel));
+    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.Done());
+    assertThat(pollValue()).isEqualTo("transaction");
   }
 
   @Test

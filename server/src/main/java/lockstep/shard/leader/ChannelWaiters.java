@@ -83,6 +83,9 @@ final class ChannelWaiters {
   private final Map<Long, WaitingWithdrawal> withdrawalsBySession = new LinkedHashMap<>();
   private boolean isUpdateScheduled;
 
+  /** Whether a poll or a peek has found no value since the last update. */
+  private boolean hasEmptyPoll;
+
   ChannelWaiters(LeaderLog log, Channel channel, Consumer<TurnQueue.Prober> replySender) {
     this.log = log;
     this.channel = channel;
@@ -96,11 +99,19 @@ final class ChannelWaiters {
   /** See {@link ProbeResponder#deferOperation}. */
   @Nullable RunningRequest deferOperation(long sessionId, Operation operation, Runnable task) {
     if (operation instanceof Operation.Poll && !channel.hasQueuedValue()) {
+      hasEmptyPoll |= !channel.hasValue();
       scheduleUpdate();
       if (channel.countUnmatchedTransactions() > 0 || turns.handleStarvingPoll()) {
         WaitingPoll poll = new WaitingPoll(task);
         polls.add(poll);
         return poll;
+      }
+    } else if (operation instanceof Operation.Peek && !channel.hasValue()) {
+      // No poll follows a peek that finds nothing.
+      hasEmptyPoll = true;
+      scheduleUpdate();
+      if (channel.countUnmatchedTransactions() == 0) {
+        var unused = turns.handleStarvingPoll();
       }
     } else if (operation instanceof Operation.ReduceDemand reduction) {
       WaitingWithdrawal withdrawal = new WaitingWithdrawal(sessionId, reduction.count(), task);
@@ -141,6 +152,7 @@ final class ChannelWaiters {
       }
     }
     WaiterCounts counts = new WaiterCounts(countTransactionsToLog(), polls.size());
+    hasEmptyPoll = false;
     if (!counts.equals(channel.getWaiterCounts())
         && channel.equals(log.state.channels.findChannel(channel.getName()))) {
       log.appendCommand(new Command.SetWaiterCounts(channel.getName(), counts));
@@ -157,7 +169,9 @@ final class ChannelWaiters {
 
   /**
    * In a fixed buffer the count is at most the size, so that other puts still reach a waiting
-   * taker. Without parked writes, only idle turns need protection.
+   * taker. Without parked writes, only idle turns need protection. After an empty poll, they leave
+   * one unit for a parked reservation, which has no value to poll. The change of the count causes
+   * the next update, which restores it.
    */
   private int countTransactionsToLog() {
     if (channel.isClosed()) {
@@ -167,6 +181,8 @@ final class ChannelWaiters {
     }
     int turnCount =
         channel.getParkedWriteCount() == 0 ? turns.countIdleTurns() : turns.countTurnsNeedingRoom();
-    return Math.min(turnCount, channel.getBufferSize());
+    boolean yieldsRoom =
+        hasEmptyPoll && channel.getParkedWriteCount() > 0 && turnCount == turns.countIdleTurns();
+    return Math.min(turnCount, channel.getBufferSize() - (yieldsRoom ? 1 : 0));
   }
 }
