@@ -258,6 +258,16 @@ final class PlantedBugs {
             "table.delays.scheduleChannel(channel, image.hasDueValue());",
             ""),
         new PlantedBug(
+            "a snapshot omits the staged parts of a put",
+            "shard.channel.StagedPuts",
+            "puts.put(put.key, put.withParts(snapshot.readAll(PART_CODEC)));",
+            "snapshot.readAll(PART_CODEC);"),
+        new PlantedBug(
+            "a deletion does not end the waits for a close",
+            "shard.channel.ChannelRequests",
+            "ChannelMatcher.completeAll(channel.parkedCloses, DONE);",
+            ""),
+        new PlantedBug(
             "a snapshot omits grants",
             "shard.transaction.ClaimTable",
             "claim.isGranted = image.isGranted();",
