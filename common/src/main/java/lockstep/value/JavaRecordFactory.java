@@ -55,12 +55,13 @@ final class JavaRecordFactory {
    */
   Object createRecord(ValueReader reader, @Nullable Object[] values, IntPredicate isStored)
       throws ReflectiveOperationException {
+    ConstructorGuard guard = reader.getConstructorGuard();
     if (restoringConstructor != null && reader.holdsCode()) {
       Object record = restoreRecord(reader, values);
       if (reader.deferredTables == null) {
-        adoptUnmodifiableCopies(record, values);
+        adoptUnmodifiableCopies(guard, record, values);
       } else {
-        reader.deferredTables.addFinalAction(() -> adoptUnmodifiableCopies(record, values));
+        reader.deferredTables.addFinalAction(() -> adoptUnmodifiableCopies(guard, record, values));
       }
       return record;
     } else if (reader.deferredTables != null) {
@@ -68,7 +69,7 @@ final class JavaRecordFactory {
     }
     Object constructed;
     try {
-      constructed = constructRecord(values);
+      constructed = guard.invokeConstructor(canonicalConstructor, values);
     } catch (InvocationTargetException e) {
       if (isFatal(e.getCause()) || !hasAllFields(isStored)) {
         throw e;
@@ -84,7 +85,7 @@ final class JavaRecordFactory {
     }
     if (!restoredIndexes.isEmpty() && !restoredIndexes.equals(changedIndexes)) {
       // A constructor that fills a missing field may convert the others from the older version.
-      restoredIndexes.and(findUnstableFields(constructedValues));
+      restoredIndexes.and(findUnstableFields(guard, constructedValues));
     }
     if (restoredIndexes.isEmpty()) {
       return constructed;
@@ -97,17 +98,21 @@ final class JavaRecordFactory {
    * Gives a record of a call or a bundle the unmodifiable collections that its constructor makes of
    * {@code values}. Their encoding lacks that property, and any comparator that cannot be stored.
    */
-  private void adoptUnmodifiableCopies(Object record, @Nullable Object[] values) {
+  private void adoptUnmodifiableCopies(
+      ConstructorGuard guard, Object record, @Nullable Object[] values) {
     if (Arrays.stream(values).noneMatch(JavaRecordFactory::isJavaCollection)) {
       return;
     }
-    @Nullable Object[] copies = tryConstructFields(values);
+    @Nullable Object[] copies = tryConstructFields(guard, values);
     if (copies == null) {
       return;
     }
     for (int index = 0; index < fields.length; index++) {
       Object value = values[index];
-      if (value != null && isJavaCollection(value) && isCopy(copies[index], value)) {
+      if (value != null
+          && value != copies[index]
+          && isJavaCollection(value)
+          && isCopy(copies[index], value)) {
         Set<Object> elements = Collections.newSetFromMap(new IdentityHashMap<>());
         Collections.addAll(elements, (Object[]) MutableSnapshot.copyContent(value));
         if (!addsMutableObject(copies[index], elements)) {
@@ -129,15 +134,16 @@ final class JavaRecordFactory {
         wrapper instanceof Map<?, ?> map
             ? new LinkedHashMap<>(map)
             : new LinkedHashSet<>((Set<?>) wrapper);
-    @Nullable Object[] copies = tryConstructFields(values);
+    @Nullable Object[] copies = tryConstructFields(new ConstructorGuard(), values);
     return copies != null
         && comparator.getClass().isInstance(JavaCollections.findHiddenComparator(copies[index]));
   }
 
   /** Returns the fields of a record of {@code values}, or null if the constructor throws. */
-  private @Nullable Object @Nullable [] tryConstructFields(@Nullable Object[] values) {
+  private @Nullable Object @Nullable [] tryConstructFields(
+      ConstructorGuard guard, @Nullable Object[] values) {
     try {
-      return getFieldValues(constructRecord(values));
+      return getFieldValues(guard.invokeConstructor(canonicalConstructor, values));
     } catch (ReflectiveOperationException e) {
       if (e.getCause() instanceof Error error && isFatal(error)) {
         throw error;
@@ -183,8 +189,10 @@ final class JavaRecordFactory {
   }
 
   /** Returns the indexes of the fields that the constructor does not keep in its own result. */
-  private BitSet findUnstableFields(@Nullable Object[] values) throws ReflectiveOperationException {
-    return findChangedFields(values, getFieldValues(constructRecord(values)));
+  private BitSet findUnstableFields(ConstructorGuard guard, @Nullable Object[] values)
+      throws ReflectiveOperationException {
+    return findChangedFields(
+        values, getFieldValues(guard.invokeConstructor(canonicalConstructor, values)));
   }
 
   private static boolean isFatal(@Nullable Throwable thrown) {
@@ -193,32 +201,6 @@ final class JavaRecordFactory {
 
   private boolean hasAllFields(IntPredicate isStored) {
     return IntStream.range(0, fields.length).allMatch(isStored);
-  }
-
-  /** Runs the canonical constructor, and undoes its writes to the objects in {@code values}. */
-  private Object constructRecord(@Nullable Object[] values) throws ReflectiveOperationException {
-    IdentityHashMap<Object, MutableSnapshot> snapshots = new IdentityHashMap<>(2);
-    addSnapshots(values, snapshots);
-    try {
-      return canonicalConstructor.newInstance(values);
-    } finally {
-      snapshots.values().forEach(MutableSnapshot::restoreContent);
-    }
-  }
-
-  private static void addSnapshots(
-      @Nullable Object[] values, IdentityHashMap<Object, MutableSnapshot> snapshots) {
-    for (Object value : values) {
-      if (value != null && MutableSnapshot.isSupported(value) && !snapshots.containsKey(value)) {
-        MutableSnapshot snapshot = new MutableSnapshot(value);
-        snapshots.put(value, snapshot);
-        if (snapshot.content instanceof Object[] elements) {
-          addSnapshots(elements, snapshots);
-        }
-      } else if (value instanceof Record record) {
-        addSnapshots(RecordType.getJavaFactory(record).getFieldValues(record), snapshots);
-      }
-    }
   }
 
   /** Compares elements where {@code equals} would compare identities or ignore their order. */

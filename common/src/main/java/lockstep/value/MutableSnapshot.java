@@ -25,11 +25,11 @@ public final class MutableSnapshot {
         || ValueKind.of(value.getClass()) == ValueKind.JAVA_COLLECTION;
   }
 
-  /** Undoes any change since this snapshot. */
+  /** Undoes any change since this snapshot, and returns whether there was one. */
   @SuppressWarnings({"JavaUtilDate", "unchecked"})
-  void restoreContent() {
+  boolean restoreContent() {
     if (!isModified()) {
-      return;
+      return false;
     }
     if (value instanceof Date date) {
       date.setTime(((Date) content).getTime());
@@ -46,6 +46,7 @@ public final class MutableSnapshot {
     } else {
       System.arraycopy(content, 0, value, 0, Array.getLength(value));
     }
+    return true;
   }
 
   public boolean isModified() {

@@ -314,7 +314,7 @@ final class RecordType {
         && !reader.holdsCode()
         && !reader.isInSortedKey
         && resolver.countClockAndRandomReads() == previousReadCount) {
-      StoredVersion.retainVersion(resolver, javaRecord, entries, storedVersion);
+      StoredVersion.retainVersion(reader, javaRecord, entries, storedVersion);
     }
     return record;
   }

@@ -1,9 +1,10 @@
 package lockstep.value;
 
+import clojure.lang.Keyword;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
@@ -12,52 +13,78 @@ import org.jspecify.annotations.Nullable;
  * What a run has converted a Java record from. The run encodes the record in that version, which
  * its writer can read, unless a mutable object of either has changed: the constructor may have
  * derived a default value from it.
+ *
+ * @param fieldSnapshots for each field value that has mutable objects, their snapshots
  */
-record StoredVersion(Supplier<GenericRecord> original, List<MutableSnapshot> snapshots) {
+record StoredVersion(Supplier<GenericRecord> original, List<List<MutableSnapshot>> fieldSnapshots) {
   /** Associates {@code record} with {@code original}, whose keys and values are {@code entries}. */
   static void retainVersion(
-      CodeResolver codeResolver,
+      ValueReader reader,
       Record record,
       @Nullable Object[] entries,
       Supplier<GenericRecord> original) {
-    Map<Object, Object> versions = codeResolver.findStoredVersions();
+    Map<Object, Object> versions = reader.codeResolver.findStoredVersions();
     if (versions == null) {
       return;
     }
-    @Nullable Object[] fieldValues = RecordType.getJavaFactory(record).getFieldValues(record);
-    List<MutableSnapshot> snapshots = new ArrayList<>();
-    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      ValueWriter scanner =
-          new ValueWriter(output, codeResolver) {
-            @Override
-            protected void onMutableValue(Object value) {
-              snapshots.add(new MutableSnapshot(value));
-            }
-          };
-      scanner.writeElements(Arrays.asList(fieldValues));
-      scanner.writeElements(subtractByIdentity(entries, fieldValues));
+    List<List<MutableSnapshot>> fieldSnapshots = new ArrayList<>();
+    try {
+      addSnapshots(
+          reader, RecordType.getJavaFactory(record).getFieldValues(record), fieldSnapshots);
+      addSnapshots(reader, entries, fieldSnapshots);
     } catch (UnencodableValueException | ValueLimitException e) {
       // Encoding the record reports the failure, if the run keeps that record.
       return;
     }
-    versions.put(record, new StoredVersion(original, snapshots));
+    versions.put(record, new StoredVersion(original, fieldSnapshots));
   }
 
-  private static List<?> subtractByIdentity(@Nullable Object[] values, @Nullable Object[] others) {
-    List<@Nullable Object> remaining = new ArrayList<>(Arrays.asList(values));
-    for (Object other : others) {
-      remaining.removeIf(value -> value == other);
+  private static void addSnapshots(
+      ValueReader reader, @Nullable Object[] values, List<List<MutableSnapshot>> fieldSnapshots) {
+    for (Object value : values) {
+      if (value == null
+          || value instanceof Keyword
+          || value instanceof String
+          || value instanceof Number) {
+        continue;
+      }
+      List<MutableSnapshot> snapshots =
+          reader
+              .getFieldSnapshots()
+              .computeIfAbsent(value, unused -> takeSnapshots(reader.codeResolver, value));
+      if (!snapshots.isEmpty()) {
+        fieldSnapshots.add(snapshots);
+      }
     }
-    return remaining;
+  }
+
+  private static List<MutableSnapshot> takeSnapshots(CodeResolver codeResolver, Object fieldValue) {
+    List<MutableSnapshot> snapshots = new ArrayList<>();
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      new ValueWriter(output, codeResolver) {
+        @Override
+        protected void onMutableValue(Object value) {
+          snapshots.add(new MutableSnapshot(value));
+        }
+
+        @Override
+        Object selectVersion(Object record) {
+          // A run modifies the copies that a constructor has made, which no stored version has.
+          return record;
+        }
+      }.writeValue(fieldValue);
+    }
+    return snapshots;
   }
 
   /** Returns the retained version of {@code record} if it is still valid, or else the record. */
-  static Object selectVersion(CodeResolver codeResolver, Record record) {
+  static Object selectVersion(
+      CodeResolver codeResolver, Record record, Predicate<List<MutableSnapshot>> isModified) {
     Map<Object, Object> versions = codeResolver.findStoredVersions();
     return versions != null
             && !versions.isEmpty()
             && versions.get(record) instanceof StoredVersion version
-            && version.snapshots.stream().noneMatch(MutableSnapshot::isModified)
+            && version.fieldSnapshots.stream().noneMatch(isModified)
         ? version.original.get()
         : record;
   }

@@ -61,6 +61,8 @@ public class ValueReader {
 
   private Map<String, RecordLayout> genericLayouts = Map.of();
   private @Nullable IdentityHashMap<Object, Supplier<GenericRecord>> storedVersions;
+  private @Nullable IdentityHashMap<Object, List<MutableSnapshot>> fieldSnapshots;
+  private @Nullable ConstructorGuard constructorGuard;
   private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordType.ResolvedType> recordTypes;
   private @Nullable List<StackTraceElement> frames;
@@ -102,6 +104,27 @@ public class ValueReader {
     if (input.hasRemaining()) {
       throw new MalformedDataException("unexpected bytes from offset " + input.getOffset());
     }
+    if (constructorGuard != null) {
+      constructorGuard.restoreArguments();
+      if (deferredTables != null) {
+        deferredTables.addFinalAction(constructorGuard::restoreArguments);
+      }
+    }
+  }
+
+  final ConstructorGuard getConstructorGuard() {
+    if (constructorGuard == null) {
+      constructorGuard = new ConstructorGuard();
+    }
+    return constructorGuard;
+  }
+
+  /** Returns the snapshots that {@link StoredVersion} has taken of each field value. */
+  final IdentityHashMap<Object, List<MutableSnapshot>> getFieldSnapshots() {
+    if (fieldSnapshots == null) {
+      fieldSnapshots = new IdentityHashMap<>();
+    }
+    return fieldSnapshots;
   }
 
   public final @Nullable Object readValue() {

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,7 @@ public class ValueWriter {
   /** The record field being written, if the record's constructor restores its comparator. */
   @Nullable Object rebuiltWrapper;
 
+  private @Nullable IdentityHashMap<List<MutableSnapshot>, Boolean> modificationsBySnapshots;
   private @Nullable List<RecordDescriptor> recordDescriptors;
   private @Nullable Map<StackTraceElement, Integer> frameIndexes;
   private @Nullable SharedObjects sharedObjects;
@@ -180,9 +182,18 @@ public class ValueWriter {
    */
   Object selectVersion(Object record) {
     if (record instanceof Record javaRecord) {
-      return StoredVersion.selectVersion(codeResolver, javaRecord);
+      return StoredVersion.selectVersion(codeResolver, javaRecord, this::isModified);
     }
     return record instanceof GenericRecord generic ? generic.getStoredVersion() : record;
+  }
+
+  /** Compares {@code snapshots} only once, because many records can share them. */
+  private boolean isModified(List<MutableSnapshot> snapshots) {
+    if (modificationsBySnapshots == null) {
+      modificationsBySnapshots = new IdentityHashMap<>();
+    }
+    return modificationsBySnapshots.computeIfAbsent(
+        snapshots, unused -> snapshots.stream().anyMatch(MutableSnapshot::isModified));
   }
 
   /** Writes a cause or a suppressed exception. */

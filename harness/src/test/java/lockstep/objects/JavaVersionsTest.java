@@ -260,6 +260,62 @@ class JavaVersionsTest {
   }
 
   @Test
+  void updateStoresADefaultValueWhoseSourceANestedRecordHasCopied() throws Exception {
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            state.create(Map.of("trip", new Trip(new Route(new ArrayList<>(List.of("a", "b"))))));
+            state.updateVoid(map -> { ((Trip) map.get("trip")).applyChange(); return map; });
+            System.out.println(state.getValue().get("trip"));
+            """,
+            "record Route(List<String> stops) {} record Trip(Route route) { void applyChange() {} }",
+            """
+            record Route(List<String> stops, String note) {
+              Route { stops = new ArrayList<>(stops); note = note == null ? "" : note; }
+              Route(List<String> stops) { this(stops, null); }
+            }
+            record Trip(Route route, Integer plannedCount) {
+              Trip { plannedCount = plannedCount == null ? route.stops().size() : plannedCount; }
+              Trip(Route route) { this(route, null); }
+              void applyChange() { route.stops().remove(0); }
+            }
+            """);
+    assertThat(runVersions(versions, 0, 1))
+        .endsWith("Trip[route=Route[stops=[b], note=], plannedCount=2]");
+  }
+
+  @Test
+  void recordsThatShareAMapStayWithinTheAllocationLimit() throws Exception {
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            Map<Integer, Integer> tariff = new HashMap<>();
+            List<Parcel> parcels = new ArrayList<>();
+            for (int id = 0; id < 8000; id++) {
+              tariff.put(id, id);
+              parcels.add(new Parcel(id, tariff));
+            }
+            state.create(Map.of("parcels", parcels));
+            state.updateVoid(map -> {
+              ((List<?>) map.get("parcels")).removeIf(parcel -> ((Parcel) parcel).isDelivered());
+              return map;
+            });
+            System.out.println(((List<?>) state.getValue().get("parcels")).size());
+            """,
+            """
+            record Parcel(int id, Map<Integer, Integer> tariff) { boolean isDelivered() { return id == 0; } }
+            """,
+            """
+            record Parcel(int id, Map<Integer, Integer> tariff, String note) {
+              Parcel { note = note == null ? "" : note; }
+              Parcel(int id, Map<Integer, Integer> tariff) { this(id, tariff, null); }
+              boolean isDelivered() { return id == 1; }
+            }
+            """);
+    assertThat(runVersions(versions, 0, 1)).endsWith("7998");
+  }
+
+  @Test
   void updateStoresADefaultValueThatIsNotRepeatable() throws Exception {
     for (String defaultValue : List.of("UUID.randomUUID()", "java.time.Instant.now()")) {
       List<String> outputs = runVersions(compileDrivers("Object", defaultValue, ""), 0, 1, 1);
