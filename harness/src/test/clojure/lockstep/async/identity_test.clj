@@ -311,3 +311,26 @@
                         (recur (conj results (a/<! (a/thread (use-permit! (empty? results)))))))))]
     (is (= (cons [false :lockstep/delivery-revoked] (repeat 39 [true :lockstep.async.fixtures/nothing-thrown]))
            (take-value results)))))
+
+(deftest object-that-the-jdk-caches-identifies-no-delivery
+  (doseq [task [(java.time.LocalTime/of 9 0) (java.time.ZoneOffset/of "+05:30")
+                java.nio.charset.StandardCharsets/ISO_8859_1 (java.util.Locale/forLanguageTag "zh-Hans-CN")]]
+    (let [channel (open-channel)]
+      (doseq [[value key] [[task 1] [task 2] [:after-first 1] [:after-second 2]]]
+        (lsa/put! channel value {:key key}))
+      (let [value (a/<!! channel)]
+        (await-value (start-plain-thread #(a/<!! channel)))
+        (lsa/ack! channel value))
+      (is (= [:after-first nil] [(a/poll! channel) (a/poll! channel)])))))
+
+(deftest check-after-an-acknowledgement-finds-only-the-callers-other-deliveries
+  (doseq [taken-count [1 2 3]]
+    (let [channel (apply open-channel (repeat 4 :tick))
+          counter (ls/atom *client* (create-name) 0)
+          _ (await-value (start-plain-thread #(a/<!! channel)))
+          task (last (repeatedly taken-count #(a/<!! channel)))]
+      (ls/dosync
+       (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task))
+       (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task))
+       (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task)))
+      (is (= [taken-count 1] [@counter (:held (lsa/get-stats channel))])))))

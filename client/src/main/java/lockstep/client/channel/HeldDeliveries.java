@@ -297,10 +297,14 @@ public final class HeldDeliveries {
         isFinished
             ? findEqual(channel, value, isEligible.and(other -> isAvailableTo(other, caller)))
             : findOwnDelivery(channel, value, caller, isEligible);
-    Delivery<?> delivery =
-        own != null || isFinished
-            ? own
-            : guessDelivery(channel, value, caller, isEligible, isCheck);
+    Delivery<?> delivery = own;
+    if (own == null && !isFinished) {
+      // A check after the acknowledgement of an equal value must not find another holder's.
+      if (isCheck && excluded.stream().anyMatch(other -> other.hasEqualValue(channel, value))) {
+        isEligible = isEligible.and(other -> isAvailableTo(other, caller));
+      }
+      delivery = guessDelivery(channel, value, caller, isEligible, isCheck);
+    }
     if (delivery != null) {
       addClaim(delivery);
       delivery.isGuessed |= own == null;

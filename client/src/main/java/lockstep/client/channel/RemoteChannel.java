@@ -4,8 +4,11 @@ import clojure.lang.IFn;
 import clojure.lang.Keyword;
 import clojure.lang.Util;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -54,7 +57,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Keeps a value that this client cannot decode from blocking the values behind it. */
   private static final Duration UNDECODABLE_VALUE_DELAY = Duration.ofSeconds(5);
 
-  /** No other shared instance than a keyword or an enum constant has a longer encoding. */
+  /** No shared container, string or number has a longer encoding. */
   private static final int MAX_SHARED_CONSTANT_BYTES = 8;
 
   final Channels channels;
@@ -367,8 +370,20 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private boolean isSharedInstance(Object value, byte[] encoded) {
     return value instanceof Keyword
         || value instanceof Enum
-        || (encoded.length <= MAX_SHARED_CONSTANT_BYTES
+        || ((encoded.length <= MAX_SHARED_CONSTANT_BYTES || mayBeCached(value))
             && Util.identical(value, channels.runtime.decodeValue(encoded)));
+  }
+
+  /** The JDK caches scalars of any size, such as a {@code Locale} or a whole hour. */
+  private static boolean mayBeCached(Object value) {
+    return !(value instanceof Map
+        || value instanceof Collection
+        || value instanceof String
+        || value instanceof Number
+        || value instanceof Record
+        || value instanceof Throwable
+        || value instanceof Optional
+        || value.getClass().isArray());
   }
 
   /** Submits an ack or a nack that can fail only if the delivery was revoked, which settles it. */

@@ -95,12 +95,14 @@ final class ChannelEffects {
     int index = findDelivery(channel, value, acknowledgedIndexes);
     if (index >= 0) {
       return checkDelivery(index);
-    } else if (value == null || isAcknowledged(channel, value)) {
+    }
+    boolean isAcknowledged = value != null && isAcknowledged(channel, value);
+    if (value == null || (isAcknowledged && findMarkedIndex(value) >= 0)) {
       return false;
     }
     // The run will have no effect. It continues on the likelier branch, to find further values.
     unmatchedChecks.addAll(describeUse(channel, value));
-    return true;
+    return !isAcknowledged;
   }
 
   /** Returns whether the delivery at {@code index} is held, and records it otherwise. */
