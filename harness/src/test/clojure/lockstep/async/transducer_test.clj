@@ -213,3 +213,32 @@
           channel (doto (lsa/chan *client* channel-name 8 xform) (a/>!! 1))]
       (is (= [:lockstep/function-rejected []]
              [(catch-type (a/>!! channel (File. "label.pdf"))) (poll-all channel-name)])))))
+
+(deftest alts-put-that-waits-during-a-close-is-delivered
+  (doseq [closing-client [*client* *other-client*]
+          later-inputs [[] [:refused]]
+          [earlier-inputs expected] [[[] [:filler [2]]] [[1] [:filler [1] [2]]]]]
+    (let [channel-name (create-name)
+          pairs (lsa/chan *client* channel-name 1 (partition-all 2))
+          plain (doto (lsa/chan closing-client channel-name) (a/>!! :filler))
+          selection (promise)]
+      (run! #(a/>!! pairs %) earlier-inputs)
+      (is (nil? (a/do-alts #(deliver selection %) [[pairs 2]] {})))
+      ;; The clause's reservation precedes this request.
+      (lsa/get-stats pairs)
+      (a/close! plain)
+      (is (not-any? #(a/>!! pairs %) later-inputs))
+      (is (= expected (take-value (a/into [] (lsa/auto-ack plain)))))
+      (is (true? (first (await-value selection)))))))
+
+(deftest alts-put-follows-the-final-outputs-that-wait-behind-another-put
+  (let [channel-name (create-name)
+        pairs (doto (lsa/chan *client* channel-name 1 (partition-all 2)) (a/>!! 1))
+        source (doto (lsa/chan *other-client* channel-name) (a/>!! :filler))
+        selection (promise)]
+    (a/do-alts #(deliver selection %) [[pairs 2]] {})
+    (doto (lsa/chan *client* channel-name) (a/put! :later) lsa/get-stats)
+    (a/close! source)
+    (take-value (lsa/auto-ack source))
+    (await-value selection)
+    (is (= [[1] [2]] (filter vector? (take-value (a/into [] (lsa/auto-ack source))))))))

@@ -194,12 +194,8 @@ final class ChannelWriter {
   ReservedPut prepareReservedPut(Object value) {
     requireValue(value);
     requireAdmission(/* isCallerWaiting= */ true);
-    TransformedPuts putTransducer = transducer;
-    if (putTransducer != null) {
-      return new ReservedPut(
-          null,
-          (reservation, listener) ->
-              putTransducer.putValue(value, PutOptions.DEFAULTS, reservation, listener));
+    if (transducer != null) {
+      return new ReservedPut(null, transducer.prepareReservedPut(value));
     }
     byte[] encoded = encode(value, PutOptions.DEFAULTS);
     return new ReservedPut(

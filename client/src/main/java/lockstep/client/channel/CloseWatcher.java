@@ -22,11 +22,17 @@ final class CloseWatcher {
   private final Channels channels;
   private final ObjectName name;
   private int handleCount;
+  private long failureCount;
   private @Nullable Watch currentWatch;
 
   CloseWatcher(Channels channels, ObjectName name) {
     this.channels = channels;
     this.name = name;
+  }
+
+  /** Returns how many watches have ended without an answer of the shard. */
+  synchronized long getFailureCount() {
+    return failureCount;
   }
 
   synchronized void addHandle() {
@@ -101,7 +107,10 @@ final class CloseWatcher {
 
     @Override
     public void handleFailure(RequestFailure failure) {
-      endWatch(this);
+      synchronized (CloseWatcher.this) {
+        failureCount++;
+        endWatch(this);
+      }
     }
   }
 }

@@ -41,6 +41,9 @@ final class TransformedPuts {
   /** Guarded by {@link #channelLock}. */
   private final PutTransducer transducer;
 
+  /** Guarded by {@link #channelLock}. */
+  private long flushCount;
+
   private final boolean canHoldInputs;
   final CloseWatcher closeWatcher;
 
@@ -92,13 +95,48 @@ final class TransformedPuts {
     }
   }
 
-  private void putInput(Input input, @Nullable PutReservation reservation, PutListener listener) {
-    if (transducer.isComplete()) {
-      writer.submit(
-          new Operation.PutAll(name, List.of(), 0, false),
-          writer.createHandler(outcome -> listener.handleOutcome(() -> requireClosed(outcome))));
-      return;
+  /**
+   * Returns the step that puts {@code value} in room that is reserved after this call. A close does
+   * not refuse that put, so it carries its own final outputs if the close has flushed the others.
+   */
+  BiConsumer<PutReservation, PutListener> prepareReservedPut(Object value) {
+    if (!canHoldInputs) {
+      return (reservation, listener) -> putValue(value, PutOptions.DEFAULTS, reservation, listener);
     }
+    long initialFlushCount;
+    long initialFailureCount = closeWatcher.getFailureCount();
+    synchronized (channelLock) {
+      requireCloseWatch();
+      initialFlushCount = flushCount;
+    }
+    return (reservation, listener) -> {
+      synchronized (channelLock) {
+        // Without a watch, the channel may have been closed unnoticed.
+        if (flushCount == initialFlushCount
+            && closeWatcher.getFailureCount() != initialFailureCount) {
+          flushTransducer();
+        }
+        TransformedPuts target = this;
+        if (flushCount != initialFlushCount && !transducer.isComplete()) {
+          if (hasPendingOutputs()) {
+            // The reserved put would overtake the final outputs that wait for room.
+            writer.submit(new Operation.FlushPuts(name), ResultHandler.onCompletion(() -> {}));
+          }
+          target =
+              new TransformedPuts(
+                  channels,
+                  writer,
+                  name,
+                  channelLock,
+                  closeWatcher,
+                  transducer.createFlushingCopy());
+        }
+        target.putValue(value, PutOptions.DEFAULTS, reservation, listener);
+      }
+    };
+  }
+
+  private void requireCloseWatch() {
     if (canHoldInputs && !closeWatcher.tryStartWatching()) {
       throw new LockstepException(
           ErrorType.LIMIT_EXCEEDED,
@@ -108,6 +146,16 @@ final class TransformedPuts {
               + CloseWatcher.MAX_WATCHER_COUNT
               + " open channels of the same shard; close or delete one, or use another client");
     }
+  }
+
+  private void putInput(Input input, @Nullable PutReservation reservation, PutListener listener) {
+    if (transducer.isComplete()) {
+      writer.submit(
+          new Operation.PutAll(name, List.of(), 0, false),
+          writer.createHandler(outcome -> listener.handleOutcome(() -> requireClosed(outcome))));
+      return;
+    }
+    requireCloseWatch();
     try {
       List<Object> outputs = transducer.transform(input.value(), input.options());
       List<RuntimeException> inputErrors = new ArrayList<>(0);
@@ -189,6 +237,7 @@ final class TransformedPuts {
 
   private boolean putFinalOutputs(Supplier<List<Object>> completion) {
     synchronized (channelLock) {
+      flushCount++;
       List<Object> outputs = new ArrayList<>();
       runOrReport(() -> outputs.addAll(completion.get()));
       List<byte[]> values = new ArrayList<>();
