@@ -38,4 +38,4 @@ bin/lockstep bench dispatch --nodes 7 --shards 32 --rate 150 --scale 0.02 --work
 | 150 | 15.2; 14.7 | 16.1; 18.4 | 15; 14 | 48; 61 |
 | 500 | 16.4 | 21.8 | 61 | 114 |
 
-The backlog drains at about the same rate, but starts to 1 to 4 s later. That delay and the higher median were not traced. At 500 a second the servers send 44 packets per task in place of 29.
+The backlog drains at about the same rate, but starts 1 to 4 s later. That delay and the higher median were not traced. At 500 a second the servers send 44 packets per task in place of 29.

@@ -11,6 +11,7 @@ import lockstep.simulation.cluster.StatusRound;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildCapacityTest {
   private static final int SHARD_COUNT = 16;
@@ -61,24 +62,29 @@ class RebuildCapacityTest {
     nodes.awaitHealthy();
   }
 
-  @Test
-  void restartWithALowerLimitKeepsCurrentReplicasThatFitInTheHeap() {
-    ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
-    SimulatedServer restarted = nodes.cluster.getServers().get(2);
-    ResourceLimits limits = restarted.getOptions().limits();
+  /** Leaves {@code server} stopped. */
+  private static void fillShardsAndHalveLimit(ScriptedNodes nodes, SimulatedServer server) {
+    ResourceLimits limits = server.getOptions().limits();
     ScriptedNodes.Client client = nodes.connectClient();
     for (int shard = 0; shard < 4; shard++) {
       nodes.awaitResult(client.increment(shard, (int) (0.21 * limits.maxStateBytes())));
       nodes.scheduler.runFor(SECOND);
     }
-    restarted.startOutage(/* isPowerLoss= */ false);
-    restarted.setLimits(
+    server.startOutage(/* isPowerLoss= */ false);
+    server.setLimits(
         new ResourceLimits(
             limits.diskReserveBytes(),
             limits.heapBytes(),
             limits.maxStateBytes() / 2,
             limits.maxClientConnections(),
             limits.maxConnectionsPerHost()));
+  }
+
+  @Test
+  void restartWithALowerLimitKeepsCurrentReplicasThatFitInTheHeap() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
+    SimulatedServer restarted = nodes.cluster.getServers().get(2);
+    fillShardsAndHalveLimit(nodes, restarted);
     Runnable loadReplicas = restarted.holdBackgroundTasks();
     restarted.endOutage();
     nodes.scheduler.runFor(5 * SECOND);
@@ -88,6 +94,23 @@ class RebuildCapacityTest {
     assertThat(nodes.getStatus(restarted).replicas())
         .hasSize(4)
         .allSatisfy(replica -> assertThat(replica.members()).hasSize(3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "/readyz succeeds on a replacement that has no room for all replicas that it lost",
+      withExceptions = AssertionError.class)
+  void replacementReportsTheReplicasThatItCannotRebuild() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
+    SimulatedServer replaced = nodes.cluster.getServers().get(2);
+    fillShardsAndHalveLimit(nodes, replaced);
+    replaced.recordDamage();
+    replaced.getDisk().erase();
+    replaced.endOutage();
+    nodes.scheduler.runFor(20 * SECOND);
+
+    var status = nodes.getStatus(replaced);
+    assertThat(status.replicas().size() + status.health().rebuildingShardCount()).isEqualTo(4);
   }
 
   @Test
