@@ -27,6 +27,9 @@ gained nothing reliable. Transactions over 1 s in ten seconds, with seeds 2 and 
 | The group's shard if it owns a busy key | 13,364; 36,248 | 424; 793 |
 | Always the busiest key's shard | 20,167; 45,542 | 767; 249 |
 
+Larger batches do not restore the latency either. With the options of the test below and seeds 1 and 2, p99 was 832 and 423 ms with ranks half the longest wait apart (kept),
+400 and 453 ms with one wait, and 451 and 450 ms with two. With coordinators that own no key it was 100 and 99 ms.
+
 `ContentionTest.skewedTransfersTakeUnderTenCommits` is expected to fail.
 
 ## Later puts
@@ -50,3 +53,5 @@ Let L be the lost coordinator of T, and H a healthy participant. `LostCoordinato
 - **T's reserved room.** If T has committed, another put in that room would exceed the buffer's size.
 - **A request that was sent to L,** because a predicted key is there, although it uses only healthy keys. L has its deduplication record, and may have run it or may still.
   A copy through another shard could apply it twice.
+  The client cannot know what a run on L used. It could if only the shard of the first key that a run uses might accept a request, and the others redirected it.
+  That would replace the routing of transactions, and is unsafe if that key depends on a clock reading. It was not built.

@@ -47,6 +47,7 @@ public sealed interface Operation {
    * @param deliveries the deliveries that the call may acknowledge; it can acknowledge no others
    * @param putChannels the channels that the call is predicted to put on; it may put on others
    * @param isOrdered whether the call follows the session's earlier ordered calls on its one key
+   * @param areKeysPredicted whether the call may leave its key unused, even if it has just one
    * @param fullChannels the channels with earlier puts that wait in the client. A call that puts on
    *     one and acknowledges none of its values gets {@link Result.ChannelFull} at once.
    */
@@ -57,6 +58,7 @@ public sealed interface Operation {
       List<DeliveryId> deliveries,
       List<ObjectName> putChannels,
       boolean isOrdered,
+      boolean areKeysPredicted,
       List<ObjectName> fullChannels)
       implements Operation {
     public Transact(
@@ -73,11 +75,16 @@ public sealed interface Operation {
         List<DeliveryId> deliveries,
         List<ObjectName> putChannels,
         boolean isOrdered) {
-      this(call, keys, deliveries, putChannels, isOrdered, List.of());
+      this(call, keys, deliveries, putChannels, isOrdered, false, List.of());
+    }
+
+    public Transact withPredictedKeys() {
+      return new Transact(call, keys, deliveries, putChannels, isOrdered, true, fullChannels);
     }
 
     public Transact withFullChannels(Collection<ObjectName> channels) {
-      return new Transact(call, keys, deliveries, putChannels, isOrdered, List.copyOf(channels));
+      return new Transact(
+          call, keys, deliveries, putChannels, isOrdered, areKeysPredicted, List.copyOf(channels));
     }
   }
 

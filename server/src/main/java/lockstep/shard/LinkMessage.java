@@ -93,7 +93,9 @@ public sealed interface LinkMessage {
    * @param turnChannels the channels whose parked writes the transaction precedes
    * @param fullChannels see {@link lockstep.protocol.Operation.Transact#fullChannels}
    * @param isRetry whether the transaction has been parked or declined, or must not be rerouted
+   * @param canQueueOnStuckKey whether an attempt on one key keeps its rank if that is stuck
    * @param maxGuessCount how many names a run may add beyond the first that it misses
+   * @param allDeliveries those of the call if {@code footprint} lacks some, and otherwise empty
    */
   @Tag(34)
   record Forward(
@@ -105,8 +107,9 @@ public sealed interface LinkMessage {
       List<ObjectName> turnChannels,
       List<ObjectName> fullChannels,
       boolean isRetry,
-      boolean failsFast,
-      int maxGuessCount)
+      boolean canQueueOnStuckKey,
+      int maxGuessCount,
+      List<DeliveryId> allDeliveries)
       implements LinkMessage {}
 
   /** Answers a {@link Forward} whose attempt has ended with no effect. */
@@ -141,12 +144,17 @@ public sealed interface LinkMessage {
       @Nullable ObjectName fullChannel,
       List<ObjectName> turnChannels,
       long waitRank,
-      boolean hasSeveralPutChannels)
+      boolean hasSeveralPutChannels,
+      boolean failsFast)
       implements LinkMessage {}
 
   /** A parked transaction may begin again; it precedes the parked writes of {@code turnChannel}. */
   @Tag(8)
   record ProbeReply(long transactionId, @Nullable ObjectName turnChannel) implements LinkMessage {}
+
+  /** Answers a fail-fast {@link Probe} whose {@code footprint} waits for an unreachable shard. */
+  @Tag(126)
+  record ProbeStuck(long transactionId, Footprint footprint) implements LinkMessage {}
 
   /** A transaction no longer needs room in {@code channel}. If this is lost, its turn expires. */
   @Tag(100)
@@ -234,6 +242,8 @@ public sealed interface LinkMessage {
     /** Unused names fill the footprint. The cause's {@code discovered} is its replacement. */
     TOO_MANY_NAMES,
     /** The objects of the footprint, whether used or not, exceed the limit in bytes. */
-    TOO_MANY_BYTES
+    TOO_MANY_BYTES,
+    /** The call uses a delivery that the origin has dropped from the footprint. */
+    MISSING_DELIVERY
   }
 }

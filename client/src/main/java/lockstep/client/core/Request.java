@@ -67,7 +67,10 @@ final class Request extends ClientCommand implements Cancellable {
       ResultHandler handler) {
     super(timeoutNanos);
     this.commands = commands;
-    this.operation = operation;
+    this.operation =
+        operation instanceof Operation.Transact call && handler.areKeysPredicted()
+            ? call.withPredictedKeys()
+            : operation;
     this.bundle = bundle;
     this.handler = handler;
     this.failsFast = operation instanceof Operation.Transact && handler.failsFast();

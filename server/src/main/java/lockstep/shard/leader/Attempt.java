@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
@@ -117,6 +118,10 @@ final class Attempt extends Ticket {
   @Override
   protected boolean isRemote() {
     return false;
+  }
+
+  List<DeliveryId> getCallDeliveries() {
+    return job.allDeliveries().isEmpty() ? footprint.deliveries() : job.allDeliveries();
   }
 
   @Nullable Part findPart(int shard) {

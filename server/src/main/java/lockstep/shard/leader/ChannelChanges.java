@@ -202,6 +202,18 @@ final class ChannelChanges {
             && changes.values().stream().anyMatch(change -> change.conflictsWith(footprint)));
   }
 
+  /** Returns whether {@link #hasConflict} holds until an unreachable coordinator returns. */
+  boolean isStuck(Footprint footprint) {
+    return stuckPuts.hasStuckChannel(footprint)
+        || changes.values().stream()
+            .anyMatch(
+                change ->
+                    change.conflictsWith(footprint)
+                        && !change.haveClaimsEnded()
+                        && !log.context.isShardReachable(
+                            change.claims.getFirst().getCoordinator()));
+  }
+
   /** Resumes the changes whose claims have ended, and forgets those that were abandoned. */
   void resumeChanges() {
     if (!changes.isEmpty()) {

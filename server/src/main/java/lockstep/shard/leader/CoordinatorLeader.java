@@ -21,6 +21,7 @@ import lockstep.shard.ordering.BusyKeyTable;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.Coordinator;
 import lockstep.shard.transaction.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,7 @@ final class CoordinatorLeader {
     return (local != null && parts.size() == 1 && local.countNames() == 1) || areAvailable(parts);
   }
 
-  private boolean areAvailable(Int2ObjectMap<Footprint> parts) {
+  boolean areAvailable(Int2ObjectMap<Footprint> parts) {
     for (IntIterator shards = parts.keySet().iterator(); shards.hasNext(); ) {
       if (!sequencer.canInvolve(shards.nextInt())) {
         return false;
@@ -147,7 +148,9 @@ final class CoordinatorLeader {
 
   /** If the attempt has executed, its decision precedes this one on the link. */
   private void abortUnknownAttempt(int participant, long attemptId) {
-    if (state.coordinator.findWithheldResult(attemptId) == null
+    Coordinator.WithheldResult withheld = state.coordinator.findWithheldResult(attemptId);
+    // The origin's claim binds the request. Any other can stem from a late copy of the proposal.
+    if ((withheld == null || withheld.request().origin() != participant)
         && sequencer.canSendDecision(participant)) {
       log.appendCommand(new Command.Abort(attemptId, List.of(participant)));
     }
@@ -227,9 +230,11 @@ final class CoordinatorLeader {
       return;
     }
     TransactionView view =
-        new TransactionView(state, scheduler, attempt.footprint.deliveries(), attempt);
+        new TransactionView(state, scheduler, attempt.getCallDeliveries(), attempt);
     Evaluation evaluation = evaluateCall(attempt, view);
-    if (evaluation instanceof Evaluation.Completed completed) {
+    if (view.needsDroppedDelivery(evaluation)) {
+      abortAttempt(attempt, AbortReason.MISSING_DELIVERY, null, null);
+    } else if (evaluation instanceof Evaluation.Completed completed) {
       executeAttempt(attempt, completed, view);
     } else if (evaluation instanceof Evaluation.Failed failed) {
       abortAttempt(attempt, failed.failure());
@@ -268,7 +273,7 @@ final class CoordinatorLeader {
     }
     attempt.hasRunEarly = true;
     TransactionView view =
-        new TransactionView(state, scheduler, attempt.footprint.deliveries(), attempt);
+        new TransactionView(state, scheduler, attempt.getCallDeliveries(), attempt);
     if (evaluateCall(attempt, view) instanceof Evaluation.NeedsKeys needs) {
       handleMissedNames(attempt, needs, view);
       return true;
@@ -503,7 +508,7 @@ final class CoordinatorLeader {
                 .anyMatch(part -> part.values == null && !log.context.isShardReachable(part.shard))
             || ((attempt.footprint.countNames() > 1
                     || !attempt.parts.isEmpty()
-                    || attempt.job.failsFast())
+                    || !attempt.job.canQueueOnStuckKey())
                 && StuckKeys.hasStuckKey(log, scheduler, attempt.localPart));
     if (isStalled) {
       abortAttempt(attempt, null);

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -46,6 +48,7 @@ final class OriginLeader {
   private final CallRunner runner;
   private final CoordinatorSelector selector;
   private final CoordinatorLeader coordinator;
+  private final ProbeResponder probeResponder;
   private final ParkedTransactions parked;
   private final OrderedCalls orderedCalls;
 
@@ -76,6 +79,7 @@ final class OriginLeader {
     this.runner = runner;
     this.selector = selector;
     this.coordinator = coordinator;
+    this.probeResponder = probeResponder;
     state = log.state;
     window = new TransactionWindow(log.context.nanoTime());
     parked = new ParkedTransactions(log, probeResponder, coordinator::canBegin);
@@ -195,7 +199,9 @@ final class OriginLeader {
     } else if (selector.isAwaitingTable() && parts.size() > 1) {
       undispatched.add(transaction);
       return;
-    } else if (!coordinator.canBegin(parts)) {
+    } else if (transaction.operation.areKeysPredicted()
+        ? !coordinator.areAvailable(parts)
+        : !coordinator.canBegin(parts)) {
       parkTransaction(transaction, null);
       return;
     } else if (!transaction.isCharged
@@ -214,6 +220,7 @@ final class OriginLeader {
             ? null
             : selector.findMatch(footprint);
     transaction.coordinator = selector.selectCoordinator(footprint, match);
+    List<DeliveryId> deliveries = transaction.operation.deliveries();
     LinkMessage.Forward job =
         new LinkMessage.Forward(
             transaction.request,
@@ -224,8 +231,9 @@ final class OriginLeader {
             transaction.turnChannels,
             transaction.operation.fullChannels(),
             transaction.isRetry || transaction.operation.isOrdered(),
-            transaction.failsFast,
-            transaction.maxGuessCount);
+            !transaction.failsFast && !transaction.operation.areKeysPredicted(),
+            transaction.maxGuessCount,
+            footprint.deliveries().size() < deliveries.size() ? deliveries : List.of());
     if (transaction.coordinator == state.shard) {
       transaction.attemptId = coordinator.beginAttempt(job, footprint, parts, match);
     } else {
@@ -296,6 +304,9 @@ final class OriginLeader {
       transaction.isSuspended = true;
       return;
     }
+    if (cause.reason() == LinkMessage.AbortReason.MISSING_DELIVERY) {
+      transaction.restoreDeliveries();
+    }
     transaction.recordRuns(cause);
     if (cause.reason() == LinkMessage.AbortReason.BLOCKED) {
       parkTransaction(transaction, cause.fullChannel());
@@ -311,7 +322,9 @@ final class OriginLeader {
   /** In an outage, {@code transaction} parks only if a name that it needs is unavailable. */
   private void parkTransaction(RunningTransaction transaction, @Nullable ObjectName fullChannel) {
     transaction.fullChannel = fullChannel;
-    if (fullChannel == null && StuckKeys.hasOutage(log) && transaction.dropUnneededNames()) {
+    if (fullChannel == null
+        && StuckKeys.hasOutage(log)
+        && (transaction.dropUnreachableDeliveries(log) || transaction.dropUnneededNames())) {
       dispatchTransaction(transaction);
       return;
     } else if (fullChannel != null && transaction.operation.fullChannels().contains(fullChannel)) {
@@ -332,28 +345,31 @@ final class OriginLeader {
   }
 
   private boolean tryFailFast(RunningTransaction transaction) {
-    Result refusal = findRefusal(transaction);
-    if (refusal != null) {
-      rejectRequest(transaction.request, refusal);
-    }
-    return refusal != null;
+    return tryFailFast(transaction, /* isStuckRemotely= */ false);
   }
 
-  /**
-   * A fail-fast {@code transaction} that is parked during an outage, and not for lack of room,
-   * needs the unreachable shard or a key that is granted to it.
-   */
-  private @Nullable Result findRefusal(RunningTransaction transaction) {
+  /** Refuses a fail-fast {@code transaction} that needs an unreachable shard or a stuck name. */
+  private boolean tryFailFast(RunningTransaction transaction, boolean isStuckRemotely) {
     if (!transaction.failsFast || transaction.fullChannel != null) {
-      return null;
+      return false;
     }
+    Int2ObjectMap<Footprint> parts = transaction.footprint.splitByShard(state.shardCount);
+    boolean isStuck =
+        isStuckRemotely || probeResponder.isStuck(parts.getOrDefault(state.shard, Footprint.EMPTY));
     OptionalInt shard =
         IntStream.concat(
-                transaction.footprint.splitByShard(state.shardCount).keySet().intStream(),
-                IntStream.range(0, state.shardCount))
+                parts.keySet().intStream(), IntStream.range(0, isStuck ? state.shardCount : 0))
             .filter(candidate -> !log.context.isShardReachable(candidate))
             .findFirst();
-    return shard.isPresent() ? new Result.ShardUnreachable(shard.getAsInt()) : null;
+    shard.ifPresent(lost -> rejectRequest(transaction.request, new Result.ShardUnreachable(lost)));
+    return shard.isPresent();
+  }
+
+  void handleStuckProbe(int source, LinkMessage.ProbeStuck reply) {
+    RunningTransaction transaction = parked.findStuckTransaction(source, reply);
+    if (transaction != null) {
+      tryFailFast(transaction, /* isStuckRemotely= */ true);
+    }
   }
 
   void handleProbeReply(int source, LinkMessage.ProbeReply reply) {

@@ -113,7 +113,7 @@ final class ParkedTransactions {
         break;
       }
       RunningTransaction transaction = transactions.getAndMoveToLast(id);
-      if (hasOutage && transaction.dropUnneededNames()) {
+      if (hasOutage && dropUnneededNames(transaction)) {
         parkTransaction(transaction, transaction.fullChannel);
         sendProbes(transaction);
       } else if (!tryRefuse.test(transaction)) {
@@ -121,6 +121,19 @@ final class ParkedTransactions {
       }
     }
     areAllProbesDue = false;
+  }
+
+  private boolean dropUnneededNames(RunningTransaction transaction) {
+    boolean hasDroppedDelivery = transaction.dropUnreachableDeliveries(log);
+    return transaction.dropUnneededNames() || hasDroppedDelivery;
+  }
+
+  /** Returns the transaction of {@code reply}, unless it has resumed or changed its footprint. */
+  @Nullable RunningTransaction findStuckTransaction(int source, LinkMessage.ProbeStuck reply) {
+    RunningTransaction transaction = transactions.get(reply.transactionId());
+    return transaction != null && reply.footprint().equals(splitFootprint(transaction).get(source))
+        ? transaction
+        : null;
   }
 
   private Int2ObjectMap<Footprint> splitFootprint(RunningTransaction transaction) {
@@ -151,7 +164,8 @@ final class ParkedTransactions {
               findFullChannel(transaction, shard),
               turnChannels,
               transaction.waitRank,
-              transaction.listNeededChannels().size() > 1);
+              transaction.listNeededChannels().size() > 1,
+              transaction.failsFast);
       if (shard == log.state.shard) {
         localResponder.handleProbe(shard, probe);
       } else {

@@ -9,6 +9,7 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.WaiterCounts;
 import lockstep.shard.leader.TurnQueue.Prober;
+import lockstep.shard.link.Footprint;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
@@ -65,9 +66,18 @@ final class ProbeResponder {
     return clock.getReading(log.context.nanoTime());
   }
 
+  /** Returns whether {@code footprint}, a part on this shard, waits for an unreachable one. */
+  boolean isStuck(Footprint footprint) {
+    return StuckKeys.hasStuckKey(log, scheduler, footprint) || channelChanges.isStuck(footprint);
+  }
+
   void handleProbe(int source, LinkMessage.Probe probe) {
     if (StuckKeys.hasStuckKey(log, scheduler, probe.footprint())
         || channelChanges.hasConflict(probe.footprint())) {
+      if (probe.failsFast() && source != log.state.shard && isStuck(probe.footprint())) {
+        log.context.sendToShard(
+            source, new LinkMessage.ProbeStuck(probe.transactionId(), probe.footprint()));
+      }
       return;
     }
     Prober prober = new Prober(source, probe.transactionId());

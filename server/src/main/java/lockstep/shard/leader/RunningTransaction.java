@@ -3,6 +3,7 @@ package lockstep.shard.leader;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Consumer;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -30,6 +31,9 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
 
   /** The part of {@link #footprint} that the last run certainly needed, or null before a run. */
   private @Nullable Footprint needed;
+
+  /** Whether a run has used a delivery that {@link #dropUnreachableDeliveries} had dropped. */
+  private boolean needsAllDeliveries;
 
   /** Halves whenever guesses had to be dropped, so that the call ends up using none. */
   int maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
@@ -134,6 +138,24 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
     return droppedCount > 0 || usedLeaderPredictions;
   }
 
+  /** Returns whether it has dropped a delivery. The call may capture one and not use it. */
+  boolean dropUnreachableDeliveries(LeaderLog log) {
+    List<DeliveryId> remaining =
+        footprint.deliveries().stream()
+            .filter(id -> log.context.isShardReachable(id.channel().getShard(log.state.shardCount)))
+            .toList();
+    if (needsAllDeliveries || remaining.size() == footprint.deliveries().size()) {
+      return false;
+    }
+    footprint = new Footprint(footprint.keys(), remaining, footprint.putChannels());
+    return true;
+  }
+
+  void restoreDeliveries() {
+    needsAllDeliveries = true;
+    footprint = new Footprint(List.of(), operation.deliveries(), List.of()).addNames(footprint);
+  }
+
   /** Undoes {@link #dropUnneededNames} for the client's prediction. */
   void restorePrediction() {
     footprint =
@@ -145,7 +167,7 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
     Footprint fixed =
         new Footprint(
             operation.isOrdered() ? operation.keys() : List.of(),
-            operation.deliveries(),
+            footprint.deliveries(),
             List.of());
     return needed == null ? fixed : fixed.addNames(needed);
   }

@@ -141,6 +141,8 @@ final class TransactionLeader {
       probeResponder.handleEndTurn(source, end);
     } else if (message instanceof LinkMessage.ProbeReply reply) {
       origin.handleProbeReply(source, reply);
+    } else if (message instanceof LinkMessage.ProbeStuck reply) {
+      origin.handleStuckProbe(source, reply);
     } else if (message instanceof LinkMessage.Ping ping) {
       roundTrips.handlePing(source, ping);
     } else if (message instanceof LinkMessage.Pong pong) {

@@ -45,6 +45,7 @@ final class TransactionView implements TransactionInput {
   /** Only for a large attempt: its remote keys. */
   private @Nullable Map<ObjectName, RemoteObjects.Entry> entriesByKey;
 
+  private boolean hasUsedDroppedDelivery;
   private @Nullable ObjectName lastName;
   private @Nullable StoredObject lastObject;
   private long timeoutMillis = Long.MAX_VALUE;
@@ -142,10 +143,26 @@ final class TransactionView implements TransactionInput {
   @Override
   public boolean isDeliveryRevoked(int index) {
     DeliveryId delivery = deliveries.get(index);
+    if (isDropped(delivery)) {
+      hasUsedDroppedDelivery = true;
+      return false;
+    }
     LinkMessage.GrantedValues values = findValues(delivery.channel());
     return values == null
         ? !state.channels.isDeliveryValid(delivery)
         : values.revokedDeliveries().contains(delivery);
+  }
+
+  private boolean isDropped(DeliveryId delivery) {
+    return attempt != null
+        && !attempt.job.allDeliveries().isEmpty()
+        && !attempt.footprint.deliveries().contains(delivery);
+  }
+
+  /** Returns whether the run used a delivery that its attempt lacks, unless it only guessed. */
+  boolean needsDroppedDelivery(Evaluation evaluation) {
+    return hasUsedDroppedDelivery
+        && (neededNames == null || !(evaluation instanceof Evaluation.NeedsKeys));
   }
 
   @Override
@@ -208,6 +225,9 @@ final class TransactionView implements TransactionInput {
   /** Returns the size of the value of the delivery at {@code index}, which is not revoked. */
   int getDeliveryBytes(int index) {
     DeliveryId delivery = deliveries.get(index);
+    if (isDropped(delivery)) {
+      return 0;
+    }
     LinkMessage.GrantedValues values = findValues(delivery.channel());
     return values == null
         ? state.channels.getDeliveryBytes(delivery)

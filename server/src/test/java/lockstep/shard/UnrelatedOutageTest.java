@@ -1,0 +1,158 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.shard.link.LinkCommand;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shard 0 loses its majority, and transactions on shards 1 and 2 may not need it. */
+class UnrelatedOutageTest {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final ShardFixture fixture = new ShardFixture(3);
+  private final TestClient lostClient = fixture.connect(0);
+  private final TestClient client = fixture.connect(1);
+  private final ObjectName key = fixture.createName("key", 1);
+
+  private ObjectName createChannel(int shard) {
+    ObjectName channel = fixture.createName("tasks", shard);
+    fixture
+        .connect(shard)
+        .call(new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    return channel;
+  }
+
+  private void endOutage() {
+    fixture.shards.get(0).isDown = false;
+    fixture.releaseMessages();
+    fixture.checkQuiescence();
+  }
+
+  @Test
+  void failFastTransactionWaitsForAnOfferOnAHealthyShard() {
+    ObjectName channel = createChannel(2);
+    fixture.shards.get(0).isDown = true;
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    client.transact(List.of(key), List.of(), List.of(channel), run -> "no put");
+    fixture.settle();
+    TestClient producer = fixture.connect(2);
+    producer.send(new Operation.Offer(channel, new byte[] {'a'}));
+    client.failsFast = true;
+    client.transact(
+        List.of(key),
+        List.of(),
+        List.of(channel),
+        run -> run.append(key, "b") + run.put(channel, "b"));
+    fixture.advanceTime(SECOND);
+    fixture.releaseMessages();
+    producer.demand(channel, 2);
+    fixture.advanceTime(SECOND);
+    assertThat(producer.getDeliveredValues()).containsExactly("a", "b");
+  }
+
+  private long submitWithPredictedKey(ObjectName predictedKey, ScriptedEvaluator.Body body) {
+    return client.send(
+        new Operation.Transact(
+                fixture.evaluator.createCall(null, body),
+                List.of(predictedKey),
+                List.of(),
+                List.of())
+            .withPredictedKeys());
+  }
+
+  @Test
+  void transactionWaitsForItsOnlyPredictedKeyOnlyIfItUsesIt() {
+    ObjectName stuckKey = fixture.createName("stuck", 1);
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    lostClient.append("a", fixture.createName("lost", 0), stuckKey);
+    fixture.settle();
+    long queued = submitWithPredictedKey(stuckKey, run -> run.append(key, "b"));
+    fixture.shards.get(0).isDown = true;
+    fixture.advanceTime(SECOND);
+    long later = submitWithPredictedKey(stuckKey, run -> run.append(key, "c"));
+    long waiting = submitWithPredictedKey(stuckKey, run -> run.append(stuckKey, "d"));
+    fixture.settle();
+    assertThat(client.results).containsOnlyKeys(queued, later);
+    endOutage();
+    assertThat(client.getReturned(waiting)).isEqualTo("ad");
+  }
+
+  private long submitWithLostDelivery(boolean isAcknowledged) {
+    ObjectName channel = createChannel(0);
+    lostClient.put(channel, "task");
+    lostClient.demand(channel, 1);
+    fixture.shards.get(0).isDown = true;
+    long sequence =
+        client.transact(
+            List.of(key),
+            List.of(lostClient.deliveries.get(0).id()),
+            List.of(),
+            run -> {
+              if (isAcknowledged) {
+                run.acknowledge(0);
+              }
+              return run.append(key, "a") + run.append(fixture.createName("other", 2), "b");
+            });
+    fixture.advanceTime(SECOND);
+    return sequence;
+  }
+
+  @Test
+  void unusedDeliveryOfTheLostShardDelaysNothing() {
+    long sequence = submitWithLostDelivery(false);
+    assertThat(client.results).containsKey(sequence);
+    assertThat(client.getReturned(sequence)).isEqualTo("ab");
+  }
+
+  @Test
+  void acknowledgementWaitsForTheLostShard() {
+    long sequence = submitWithLostDelivery(true);
+    assertThat(fixture.readValue(key)).isEmpty();
+    endOutage();
+    assertThat(client.getReturned(sequence)).isEqualTo("ab");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a lost coordinator blocks a channel that only earlier calls of its function used",
+      withExceptions = AssertionError.class)
+  void channelOfEarlierCallsStaysUsable() {
+    ObjectName lostChannel = createChannel(0);
+    ObjectName channel = createChannel(1);
+    client.demand(channel, 10);
+    byte[] code = {1};
+    lostClient.sendMessage(new ClientMessage.InstallBundle(0, code));
+    for (ObjectName target : List.of(channel, channel, lostChannel)) {
+      fixture.releaseMessages();
+      fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+      lostClient.send(
+          new Operation.Transact(
+              fixture.evaluator.createCall(
+                  BundleId.compute(code), run -> "" + run.put(target, "a")),
+              List.of(fixture.createName("lost", 0)),
+              List.of(),
+              List.of()));
+      fixture.settle();
+    }
+    fixture.shards.get(0).isDown = true;
+    client.transact(List.of(), run -> "" + run.put(channel, "b"));
+    fixture.advanceTime(SECOND);
+    assertThat(client.getDeliveredValues()).containsExactly("a", "a", "b");
+  }
+
+  @Test
+  void failFastAcknowledgementIsRefused() {
+    client.failsFast = true;
+    long sequence = submitWithLostDelivery(true);
+    assertThat(client.results.get(sequence)).isEqualTo(new Result.ShardUnreachable(0));
+  }
+}
