@@ -6,20 +6,29 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import lockstep.local.LocalClusterOptions;
 import lockstep.testing.TestCluster;
 import lockstep.transport.Address;
 
-/** A proxy in front of a single server that can delay all that the server sends. */
+/** A proxy in front of a single server that can delay all that the server sends or receives. */
 public final class ReplyGate implements Closeable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private volatile CompletableFuture<Boolean> release = CompletableFuture.completedFuture(true);
+  private volatile CompletableFuture<Boolean> requestRelease =
+      CompletableFuture.completedFuture(true);
 
   public ReplyGate() throws IOException {}
 
   public TestCluster startCluster() throws IOException {
+    return startCluster(options -> options);
+  }
+
+  TestCluster startCluster(UnaryOperator<LocalClusterOptions> customizer) throws IOException {
     return TestCluster.start(
         options ->
-            options
+            customizer
+                .apply(options)
                 .setNodeCount(1)
                 .setShardCount(1)
                 .setAddressMapper(
@@ -35,6 +44,14 @@ public final class ReplyGate implements Closeable {
 
   public void releaseReplies() {
     release.complete(true);
+  }
+
+  void holdRequests() {
+    requestRelease = new CompletableFuture<>();
+  }
+
+  void releaseRequests() {
+    requestRelease.complete(true);
   }
 
   private static void startThread(Runnable task) {
@@ -58,7 +75,7 @@ public final class ReplyGate implements Closeable {
     try (client;
         Socket server = new Socket(serverAddress.host(), serverAddress.port())) {
       startThread(() -> copyBytes(server, client, () -> release.join()));
-      copyBytes(client, server, () -> {});
+      copyBytes(client, server, () -> requestRelease.join());
     } catch (IOException expected) {
       // The server is not running.
     }
@@ -80,6 +97,7 @@ public final class ReplyGate implements Closeable {
   @Override
   public void close() throws IOException {
     releaseReplies();
+    releaseRequests();
     listener.close();
   }
 }

@@ -2,6 +2,7 @@ package lockstep.client.channel;
 
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.RequestFailure;
@@ -66,6 +67,18 @@ final class CloseWatcher {
     return true;
   }
 
+  private void resumeWatching() {
+    if (!channels.isClosed() && !tryStartWatching()) {
+      scheduleResumption();
+    }
+  }
+
+  private void scheduleResumption() {
+    if (!channels.isClosed()) {
+      channels.core.schedule(TimeUnit.SECONDS.toNanos(1), this::resumeWatching);
+    }
+  }
+
   private Cancellable flushAndAllowClose() {
     channels.transducers.flushChannel(name, null);
     // Unlike a CancelReservation, this cannot overtake the outputs.
@@ -110,6 +123,12 @@ final class CloseWatcher {
       synchronized (CloseWatcher.this) {
         failureCount++;
         endWatch(this);
+        if (failure.kind() == RequestFailure.Kind.OUTCOME_UNKNOWN) {
+          // The session has expired, or the last handle has cancelled the watch.
+          resumeWatching();
+        } else {
+          scheduleResumption();
+        }
       }
     }
   }
