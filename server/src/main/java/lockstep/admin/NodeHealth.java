@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveNodeIds this node and the peers that answer it
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it
  * @param rebuildingShardCount the shards that have a leader, and lack a voter until its replica is
- *     rebuilt
+ *     rebuilt, here or on another node
  * @param shortages those of this node and of its live peers
  * @param spareDiskBytes space that data may still use before writes are refused
  * @param replicaDiskBytes space that the placement of replicas may still use

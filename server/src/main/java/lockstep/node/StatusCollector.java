@@ -94,10 +94,7 @@ final class StatusCollector {
             .filter(peer -> peer.isAlive() && !peer.reachesThisNode())
             .map(Peer::getNodeId)
             .toList(),
-        (int)
-            cluster.getServices().routes().getRoutes().stream()
-                .filter(route -> isRebuilding(route, directory))
-                .count(),
+        countRebuildingShards(cluster.getServices().routes().getRoutes(), directory),
         directory.findShortages(),
         Math.max(0, resources.getDiskSpace().spareBytes()),
         resources.getReplicaDiskBytes(),
@@ -108,10 +105,29 @@ final class StatusCollector {
         activity);
   }
 
+  /**
+   * Includes the replicas that were removed because they do not fit. No membership records which
+   * node lost them, so they count on each node that is in none of the shards with too few members.
+   */
+  private static int countRebuildingShards(List<Route> routes, PeerDirectory directory) {
+    List<Route> available =
+        routes.stream()
+            .filter(route -> route.leader() != null && directory.isAlive(route.leader()))
+            .toList();
+    int replicaCount = directory.getDescriptor().replicaCount();
+    List<Route> underReplicated =
+        available.stream().filter(route -> route.membership().members().size() < replicaCount).toList();
+    boolean isAbsentFromAll =
+        underReplicated.stream()
+            .allMatch(route -> route.membership().findMemberOnNode(directory.getOwnNodeId()) == null);
+    return (int) available.stream().filter(route -> isRebuilding(route, directory)).count()
+        + (isAbsentFromAll ? underReplicated.size() : 0);
+  }
+
   /** A replica that only moves to this node does not count, because its shard has all voters. */
   private static boolean isRebuilding(Route route, PeerDirectory directory) {
     Member own = route.membership().findMemberOnNode(directory.getOwnNodeId());
-    if (own == null || route.leader() == null || !directory.isAlive(route.leader())) {
+    if (own == null) {
       return false;
     }
     return own.isVoter()

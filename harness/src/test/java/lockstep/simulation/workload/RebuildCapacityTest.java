@@ -11,7 +11,6 @@ import lockstep.simulation.cluster.StatusRound;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildCapacityTest {
   private static final int SHARD_COUNT = 16;
@@ -97,9 +96,6 @@ class RebuildCapacityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "/readyz succeeds on a replacement that has no room for all replicas that it lost",
-      withExceptions = AssertionError.class)
   void replacementReportsTheReplicasThatItCannotRebuild() {
     ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
     SimulatedServer replaced = nodes.cluster.getServers().get(2);
@@ -111,6 +107,10 @@ class RebuildCapacityTest {
 
     var status = nodes.getStatus(replaced);
     assertThat(status.replicas().size() + status.health().rebuildingShardCount()).isEqualTo(4);
+    assertThat(status.health().rebuildingShardCount()).isPositive();
+    for (SimulatedServer other : nodes.cluster.getServers().subList(0, 2)) {
+      assertThat(nodes.getStatus(other).health().rebuildingShardCount()).isZero();
+    }
   }
 
   @Test
