@@ -131,6 +131,12 @@ class CommandLineTest {
             "--config",
             writeConfiguration("b", 0, address, "disk-quota=100MiB"))
         .assertFailure(1, "so no data can be added");
+    runCommand(
+            "server",
+            "--check",
+            "--config",
+            writeConfiguration("c", 0, address, "disk-quota=700MiB"))
+        .assertFailure(1, "take 768 MiB");
   }
 
   @Test
