@@ -38,6 +38,7 @@ import lockstep.protocol.ObjectKind;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,7 +122,7 @@ class SandboxEvaluatorTest {
 
   /** Returns the outcome of {@code update} on an atom with {@code validator}, after 10 loads. */
   private static Evaluation evaluateWithValidator(
-      SandboxFixture fixture, Object update, Object validator) {
+      SandboxFixture fixture, Object update, Object validator, Runnable beforeLoad) {
     CapturedCall updateCall = encodeSwap(update);
     CapturedCall validatorCall = SandboxFixture.ENCODER.encode(validator);
     TransactionInput plainInput = createInput(1L);
@@ -139,6 +140,7 @@ class SandboxEvaluatorTest {
                         : method.invoke(plainInput, arguments));
     Evaluation evaluation = fixture.evaluator.evaluate(updateCall.call(), input);
     for (int count = 0; count < 10 && evaluation instanceof Evaluation.NeedsBundle needs; count++) {
+      beforeLoad.run();
       fixture.loadBundle(
           needs.id().equals(updateCall.call().bundleId()) ? updateCall : validatorCall);
       evaluation = fixture.evaluator.evaluate(updateCall.call(), input);
@@ -152,7 +154,7 @@ class SandboxEvaluatorTest {
     Object validator = compile("#(contains? zones %)");
     SandboxFixture small =
         new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
-    assertThat(getResult(evaluateWithValidator(small, update, validator))).isEqualTo(2L);
+    assertThat(getResult(evaluateWithValidator(small, update, validator, () -> {}))).isEqualTo(2L);
 
     SandboxFixture busy =
         new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(128L << 20, 0));
@@ -167,8 +169,22 @@ class SandboxEvaluatorTest {
     assertThat(List.of(earlierId, largeId, laterId)).allMatch(busy.evaluator::isBundleLoaded);
 
     SandboxFixture single = new SandboxFixture(new SandboxLimits(100_000_000, 60_000, 1 << 28, 1));
-    assertThat(getFailure(evaluateWithValidator(single, update, validator)).message())
+    assertThat(getFailure(evaluateWithValidator(single, update, validator, () -> {})).message())
         .contains("loaded together");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a call whose function and validator fill the code pool times out while other functions load",
+      withExceptions = AssertionError.class)
+  void otherLoadsDoNotEvictTheBundlesOfAWaitingCall() {
+    Object update = compile("(def areas (zipmap (range 20000) (iterate inc 1))) #(areas %)");
+    Object validator = compile("#(contains? areas %)");
+    Object other = compile("(def tariffs (zipmap (range 2000) (iterate inc 1))) #(tariffs %)");
+    SandboxFixture small =
+        new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
+    assertThat(evaluateWithValidator(small, update, validator, () -> small.loadBundle(encodeSwap(other))))
+        .isNotInstanceOf(Evaluation.NeedsBundle.class);
   }
 
   @Test
