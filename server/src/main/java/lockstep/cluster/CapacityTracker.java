@@ -141,7 +141,14 @@ public final class CapacityTracker {
     return candidates.subList(0, count);
   }
 
-  private long getHeapBytes(int shard) {
+  /** Returns the share of its heap limit that {@code nodeId} needs without {@code removedBytes}. */
+  double getFillRatio(int nodeId, long removedBytes) {
+    long plannedBytes = plannedUsageByNode.getOrDefault(nodeId, Usage.ZERO).heapBytes();
+    long limitBytes = capacitiesByNode.getOrDefault(nodeId, NodeCapacity.UNKNOWN).maxStateBytes();
+    return limitBytes == 0 ? 0 : (double) (plannedBytes - removedBytes) / limitBytes;
+  }
+
+  long getHeapBytes(int shard) {
     return usageByShard.getOrDefault(shard, Usage.ZERO).heapBytes();
   }
 

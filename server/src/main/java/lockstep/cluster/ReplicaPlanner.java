@@ -31,6 +31,10 @@ public final class ReplicaPlanner {
   /** Replicas per node once the moves in progress and those planned have finished. */
   private final Map<Integer, Integer> counts = new HashMap<>();
 
+  /** The heap that those moves free on each node. */
+  private final Map<Integer, Long> removedBytesByNode = new HashMap<>();
+
+  private final double meanShardBytes;
   private final CapacityTracker capacity;
   private final List<PlacementChange> changes = new ArrayList<>();
   private int moveCount;
@@ -39,15 +43,24 @@ public final class ReplicaPlanner {
   private int minCountDifference;
 
   private ReplicaPlanner(
-      int replicaCount, List<NodeCondition> conditions, CapacityTracker capacity) {
+      int replicaCount,
+      List<NodeCondition> conditions,
+      List<Route> routes,
+      CapacityTracker capacity) {
     this.capacity = capacity;
+    meanShardBytes =
+        routes.stream()
+            .mapToLong(route -> capacity.getHeapBytes(route.shard()))
+            .average()
+            .orElse(0);
     this.replicaCount = replicaCount;
     conditions.forEach(node -> nodes.put(node.nodeId(), node));
   }
 
   /**
    * Returns at most one change per shard. A node absent from {@code nodes} counts as leaving. Light
-   * shards move first, so a busy one, whose log is costly to copy, moves only if it must.
+   * shards move first, so a busy one, whose log is costly to copy, moves only if it must. The large
+   * shards of a node with a shortage precede them.
    *
    * @param loads the utilization of each shard
    */
@@ -58,7 +71,8 @@ public final class ReplicaPlanner {
       List<Double> loads,
       Map<Integer, NodeCapacity> capacitiesByNode) {
     ReplicaPlanner planner =
-        new ReplicaPlanner(replicaCount, nodes, new CapacityTracker(capacitiesByNode, routes));
+        new ReplicaPlanner(
+            replicaCount, nodes, routes, new CapacityTracker(capacitiesByNode, routes));
     routes.forEach(route -> getNodeIds(route).forEach(nodeId -> planner.addToCount(nodeId, 1)));
     List<Route> available = new ArrayList<>(routes);
     available.removeIf(route -> route.leader() == null);
@@ -76,7 +90,9 @@ public final class ReplicaPlanner {
         .noneMatch(node -> node.health() == Health.UNSTABLE || node.health() == Health.DOWN)) {
       List<Route> healthy = settled.stream().filter(route -> !planner.needsRepair(route)).toList();
       planner.minCountDifference = Math.max(2, planner.findMaxCountDifference(healthy) / 2);
-      healthy.forEach(planner::startMove);
+      healthy.stream()
+          .sorted(Comparator.comparingLong(planner::getMovePriority).reversed())
+          .forEachOrdered(planner::startMove);
     }
     return planner.changes;
   }
@@ -119,8 +135,8 @@ public final class ReplicaPlanner {
       addChange(route, Kind.REMOVE_REPLICA, learner.nodeId());
       addToCount(learner.nodeId(), -1);
     } else if (nodeIds.size() > replicaCount) {
-      int source = selectSurplusNode(nodeIds);
-      addToCount(source, -1);
+      int source = selectSurplusNode(route.shard(), nodeIds);
+      recordRemoval(route.shard(), source);
       if (learner == null) {
         addChange(route, Kind.REMOVE_REPLICA, source);
       }
@@ -163,7 +179,9 @@ public final class ReplicaPlanner {
       addChange(route, Kind.ADD_REPLICA, move.target());
       capacity.addReplica(move.target(), route.shard());
       addToCount(move.target(), 1);
-      addToCount(move.source(), route.membership().members().size() < replicaCount ? 0 : -1);
+      if (route.membership().members().size() >= replicaCount) {
+        recordRemoval(route.shard(), move.source());
+      }
       moveCount++;
     }
   }
@@ -186,15 +204,15 @@ public final class ReplicaPlanner {
                     && !node.hasShortage()
                     && !nodeIds.contains(node.nodeId())
                     && capacity.hasRoom(node.nodeId(), route.shard(), isRepair))
-        .map(node -> evaluateMove(nodeIds, node.nodeId()))
+        .map(node -> evaluateMove(route.shard(), nodeIds, node.nodeId()))
         .max(Comparator.comparingInt(Move::zoneGain).thenComparingInt(Move::countDifference))
         .orElse(null);
   }
 
-  private Move evaluateMove(List<Integer> nodeIds, int target) {
+  private Move evaluateMove(int shard, List<Integer> nodeIds, int target) {
     List<Integer> extended = new ArrayList<>(nodeIds);
     extended.add(target);
-    int source = selectSurplusNode(extended);
+    int source = selectSurplusNode(shard, extended);
     int zoneGain = countZonesWithout(extended, source) - countZonesWithout(extended, target);
     return new Move(target, source, zoneGain, getCount(source) - getCount(target));
   }
@@ -203,16 +221,39 @@ public final class ReplicaPlanner {
    * Returns the node whose replica the shard can best do without. The leader, which is first, is
    * not removed for balance alone: its successor could be a node that is not warm yet.
    */
-  private int selectSurplusNode(List<Integer> nodeIds) {
+  private int selectSurplusNode(int shard, List<Integer> nodeIds) {
     return Collections.max(
         nodeIds,
         Comparator.comparing((Integer nodeId) -> getHealth(nodeId) == Health.LEAVING)
             .thenComparingInt(nodeId -> countZonesWithout(nodeIds, nodeId))
             .thenComparing(this::getHealth)
+            .thenComparingDouble(
+                nodeId ->
+                    contributesToShortage(shard, nodeId)
+                        ? capacity.getFillRatio(nodeId, removedBytesByNode.getOrDefault(nodeId, 0L))
+                        : 0)
             .thenComparing(nodeId -> replicaCount == 1 || !nodeId.equals(nodeIds.get(0)))
             .thenComparingInt(this::getCount)
             // A hand-over reorders the ids, which must not change the choice.
             .thenComparingInt(nodeId -> nodeId));
+  }
+
+  /** Returns the size of a shard that contributes to a shortage, and 0 for any other. */
+  private long getMovePriority(Route route) {
+    return getNodeIds(route).stream()
+            .anyMatch(nodeId -> contributesToShortage(route.shard(), nodeId))
+        ? capacity.getHeapBytes(route.shard())
+        : 0;
+  }
+
+  private boolean contributesToShortage(int shard, int nodeId) {
+    NodeCondition node = nodes.get(nodeId);
+    return node != null && node.hasShortage() && capacity.getHeapBytes(shard) > meanShardBytes;
+  }
+
+  private void recordRemoval(int shard, int nodeId) {
+    addToCount(nodeId, -1);
+    removedBytesByNode.merge(nodeId, capacity.getHeapBytes(shard), Long::sum);
   }
 
   private int countZonesWithout(List<Integer> nodeIds, int excludedNodeId) {

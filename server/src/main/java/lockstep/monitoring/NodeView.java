@@ -80,7 +80,8 @@ record NodeView(
           + health.oneWayNodeIds()
           + " do not reach this server at its address, or have removed it";
     } else if (health.rebuildingShardCount() > 0) {
-      return health.rebuildingShardCount() + " replicas are being rebuilt, or wait for a server with room";
+      return health.rebuildingShardCount()
+          + " replicas are being rebuilt, or wait for a server with room";
     }
     List<ReplicaStatus> voters =
         status.replicas().stream()

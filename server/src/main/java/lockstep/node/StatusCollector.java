@@ -116,10 +116,13 @@ final class StatusCollector {
             .toList();
     int replicaCount = directory.getDescriptor().replicaCount();
     List<Route> underReplicated =
-        available.stream().filter(route -> route.membership().members().size() < replicaCount).toList();
+        available.stream()
+            .filter(route -> route.membership().members().size() < replicaCount)
+            .toList();
     boolean isAbsentFromAll =
         underReplicated.stream()
-            .allMatch(route -> route.membership().findMemberOnNode(directory.getOwnNodeId()) == null);
+            .allMatch(
+                route -> route.membership().findMemberOnNode(directory.getOwnNodeId()) == null);
     return (int) available.stream().filter(route -> isRebuilding(route, directory)).count()
         + (isAbsentFromAll ? underReplicated.size() : 0);
   }

@@ -22,6 +22,8 @@ import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
   private static final int LOOP_COUNT = 4;
@@ -34,6 +36,8 @@ class PlannerTest {
   private final Set<Integer> slowNodeIds = new HashSet<>();
   private final Set<Integer> laggingNodeIds = new HashSet<>();
   private final Map<Integer, Long> uptimesByNode = new HashMap<>();
+  private final List<Long> shardBytes =
+      new ArrayList<>(Collections.nCopies(SHARD_COUNT, SHARD_BYTES));
   private final MoveBudget budget = new MoveBudget();
   private long maxStateBytes = 1L << 30;
   private long spareDiskBytes = 1L << 30;
@@ -149,7 +153,8 @@ class PlannerTest {
                   route ->
                       route.membership().getVoters().stream()
                           .anyMatch(voter -> voter.nodeId() == node.nodeId()))
-              .map(route -> new ReplicaSize(route.shard(), SHARD_BYTES, SHARD_BYTES))
+              .map(Route::shard)
+              .map(shard -> new ReplicaSize(shard, shardBytes.get(shard), shardBytes.get(shard)))
               .toList();
       capacities.put(
           node.nodeId(),
@@ -206,6 +211,30 @@ class PlannerTest {
     runUntilSettled();
     assertThat(countReplicas()).containsOnlyKeys(1, 2, 3, 5, 6);
     assertThat(countReplicas().values()).allMatch(count -> count == 38 || count == 39);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 9", "1, 10", "3, 9", "3, 10"})
+  void newNodeTakesALargeReplicaFromEachNodeWithAShortage(int zoneCount, int shardStride) {
+    createCluster(3, zoneCount);
+    maxStateBytes = 6_000_000;
+    List<Integer> largeShards =
+        IntStream.range(0, 6).mapToObj(index -> 5 + index * shardStride).toList();
+    for (int shard : largeShards) {
+      shardBytes.set(shard, 1_000_000L);
+      loads.set(shard, 0.01);
+    }
+    nodes.replaceAll(
+        node ->
+            new NodeCondition(node.nodeId(), node.zone(), node.health(), /* hasShortage= */ true));
+    addNode(zoneCount == 1 ? "zone-0" : "zone-3");
+    runUntilSettled();
+    for (NodeCondition node : nodes) {
+      assertThat(largeShards)
+          .anyMatch(
+              shard -> routes.get(shard).membership().findMemberOnNode(node.nodeId()) == null);
+    }
+    assertThat(countReplicas().values()).containsOnly(48L);
   }
 
   @Test

@@ -38,10 +38,10 @@ import lockstep.protocol.ObjectKind;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SandboxEvaluatorTest {
   private final SandboxFixture sandbox = new SandboxFixture(SandboxFixture.UNTIMED_LIMITS);
@@ -175,7 +175,8 @@ class SandboxEvaluatorTest {
 
   @Test
   @ExpectedToFail(
-      value = "a call whose function and validator fill the code pool times out while other functions load",
+      value =
+          "a call whose function and validator fill the code pool times out while other functions load",
       withExceptions = AssertionError.class)
   void otherLoadsDoNotEvictTheBundlesOfAWaitingCall() {
     Object update = compile("(def areas (zipmap (range 20000) (iterate inc 1))) #(areas %)");
@@ -183,7 +184,9 @@ class SandboxEvaluatorTest {
     Object other = compile("(def tariffs (zipmap (range 2000) (iterate inc 1))) #(tariffs %)");
     SandboxFixture small =
         new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
-    assertThat(evaluateWithValidator(small, update, validator, () -> small.loadBundle(encodeSwap(other))))
+    assertThat(
+            evaluateWithValidator(
+                small, update, validator, () -> small.loadBundle(encodeSwap(other))))
         .isNotInstanceOf(Evaluation.NeedsBundle.class);
   }
 
