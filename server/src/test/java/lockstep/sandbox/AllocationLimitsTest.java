@@ -2,18 +2,22 @@ package lockstep.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import lockstep.sandbox.guard.Budget;
+import lockstep.sandbox.guard.CollectionGuards;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.Meter;
 import lockstep.sandbox.guard.SandboxError;
 import lockstep.sandbox.guard.StallListener;
+import lockstep.sandbox.guard.StringGuards;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs that allocate while the watchdog's thread does not run, as on a busy machine. */
@@ -100,6 +104,38 @@ class AllocationLimitsTest {
     allocateGuardedArray(MIB);
     assertThat(countAllocationsUntilAbort(() -> allocateGuardedArray(arrayMib * MIB)))
         .isEqualTo(expectedCount);
+  }
+
+  /** Each guard announces arrays of 9 MiB, which take 16 MiB of heap. */
+  @SuppressWarnings({"UnnecessaryStringBuilder", "JdkObsolete"})
+  static List<Runnable> listGuards() {
+    return List.of(
+        () -> CollectionGuards.checkNewArrays(byte.class, new int[] {3, 9 * MIB}),
+        () -> StringGuards.checkCapacity(9 * MIB),
+        () -> StringGuards.checkPushbackCapacity(new Object(), 9 * MIB / Character.BYTES),
+        () -> StringGuards.checkNewLength(new StringBuilder(), 9 * MIB),
+        () -> StringGuards.checkNewLength(new StringBuffer(), 9 * MIB));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listGuards")
+  void guardCountsTheHeapOfItsArrays(Runnable guard) throws Exception {
+    blockWatchdog();
+    meter.startRun(BUDGET);
+    allocateGuardedArray(7 * MIB);
+    allocateGuardedArray(7 * MIB);
+    allocateGuardedArray(7 * MIB);
+    assertThat(countAllocationsUntilAbort(guard)).isZero();
+  }
+
+  @Test
+  @SuppressWarnings("UnnecessaryStringBuilder")
+  void lengthWithinTheCapacityIsNoAllocation() throws Exception {
+    StringBuilder builder = new StringBuilder(9 * MIB);
+    blockWatchdog();
+    meter.startRun(BUDGET);
+    assertThat(countAllocationsUntilAbort(() -> StringGuards.checkNewLength(builder, 9 * MIB)))
+        .isEqualTo(MAX_ARRAY_COUNT);
   }
 
   @Test

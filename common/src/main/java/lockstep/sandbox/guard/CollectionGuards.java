@@ -62,6 +62,7 @@ public final class CollectionGuards {
     for (int length : lengths) {
       Guard.checkObjectSize(
           arrayCount * (arrayHeaderBytes + (long) length * getElementBytes(elementType)));
+      Guard.countArrays(arrayCount, (long) length * getElementBytes(elementType));
       arrayCount *= Math.max(length, 0);
     }
   }

@@ -71,8 +71,12 @@ public final class Guard {
 
   /** Precedes the allocation of at least {@code bytes} for an array or a string. */
   static void countAllocation(long bytes) {
-    if (bytes >= MIN_COUNTED_BYTES) {
-      Meter.getCurrent().countArray(bytes);
+    countArrays(1, bytes);
+  }
+
+  static void countArrays(long arrayCount, long bytesPerArray) {
+    if (arrayCount * bytesPerArray >= MIN_COUNTED_BYTES) {
+      Meter.getCurrent().countArrays(arrayCount, bytesPerArray);
     }
   }
 

@@ -237,11 +237,12 @@ public final class Meter {
     }
   }
 
-  /** Precedes the allocation of an array of {@code bytes}, and aborts a run that has no room. */
-  void countArray(long bytes) {
+  /** Precedes the allocation of equal arrays, and aborts a run that has no room. */
+  void countArrays(long arrayCount, long bytesPerArray) {
+    long bytes = arrayCount * bytesPerArray;
     announcedBytes += bytes;
     if (announcedBytes >= AllocationLimits.CHECK_INTERVAL_BYTES && isRunning()) {
-      paddingBytes += AllocationLimits.computePaddingBytes(bytes);
+      paddingBytes += arrayCount * AllocationLimits.computePaddingBytes(bytesPerArray);
       checkAllocation(bytes);
     }
   }

@@ -35,11 +35,12 @@ public final class StringGuards {
       methods = "<init>")
   public static void checkCapacity(int capacity) {
     Guard.checkStringLength(capacity);
+    Guard.countAllocation(capacity);
   }
 
   @Precheck(owners = "java.io.PushbackReader", methods = "<init>")
   public static void checkPushbackCapacity(Object reader, int capacity) {
-    Guard.checkStringLength(capacity);
+    Guard.checkArrayLength(capacity, Character.BYTES);
   }
 
   @Precheck(
@@ -47,6 +48,13 @@ public final class StringGuards {
       methods = {"ensureCapacity", "setLength"})
   public static void checkNewLength(Object builder, int length) {
     Guard.checkStringLength(length);
+    int capacity =
+        builder instanceof StringBuilder stringBuilder
+            ? stringBuilder.capacity()
+            : ((StringBuffer) builder).capacity();
+    if (length > capacity) {
+      Guard.countAllocation(length);
+    }
   }
 
   @Precheck(owners = BUILDER, methods = "append")
