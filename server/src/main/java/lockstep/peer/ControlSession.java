@@ -56,6 +56,7 @@ public final class ControlSession {
         witness.observeProgress(boot, progress);
       } else if (message instanceof ControlMessage.ReportsEnded) {
         isReporting = false;
+        witness.observeReportsEnd(boot);
       } else {
         events.handleMessage(boot.nodeId(), message);
       }

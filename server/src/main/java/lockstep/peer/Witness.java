@@ -50,6 +50,9 @@ public final class Witness {
     /** When its port was first refused, if that was soon after {@link #runningNanos}. */
     private @Nullable Long refusalNanos;
 
+    /** When it announced the end of its reports; null if it is known to have run since. */
+    private @Nullable Long reportsEndNanos;
+
     /** The peers with which a later boot that has no record may have committed entries. */
     private final Set<Integer> gapNodeIds = new TreeSet<>();
 
@@ -81,6 +84,9 @@ public final class Witness {
       hasReceivedPong = true;
       runningNanos = pongNanos;
       refusalNanos = null;
+      if (reportsEndNanos != null && pongNanos - reportsEndNanos > 0) {
+        reportsEndNanos = null;
+      }
       if (end != null && pongNanos - end.nanos() > 0) {
         // A proxy or a firewall closed or refused the connection, not the peer's host.
         end = null;
@@ -113,11 +119,11 @@ public final class Witness {
     }
 
     /**
-     * Returns whether a firewall explains the refusals best: no exit has followed them, and the
-     * host had no time to reboot before them.
+     * Returns whether a firewall explains the refusals best: no exit has followed them, although
+     * the reports would have shown one, and the host had no time to reboot before them.
      */
     private boolean isBehindFirewall() {
-      return end == null && refusalNanos != null && readClock() - refusalNanos >= maxSilenceNanos;
+      return end == null && reportsEndNanos == null && refusalNanos != null && readClock() - refusalNanos >= maxSilenceNanos;
     }
 
     /** Records the time since the last check, if a whole boot may have promised something in it. */
@@ -170,6 +176,11 @@ public final class Witness {
         other.detectGap(readClock());
       }
     }
+  }
+
+  /** Reports that {@code boot} has closed the connection on which its exit would be observed. */
+  synchronized void observeReportsEnd(Boot boot) {
+    getRecord(boot).reportsEndNanos = readClock();
   }
 
   /** Reports that the process has ended, and that all of its reports have arrived. */

@@ -133,6 +133,16 @@ class WitnessTest {
     assertWritesSurvive(20);
   }
 
+  @Test
+  void firewallThatRejectsDoesNotHideAWholeBootAfterAPauseOfTheWitness() {
+    nodes.scheduler.runFor(SECOND);
+    witness.getProcess().pause();
+    nodes.scheduler.runFor(3 * SECOND);
+    witness.getProcess().resume();
+
+    firewallThatRejectsDoesNotHideAWholeBoot();
+  }
+
   /** The witness receives the same packets as if both servers had stayed stopped. */
   @Test
   @ExpectedToFail(
@@ -178,6 +188,22 @@ class WitnessTest {
     nodes.scheduler.runFor(hangSeconds * SECOND);
     restarted.startOutage(false);
     nodes.scheduler.runFor(SECOND);
+    restarted.endOutage();
+
+    assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2100, 2500, 3000, 3400, 5000})
+  void witnessVouchesIfTheThirdServerCrashedDuringItsPause(int pauseMillis) {
+    nodes.scheduler.runFor(SECOND);
+    witness.getProcess().pause();
+    nodes.scheduler.runFor(pauseMillis * MILLISECOND);
+    holder.startOutage(false);
+    witness.getProcess().resume();
+    nodes.scheduler.runFor(10 * SECOND);
+    restarted.startOutage(false);
+    nodes.scheduler.runFor(6 * SECOND);
     restarted.endOutage();
 
     assertThat(nodes.awaitResult(nodes.connectClient().increment(0))).isEqualTo(1);
