@@ -239,8 +239,9 @@ public final class ForcedRecovery implements Closeable {
 
   /** A running client can prove a loss as soon as the shard has a leader, which then resigns. */
   private boolean hasNewLoss(ClusterStatus current, int shard) {
-    return current.isOutdated(current.shards().get(shard))
-        && !status.isOutdated(status.shards().get(shard));
+    // A replica reports the loss that this command accepts until it reaches the command's epoch.
+    int minLinkEpoch = status.isOutdated(status.shards().get(shard)) ? highestEpoch + 1 : 0;
+    return current.isOutdatedInEpoch(current.shards().get(shard), minLinkEpoch);
   }
 
   @Override

@@ -17,6 +17,7 @@ import lockstep.local.FreeAddresses;
 import lockstep.protocol.HandshakeReply;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
+import lockstep.shard.link.Epochs;
 import lockstep.transport.Address;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
@@ -43,13 +44,25 @@ class ForceOutcomeTest {
         .contains("forced 1 shards");
   }
 
-  /** The replica reports one of {@code roles} per status request, and then leads. */
+  @Test
+  void failsIfAStoppedShardStopsAgainInTheForcedEpoch() throws IOException {
+    CommandOutcome outcome =
+        runForce(Epochs.raiseLinkEpoch(1, 1), ReplicaRole.OUTDATED, ReplicaRole.OUTDATED);
+    assertThat(outcome.errors()).contains("shards [0] stopped again");
+    assertThat(outcome.exitCode()).isOne();
+  }
+
   private static CommandOutcome runForce(ReplicaRole... roles) throws IOException {
+    return runForce(/* finalTerm= */ 1, roles);
+  }
+
+  /** The replica reports one of {@code roles} per status request, and then leads. Its term changes from 1 to {@code finalTerm} with the last role. */
+  private static CommandOutcome runForce(long finalTerm, ReplicaRole... roles) throws IOException {
     Address address = FreeAddresses.reserveAddress();
     NettyEventLoop loop =
         new NettyEventLoop("scripted", 0, /* isDaemon= */ true, Throwable::printStackTrace);
     Closeable listener =
-        new NettyNetwork().listen(address, new ScriptedServer(address, loop, List.of(roles)));
+        new NettyNetwork().listen(address, new ScriptedServer(address, loop, List.of(roles), finalTerm));
     try (listener) {
       return runCommand("force", "--servers", address, "--accept-data-loss");
     } finally {
@@ -61,11 +74,13 @@ class ForceOutcomeTest {
     private final ClusterDescriptor descriptor;
     private final EventLoop loop;
     private final List<ReplicaRole> roles;
+    private final long finalTerm;
     private int statusCount;
 
-    ScriptedServer(Address address, EventLoop loop, List<ReplicaRole> roles) {
+    ScriptedServer(Address address, EventLoop loop, List<ReplicaRole> roles, long finalTerm) {
       this.loop = loop;
       this.roles = roles;
+      this.finalTerm = finalTerm;
       descriptor =
           new ClusterDescriptor(
               1,
@@ -79,8 +94,9 @@ class ForceOutcomeTest {
       if (!(request instanceof AdminRequest.Recover recover)) {
         ReplicaRole role =
             statusCount < roles.size() ? roles.get(statusCount++) : ReplicaRole.LEADER;
+        long term = statusCount < roles.size() ? 1 : finalTerm;
         var replica =
-            new AdminReply.ReplicaStatus(0, role, 1, 1, 1, 1, List.of(), List.of(), false, null);
+            new AdminReply.ReplicaStatus(0, role, term, 1, 1, 1, List.of(), List.of(), false, null);
         return new AdminReply.NodeStatus(
             0, 1, "zone", descriptor, 0, List.of(), List.of(replica), null);
       } else if (recover.step() instanceof RecoveryRequest.FindSurvivors) {

@@ -27,6 +27,7 @@ import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.link.Epochs;
+import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,11 +262,16 @@ public record ClusterStatus(
 
   /** Returns whether {@code shard} has stopped because its replicas lack committed entries. */
   public boolean isOutdated(Shard shard) {
+    return isOutdatedInEpoch(shard, 0);
+  }
+
+  /** As {@link #isOutdated}, but counts only replicas whose term has reached {@code minLinkEpoch}. */
+  public boolean isOutdatedInEpoch(Shard shard, int minLinkEpoch) {
     return shard.leader() == null
         && nodeStatuses.values().stream()
             .flatMap(status -> status.replicas().stream())
             .anyMatch(
-                replica -> replica.shard() == shard.id() && replica.role() == ReplicaRole.OUTDATED);
+                replica -> replica.shard() == shard.id() && replica.role() == ReplicaRole.OUTDATED && Epochs.getLinkEpoch(replica.term()) >= minLinkEpoch);
   }
 
   /** Returns the shards of which {@code nodeId} has committed entries that their leaders lack. */
