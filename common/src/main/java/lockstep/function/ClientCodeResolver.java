@@ -44,7 +44,7 @@ final class ClientCodeResolver implements CodeResolver {
   @Override
   public Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver) {
     Comparator<?> builtIn =
-        StoredComparator.CODEC.decode(encoded).findBuiltInOrder(handleResolver, this);
+        StoredComparator.findBuiltInOrder(encoded, handleResolver, this);
     return builtIn != null
         ? builtIn
         : comparatorFactory.createComparator(

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * needs any, its {@link ComparatorBindings}. It embeds its bundle, so the collection does not
  * depend on what a shard has installed.
  */
-record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
+public record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
   static final Codec<StoredComparator> CODEC = Codec.of(StoredComparator.class);
 
   private static final List<String> BUILT_IN_ORDER_NAMES = List.of("<", "<=", ">", ">=", "compare");
@@ -27,8 +27,9 @@ record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
   /**
    * Returns this comparator if it is one of Clojure's own, which needs no sandbox, or else null.
    */
-  @Nullable Comparator<?> findBuiltInOrder(
-      HandleResolver handleResolver, CodeResolver codeResolver) {
+  public static @Nullable Comparator<?> findBuiltInOrder(
+      byte[] encoded, HandleResolver handleResolver, CodeResolver codeResolver) {
+    byte[] payload = CODEC.decode(encoded).payload;
     if (payload.length < 2 || payload[0] != 1 || payload[1] != CodeTags.BUILT_IN_FUNCTION) {
       return null;
     }

@@ -2,7 +2,9 @@ package lockstep.value;
 
 import java.lang.reflect.Field;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the application code that values refer to: record classes and comparators. */
@@ -54,6 +56,15 @@ public interface CodeResolver {
    * bindings that the order of {@code keys} needs.
    */
   byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys);
+
+  /**
+   * Returns the view that {@code factory} creates, which may need application code to compare keys. Its
+   * elements are those of the Clojure form {@code (functionName source arguments...)}.
+   */
+  default Object createView(
+      Object source, String functionName, List<@Nullable Object> arguments, Supplier<Object> factory) {
+    return factory.get();
+  }
 
   /** Loads the result of {@link #encodeComparator}. */
   Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver);

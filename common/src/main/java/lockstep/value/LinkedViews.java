@@ -1,5 +1,7 @@
 package lockstep.value;
 
+import clojure.lang.Symbol;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -282,13 +284,13 @@ final class LinkedViews {
           int offset = reader.input.readVarInt();
           yield ((List<?>) source).subList(offset, offset + reader.input.readVarInt());
         }
-        case KEY_SET -> ((Map<?, ?>) source).keySet();
+        case KEY_SET -> reader.codeResolver.createView(source, "keys", List.of(), () -> ((Map<?, ?>) source).keySet());
         case ASCENDING_RANGE -> readRange(reader, source);
         case DESCENDING_RANGE -> {
           Object range = readRange(reader, source);
-          yield range instanceof NavigableMap<?, ?> map
+          yield reader.codeResolver.createView(range, "reverse", List.of(), () -> range instanceof NavigableMap<?, ?> map
               ? map.descendingMap()
-              : ((NavigableSet<?>) range).descendingSet();
+              : ((NavigableSet<?>) range).descendingSet());
         }
       };
     } catch (RuntimeException e) {
@@ -300,9 +302,18 @@ final class LinkedViews {
   private static Object readRange(ValueReader reader, Object source) {
     Bound low = readBound(reader);
     Bound high = readBound(reader);
-    return source instanceof Map
+    List<@Nullable Object> arguments = new ArrayList<>();
+    if (low != null) {
+      arguments.add(Symbol.intern(low.isInclusive() ? ">=" : ">"));
+      arguments.add(low.key());
+    }
+    if (high != null) {
+      arguments.add(Symbol.intern(high.isInclusive() ? "<=" : "<"));
+      arguments.add(high.key());
+    }
+    return reader.codeResolver.createView(source, "subseq", arguments, () -> source instanceof Map
         ? createSubMap((NavigableMap<Object, ?>) source, low, high)
-        : createSubSet((NavigableSet<Object>) source, low, high);
+        : createSubSet((NavigableSet<Object>) source, low, high));
   }
 
   private static Object createSubMap(

@@ -4,6 +4,9 @@ import clojure.lang.MultiFn;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import lockstep.function.StoredComparator;
 import lockstep.handle.HandlePrinter;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -62,6 +65,21 @@ final class ValuePrinter implements HandleResolver, CodeResolver {
 
   @Override
   public Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver) {
-    throw new UnsupportedOperationException("printing compares nothing");
+    Comparator<?> builtIn = StoredComparator.findBuiltInOrder(encoded, handleResolver, this);
+    if (builtIn == null) {
+      throw new UnsupportedOperationException("printing loads no application comparator");
+    }
+    return builtIn;
+  }
+
+  /** Returns the form that defines the view, if its keys cannot be compared here. */
+  @Override
+  public Object createView(
+      Object source, String functionName, List<@Nullable Object> arguments, Supplier<Object> factory) {
+    try {
+      return factory.get();
+    } catch (UnsupportedOperationException | ClassCastException | IllegalArgumentException e) {
+      return RT.listStar(Symbol.intern(functionName), source, RT.seq(arguments));
+    }
   }
 }
