@@ -43,8 +43,7 @@ final class ClientCodeResolver implements CodeResolver {
 
   @Override
   public Comparator<?> decodeComparator(byte[] encoded, HandleResolver handleResolver) {
-    Comparator<?> builtIn =
-        StoredComparator.findBuiltInOrder(encoded, handleResolver, this);
+    Comparator<?> builtIn = StoredComparator.findBuiltInOrder(encoded, handleResolver, this);
     return builtIn != null
         ? builtIn
         : comparatorFactory.createComparator(

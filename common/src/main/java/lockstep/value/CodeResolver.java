@@ -58,11 +58,14 @@ public interface CodeResolver {
   byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys);
 
   /**
-   * Returns the view that {@code factory} creates, which may need application code to compare keys. Its
-   * elements are those of the Clojure form {@code (functionName source arguments...)}.
+   * Returns the view that {@code factory} creates, which may need application code to compare keys.
+   * Its elements are those of the Clojure form {@code (functionName source arguments...)}.
    */
   default Object createView(
-      Object source, String functionName, List<@Nullable Object> arguments, Supplier<Object> factory) {
+      Object source,
+      String functionName,
+      List<@Nullable Object> arguments,
+      Supplier<Object> factory) {
     return factory.get();
   }
 

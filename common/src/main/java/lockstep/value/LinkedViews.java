@@ -1,9 +1,9 @@
 package lockstep.value;
 
-import clojure.lang.Symbol;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import clojure.lang.Symbol;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -284,13 +284,20 @@ final class LinkedViews {
           int offset = reader.input.readVarInt();
           yield ((List<?>) source).subList(offset, offset + reader.input.readVarInt());
         }
-        case KEY_SET -> reader.codeResolver.createView(source, "keys", List.of(), () -> ((Map<?, ?>) source).keySet());
+        case KEY_SET ->
+            reader.codeResolver.createView(
+                source, "keys", List.of(), () -> ((Map<?, ?>) source).keySet());
         case ASCENDING_RANGE -> readRange(reader, source);
         case DESCENDING_RANGE -> {
           Object range = readRange(reader, source);
-          yield reader.codeResolver.createView(range, "reverse", List.of(), () -> range instanceof NavigableMap<?, ?> map
-              ? map.descendingMap()
-              : ((NavigableSet<?>) range).descendingSet());
+          yield reader.codeResolver.createView(
+              range,
+              "reverse",
+              List.of(),
+              () ->
+                  range instanceof NavigableMap<?, ?> map
+                      ? map.descendingMap()
+                      : ((NavigableSet<?>) range).descendingSet());
         }
       };
     } catch (RuntimeException e) {
@@ -311,9 +318,14 @@ final class LinkedViews {
       arguments.add(Symbol.intern(high.isInclusive() ? "<=" : "<"));
       arguments.add(high.key());
     }
-    return reader.codeResolver.createView(source, "subseq", arguments, () -> source instanceof Map
-        ? createSubMap((NavigableMap<Object, ?>) source, low, high)
-        : createSubSet((NavigableSet<Object>) source, low, high));
+    return reader.codeResolver.createView(
+        source,
+        "subseq",
+        arguments,
+        () ->
+            source instanceof Map
+                ? createSubMap((NavigableMap<Object, ?>) source, low, high)
+                : createSubSet((NavigableSet<Object>) source, low, high));
   }
 
   private static Object createSubMap(

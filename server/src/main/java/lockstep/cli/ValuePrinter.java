@@ -75,7 +75,10 @@ final class ValuePrinter implements HandleResolver, CodeResolver {
   /** Returns the form that defines the view, if its keys cannot be compared here. */
   @Override
   public Object createView(
-      Object source, String functionName, List<@Nullable Object> arguments, Supplier<Object> factory) {
+      Object source,
+      String functionName,
+      List<@Nullable Object> arguments,
+      Supplier<Object> factory) {
     try {
       return factory.get();
     } catch (UnsupportedOperationException | ClassCastException | IllegalArgumentException e) {

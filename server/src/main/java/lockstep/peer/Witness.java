@@ -123,7 +123,10 @@ public final class Witness {
      * the reports would have shown one, and the host had no time to reboot before them.
      */
     private boolean isBehindFirewall() {
-      return end == null && reportsEndNanos == null && refusalNanos != null && readClock() - refusalNanos >= maxSilenceNanos;
+      return end == null
+          && reportsEndNanos == null
+          && refusalNanos != null
+          && readClock() - refusalNanos >= maxSilenceNanos;
     }
 
     /** Records the time since the last check, if a whole boot may have promised something in it. */

@@ -56,13 +56,17 @@ class ForceOutcomeTest {
     return runForce(/* finalTerm= */ 1, roles);
   }
 
-  /** The replica reports one of {@code roles} per status request, and then leads. Its term changes from 1 to {@code finalTerm} with the last role. */
+  /**
+   * The replica reports one of {@code roles} per status request, and then leads. Its term changes
+   * from 1 to {@code finalTerm} with the last role.
+   */
   private static CommandOutcome runForce(long finalTerm, ReplicaRole... roles) throws IOException {
     Address address = FreeAddresses.reserveAddress();
     NettyEventLoop loop =
         new NettyEventLoop("scripted", 0, /* isDaemon= */ true, Throwable::printStackTrace);
     Closeable listener =
-        new NettyNetwork().listen(address, new ScriptedServer(address, loop, List.of(roles), finalTerm));
+        new NettyNetwork()
+            .listen(address, new ScriptedServer(address, loop, List.of(roles), finalTerm));
     try (listener) {
       return runCommand("force", "--servers", address, "--accept-data-loss");
     } finally {

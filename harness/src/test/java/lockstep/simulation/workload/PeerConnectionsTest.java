@@ -1,5 +1,6 @@
 package lockstep.simulation.workload;
 
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,11 +19,13 @@ import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.environment.SimulationFailure;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that affect only some of the connections between two servers. */
 class PeerConnectionsTest {
@@ -57,6 +60,29 @@ class PeerConnectionsTest {
         .forEach(socket -> socket.setReadingPaused(true));
     nodes.writeIncrements(0, 5);
     nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "two servers exchange no data while only their control connections work, although a third could relay",
+      withExceptions = SimulationFailure.class)
+  void relayIsUsedIfEveryDirectDataConnectionCarriesNothing() {
+    nodes.scheduler.runFor(10 * SECOND);
+    blockDataConnections(servers.get(0), servers.get(1));
+    for (int shard = 0; shard < 3; shard++) {
+      nodes.writeIncrements(shard, 5);
+    }
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  /** Stops {@code server} reading its present and future data connections to {@code peer}. */
+  private void blockDataConnections(SimulatedServer server, SimulatedServer peer) {
+    server.getHost().getSockets().stream()
+        .filter(socket -> socket.getLane() == DataConnections.LANE)
+        .filter(socket -> socket.getPeerHost().equals(peer.getHost()))
+        .forEach(socket -> socket.setReadingPaused(true));
+    nodes.scheduler.schedule(100 * MICROSECOND, () -> blockDataConnections(server, peer));
   }
 
   /** Connects to node 0 as node 2 with another data directory, and returns the answer. */

@@ -27,7 +27,6 @@ import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.link.Epochs;
-import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -265,13 +264,18 @@ public record ClusterStatus(
     return isOutdatedInEpoch(shard, 0);
   }
 
-  /** As {@link #isOutdated}, but counts only replicas whose term has reached {@code minLinkEpoch}. */
+  /**
+   * As {@link #isOutdated}, but counts only replicas whose term has reached {@code minLinkEpoch}.
+   */
   public boolean isOutdatedInEpoch(Shard shard, int minLinkEpoch) {
     return shard.leader() == null
         && nodeStatuses.values().stream()
             .flatMap(status -> status.replicas().stream())
             .anyMatch(
-                replica -> replica.shard() == shard.id() && replica.role() == ReplicaRole.OUTDATED && Epochs.getLinkEpoch(replica.term()) >= minLinkEpoch);
+                replica ->
+                    replica.shard() == shard.id()
+                        && replica.role() == ReplicaRole.OUTDATED
+                        && Epochs.getLinkEpoch(replica.term()) >= minLinkEpoch);
   }
 
   /** Returns the shards of which {@code nodeId} has committed entries that their leaders lack. */
