@@ -16,6 +16,9 @@ final class Request extends ClientCommand implements Cancellable {
   /** Upper estimate of the encoded size of a message without payload or names. */
   private static final int HEADER_BYTES = 48;
 
+  /** A refusal for a stuck key can name an unrelated shard, from which a second redirect returns. */
+  private static final int MAX_REDIRECT_COUNT = 2;
+
   private final CommandQueue commands;
   final boolean canPark;
   final boolean failsFast;
@@ -49,6 +52,12 @@ final class Request extends ClientCommand implements Cancellable {
   /** The unsent put that this transaction follows on each of its {@code fullChannels}. */
   private Map<ObjectName, Request> blockedPuts = Map.of();
 
+  /** Positive while the origin is an arbitrary choice, so that it should refuse and not wait. */
+  private int remainingRedirectCount;
+
+  /** The shard that the previous origin could not reach, if it has answered this client since. */
+  private @Nullable ShardClient redirectTarget;
+
   private @Nullable Router router;
   private @Nullable Request precedingPut;
   private long precedingPutSequence;
@@ -77,6 +86,8 @@ final class Request extends ClientCommand implements Cancellable {
     this.canUseAnyOrigin =
         operation instanceof Operation.Transact transact
             && (transact.keys().size() != 1 || handler.areKeysPredicted());
+    this.remainingRedirectCount = operation instanceof Operation.Transact transact && handler.areKeysPredicted()
+        && transact.keys().isEmpty() && transact.putChannels().isEmpty() && transact.deliveries().isEmpty() ? MAX_REDIRECT_COUNT : 0;
     this.putChannels = handler.getPutChannels();
     this.canPark = operation.canPark();
     this.encodedBytes = HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
@@ -163,7 +174,7 @@ final class Request extends ClientCommand implements Cancellable {
   }
 
   private void submitToShard(Router router) {
-    ShardClient shard = router.selectShard(operation);
+    ShardClient shard = redirectTarget != null ? redirectTarget : router.selectShard(operation);
     if (canUseAnyOrigin && shard.hasOutage()) {
       shard = router.selectOtherOrigin((Operation.Transact) operation);
     }
@@ -229,7 +240,7 @@ final class Request extends ClientCommand implements Cancellable {
         getPrecedingPutSequence(),
         computeSentMillis(now),
         computeRemainingMillis(now),
-        failsFast,
+        failsFast || remainingRedirectCount > 0,
         operation);
   }
 
@@ -279,7 +290,7 @@ final class Request extends ClientCommand implements Cancellable {
           result instanceof Result.ChannelFull || result instanceof Result.ShardUnreachable;
       resolution.complete(isRefused ? new Result.NotApplied() : result);
     } else if (result instanceof Result.ShardUnreachable unreachable) {
-      fail(RequestFailure.createUnreachable(unreachable.shard()));
+      handleUnreachableShard(unreachable.shard());
     } else if (result instanceof Result.ChannelFull full) {
       if (tryFollowBlockedPut(full.channel())) {
         return;
@@ -296,6 +307,35 @@ final class Request extends ClientCommand implements Cancellable {
       handler = null;
       commands.complete(this, () -> pendingHandler.handleResult(result));
       finishPut();
+    }
+  }
+
+  /** In a partition among servers, this client may reach a shard that the origin does not. */
+  private void handleUnreachableShard(int shardIndex) {
+    if (isAbandoned && !failsFast) {
+      fail(RequestFailure.createUnavailable(describeAbandonment()));
+    } else if (isAbandoned || remainingRedirectCount == 0) {
+      fail(RequestFailure.createUnreachable(shardIndex));
+    } else {
+      sequence = 0;
+      Router currentRouter = Objects.requireNonNull(router);
+      ShardClient shard = currentRouter.getCheckedShard(shardIndex);
+      ShardProbe.startProbe(commands, currentRouter, shardIndex, deadline, hasAnswered -> resubmitAfterProbe(shard, hasAnswered));
+    }
+  }
+
+  private void resubmitAfterProbe(ShardClient shard, boolean hasAnswered) {
+    if (!hasAnswered && failsFast) {
+      fail(RequestFailure.createUnreachable(shard.index));
+    } else if (Objects.requireNonNull(session).isClosing()) {
+      fail(RequestFailure.CLIENT_CLOSED);
+    } else if (deadline <= commands.scheduler.getTime()) {
+      fail(RequestFailure.createUnavailable(shard.describeTimeout(this)));
+    } else if (isHandlerPending()) {
+      remainingRedirectCount = hasAnswered ? remainingRedirectCount - 1 : 0;
+      redirectTarget = hasAnswered ? shard : null;
+      commands.scheduler.registerDeadline(deadline);
+      submitToShard(Objects.requireNonNull(router));
     }
   }
 

@@ -184,7 +184,7 @@ final class Router implements ConnectionPool.Listener {
     }
   }
 
-  private ShardClient getCheckedShard(int index) {
+  ShardClient getCheckedShard(int index) {
     if (index < 0 || index >= shards.size()) {
       throw new MalformedDataException("shard " + index + " is not in 0.." + (shards.size() - 1));
     }

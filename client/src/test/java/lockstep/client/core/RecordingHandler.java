@@ -14,6 +14,12 @@ final class RecordingHandler
   TakerEpoch epoch;
   PutReservation reservation;
   boolean failsFast;
+  boolean areKeysPredicted;
+
+  @Override
+  public boolean areKeysPredicted() {
+    return areKeysPredicted;
+  }
 
   @Override
   public boolean failsFast() {

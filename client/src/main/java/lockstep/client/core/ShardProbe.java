@@ -1,0 +1,46 @@
+package lockstep.client.core;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/** Tests with a read whether this client reaches a leader of a shard. Routes can be outdated. */
+final class ShardProbe implements ReadHandler {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Consumer<Boolean> callback;
+
+  private ShardProbe(Consumer<Boolean> callback) {
+    this.callback = callback;
+  }
+
+  /** Tells {@code callback}, by {@code deadline}, whether shard {@code shardIndex} has answered. */
+  static void startProbe(CommandQueue commands, Router router, int shardIndex, long deadline, Consumer<Boolean> callback) {
+    ObjectName name = IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> ObjectName.of("lockstep-probe/" + index))
+        .filter(candidate -> router.getShard(candidate).index == shardIndex)
+        .findFirst().orElseThrow();
+    Read read = new Read(commands, name, TIMEOUT_NANOS, new ShardProbe(callback));
+    read.deadline = Math.min(deadline, commands.scheduler.getTime() + TIMEOUT_NANOS);
+    commands.scheduler.registerDeadline(read.deadline);
+    read.start(router);
+  }
+
+  @Override
+  public boolean failsFast() {
+    return true;
+  }
+
+  @Override
+  public void handleObject(@Nullable StoredObject object) {
+    callback.accept(true);
+  }
+
+  @Override
+  public void handleFailure(RequestFailure failure) {
+    callback.accept(false);
+  }
+}

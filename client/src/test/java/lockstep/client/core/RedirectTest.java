@@ -1,0 +1,98 @@
+package lockstep.client.core;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lockstep.client.core.RequestFailure.Kind.SHARD_UNREACHABLE;
+import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lockstep.client.core.ScriptedCluster.Server;
+import lockstep.protocol.Call;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The default shard cannot reach the shard that a transaction without a prediction needs. */
+class RedirectTest {
+  private static final Operation TRANSACTION =
+      new Operation.Transact(new Call(null, new byte[1]), List.of(), List.of(), List.of());
+
+  private final ScriptedCluster cluster = ScriptedCluster.connect(2);
+  private final Server leader = cluster.servers.get(0);
+  private final RecordingHandler handler = new RecordingHandler();
+  private int neededShard;
+
+  private ClientMessage.Request acceptRequest() {
+    leader.acceptAttach();
+    return leader.drainRequests().get(0);
+  }
+
+  private Cancellable submitAndRefuse(boolean failsFast, int timeoutSeconds) {
+    handler.failsFast = failsFast;
+    handler.areKeysPredicted = true;
+    Cancellable transaction = cluster.client.submit(TRANSACTION, null, SECONDS.toNanos(timeoutSeconds), handler);
+    cluster.advanceMillis(0);
+    refuseRequest(acceptRequest());
+    return transaction;
+  }
+
+  private void refuseRequest(ClientMessage.Request request) {
+    assertThat(request.failsFast()).isTrue();
+    neededShard = 1 - request.shard();
+    leader.send(new ServerMessage.Reply(request.shard(), request.sessionId(), request.sequence(), CommitReceipt.NONE, new Result.ShardUnreachable(neededShard)));
+    assertThat(handler.events).isEmpty();
+  }
+
+  private void answerProbe() {
+    assertThat(leader.drain()).hasAtLeastOneElementOfType(ClientMessage.Read.class);
+    leader.send(new ServerMessage.ReadReply(neededShard, 1, CommitReceipt.NONE, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transactionMovesToAShardThatAnswers(boolean failsFast) {
+    submitAndRefuse(failsFast, 30);
+    answerProbe();
+    ClientMessage.Request request = acceptRequest();
+    assertThat(request.shard()).isEqualTo(neededShard);
+    refuseRequest(request);
+    answerProbe();
+    assertThat(leader.drainRequests()).as("the last redirect").singleElement().matches(last -> last.shard() == neededShard && last.failsFast() == failsFast);
+  }
+
+  @Test
+  void transactionWaitsAtItsOriginForASilentShard() {
+    submitAndRefuse(false, 30);
+    cluster.advanceMillis(3000);
+    assertThat(leader.drainRequests()).singleElement().matches(request -> request.shard() != neededShard && !request.failsFast());
+    assertThat(handler.events).isEmpty();
+  }
+
+  @Test
+  void failFastTransactionIsRefusedForASilentShard() {
+    submitAndRefuse(true, 30);
+    cluster.advanceMillis(3000);
+    assertThat(handler.events).containsExactly(SHARD_UNREACHABLE);
+  }
+
+  @Test
+  void timeoutDuringTheProbeIsDefinite() {
+    submitAndRefuse(false, 1);
+    cluster.advanceMillis(1500);
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
+    assertThat(leader.drainRequests()).isEmpty();
+  }
+
+  @Test
+  void cancelledTransactionIsNotSentAgain() {
+    submitAndRefuse(false, 30).cancel();
+    cluster.advanceMillis(3000);
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
+    assertThat(leader.drainRequests()).isEmpty();
+  }
+}
