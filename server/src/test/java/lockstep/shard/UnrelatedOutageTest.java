@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntConsumer;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
@@ -12,6 +13,8 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 loses its majority, and transactions on shards 1 and 2 may not need it. */
@@ -147,6 +150,49 @@ class UnrelatedOutageTest {
     client.transact(List.of(), run -> "" + run.put(channel, "b"));
     fixture.advanceTime(SECOND);
     assertThat(client.getDeliveredValues()).containsExactly("a", "a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsOnOneShardEachClaimNothingOnAnother(boolean usesFreeKeyFirst) {
+    List<ObjectName> keys = List.of(fixture.createName("lost", 0), key);
+    List<ObjectName> channels = List.of(createChannel(0), createChannel(1));
+    lostClient.demand(channels.get(0), 10);
+    client.demand(channels.get(1), 10);
+    byte[] code = {1};
+    lostClient.sendMessage(new ClientMessage.InstallBundle(0, code));
+    // Calls on shard 0 discover its key, because another transaction holds it.
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    fixture.connect(2).append("x", fixture.createName("other", 2), keys.get(0));
+    fixture.settle();
+    IntConsumer submitCall =
+        shard -> {
+          lostClient.send(
+              new Operation.Transact(
+                  fixture.evaluator.createCall(
+                      BundleId.compute(code),
+                      run -> {
+                        if (usesFreeKeyFirst) {
+                          run.append(fixture.createName("free", shard), "a");
+                        }
+                        return run.append(keys.get(shard), "a") + run.put(channels.get(shard), "a");
+                      }),
+                  List.of(),
+                  List.of(),
+                  List.of()));
+          fixture.settle();
+        };
+    submitCall.accept(0);
+    submitCall.accept(0);
+    fixture.releaseMessages();
+    fixture.advanceTime(SECOND);
+    fixture.holdMessages(
+        envelope -> envelope.source() == 0 && envelope.hasCommand(LinkCommand.Decision.class));
+    submitCall.accept(1);
+    fixture.shards.get(0).isDown = true;
+    client.transact(List.of(key), run -> run.append(key, "b") + run.put(channels.get(1), "b"));
+    fixture.advanceTime(SECOND);
+    assertThat(client.getDeliveredValues()).contains("b");
   }
 
   @Test

@@ -16,7 +16,9 @@ final class Request extends ClientCommand implements Cancellable {
   /** Upper estimate of the encoded size of a message without payload or names. */
   private static final int HEADER_BYTES = 48;
 
-  /** A refusal for a stuck key can name an unrelated shard, from which a second redirect returns. */
+  /**
+   * A refusal for a stuck key can name an unrelated shard, from which a second redirect returns.
+   */
   private static final int MAX_REDIRECT_COUNT = 2;
 
   private final CommandQueue commands;
@@ -86,8 +88,14 @@ final class Request extends ClientCommand implements Cancellable {
     this.canUseAnyOrigin =
         operation instanceof Operation.Transact transact
             && (transact.keys().size() != 1 || handler.areKeysPredicted());
-    this.remainingRedirectCount = operation instanceof Operation.Transact transact && handler.areKeysPredicted()
-        && transact.keys().isEmpty() && transact.putChannels().isEmpty() && transact.deliveries().isEmpty() ? MAX_REDIRECT_COUNT : 0;
+    this.remainingRedirectCount =
+        operation instanceof Operation.Transact transact
+                && handler.areKeysPredicted()
+                && transact.keys().isEmpty()
+                && transact.putChannels().isEmpty()
+                && transact.deliveries().isEmpty()
+            ? MAX_REDIRECT_COUNT
+            : 0;
     this.putChannels = handler.getPutChannels();
     this.canPark = operation.canPark();
     this.encodedBytes = HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
@@ -320,7 +328,12 @@ final class Request extends ClientCommand implements Cancellable {
       sequence = 0;
       Router currentRouter = Objects.requireNonNull(router);
       ShardClient shard = currentRouter.getCheckedShard(shardIndex);
-      ShardProbe.startProbe(commands, currentRouter, shardIndex, deadline, hasAnswered -> resubmitAfterProbe(shard, hasAnswered));
+      ShardProbe.startProbe(
+          commands,
+          currentRouter,
+          shardIndex,
+          deadline,
+          hasAnswered -> resubmitAfterProbe(shard, hasAnswered));
     }
   }
 

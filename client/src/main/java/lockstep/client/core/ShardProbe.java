@@ -18,11 +18,18 @@ final class ShardProbe implements ReadHandler {
   }
 
   /** Tells {@code callback}, by {@code deadline}, whether shard {@code shardIndex} has answered. */
-  static void startProbe(CommandQueue commands, Router router, int shardIndex, long deadline, Consumer<Boolean> callback) {
-    ObjectName name = IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> ObjectName.of("lockstep-probe/" + index))
-        .filter(candidate -> router.getShard(candidate).index == shardIndex)
-        .findFirst().orElseThrow();
+  static void startProbe(
+      CommandQueue commands,
+      Router router,
+      int shardIndex,
+      long deadline,
+      Consumer<Boolean> callback) {
+    ObjectName name =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> ObjectName.of("lockstep-probe/" + index))
+            .filter(candidate -> router.getShard(candidate).index == shardIndex)
+            .findFirst()
+            .orElseThrow();
     Read read = new Read(commands, name, TIMEOUT_NANOS, new ShardProbe(callback));
     read.deadline = Math.min(deadline, commands.scheduler.getTime() + TIMEOUT_NANOS);
     commands.scheduler.registerDeadline(read.deadline);

@@ -35,7 +35,8 @@ class RedirectTest {
   private Cancellable submitAndRefuse(boolean failsFast, int timeoutSeconds) {
     handler.failsFast = failsFast;
     handler.areKeysPredicted = true;
-    Cancellable transaction = cluster.client.submit(TRANSACTION, null, SECONDS.toNanos(timeoutSeconds), handler);
+    Cancellable transaction =
+        cluster.client.submit(TRANSACTION, null, SECONDS.toNanos(timeoutSeconds), handler);
     cluster.advanceMillis(0);
     refuseRequest(acceptRequest());
     return transaction;
@@ -44,7 +45,13 @@ class RedirectTest {
   private void refuseRequest(ClientMessage.Request request) {
     assertThat(request.failsFast()).isTrue();
     neededShard = 1 - request.shard();
-    leader.send(new ServerMessage.Reply(request.shard(), request.sessionId(), request.sequence(), CommitReceipt.NONE, new Result.ShardUnreachable(neededShard)));
+    leader.send(
+        new ServerMessage.Reply(
+            request.shard(),
+            request.sessionId(),
+            request.sequence(),
+            CommitReceipt.NONE,
+            new Result.ShardUnreachable(neededShard)));
     assertThat(handler.events).isEmpty();
   }
 
@@ -62,14 +69,19 @@ class RedirectTest {
     assertThat(request.shard()).isEqualTo(neededShard);
     refuseRequest(request);
     answerProbe();
-    assertThat(leader.drainRequests()).as("the last redirect").singleElement().matches(last -> last.shard() == neededShard && last.failsFast() == failsFast);
+    assertThat(leader.drainRequests())
+        .as("the last redirect")
+        .singleElement()
+        .matches(last -> last.shard() == neededShard && last.failsFast() == failsFast);
   }
 
   @Test
   void transactionWaitsAtItsOriginForASilentShard() {
     submitAndRefuse(false, 30);
     cluster.advanceMillis(3000);
-    assertThat(leader.drainRequests()).singleElement().matches(request -> request.shard() != neededShard && !request.failsFast());
+    assertThat(leader.drainRequests())
+        .singleElement()
+        .matches(request -> request.shard() != neededShard && !request.failsFast());
     assertThat(handler.events).isEmpty();
   }
 

@@ -96,7 +96,10 @@ final class CallRunner {
       return null;
     } else if (evaluation instanceof Evaluation.NeedsKeys needs) {
       Footprint addition = footprint.findAddition(needs.keys(), needs.putChannels());
-      recordDiscovery(call, addition);
+      // Each call finds its first name without holding a key, and that name may differ in each.
+      if (!footprint.keys().isEmpty() || !view.getUsedKeys().isEmpty()) {
+        recordDiscovery(call, addition);
+      }
       return addition;
     }
     if (!(evaluation instanceof Evaluation.Completed completed)) {

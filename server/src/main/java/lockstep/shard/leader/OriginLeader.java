@@ -96,7 +96,9 @@ final class OriginLeader {
       long exchangedBytes) {
     Footprint footprint =
         new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
-    Footprint predicted = runner.addPredictions(operation.call(), footprint);
+    // If the client predicts no key, only a run shows which shard should coordinate.
+    Footprint predicted =
+        footprint.keys().isEmpty() ? footprint : runner.addPredictions(operation.call(), footprint);
     Footprint addition =
         !operation.fullChannels().isEmpty()
                 || (operation.isOrdered()
@@ -185,12 +187,22 @@ final class OriginLeader {
     }
   }
 
+  /**
+   * Unless a key is busy, another coordinator gets none of the names that this shard has learned.
+   */
+  private Footprint predictFootprint(Call call, Footprint footprint) {
+    Footprint predicted = runner.addPredictions(call, footprint);
+    return predicted.countNames() == footprint.countNames()
+            || selector.selectCoordinator(footprint, null) == state.shard
+            || selector.findMatch(predicted) != null
+        ? predicted
+        : footprint;
+  }
+
   private void dispatchTransaction(RunningTransaction transaction) {
     Call call = transaction.operation.call();
     Footprint footprint =
-        transaction.isRetry
-            ? transaction.footprint
-            : runner.addPredictions(call, transaction.footprint);
+        transaction.isRetry ? transaction.footprint : predictFootprint(call, transaction.footprint);
     Int2ObjectMap<Footprint> parts = footprint.splitByShard(state.shardCount);
     if (transaction.predecessor != null
         && transaction.predecessor.coordinator == RunningTransaction.NO_COORDINATOR) {
@@ -219,7 +231,7 @@ final class OriginLeader {
         transaction.operation.isOrdered() || transaction.parkCount > MAX_PARKINGS_WITH_AFFINITY
             ? null
             : selector.findMatch(footprint);
-    transaction.coordinator = selector.selectCoordinator(footprint, match);
+    transaction.coordinator = selector.selectCoordinator(transaction.footprint, match);
     List<DeliveryId> deliveries = transaction.operation.deliveries();
     LinkMessage.Forward job =
         new LinkMessage.Forward(
