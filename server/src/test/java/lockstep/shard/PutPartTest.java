@@ -84,7 +84,9 @@ class PutPartTest {
     assertThat(worker.call(new Operation.CloseChannel(channel))).isEqualTo(DONE);
     putPart(1);
     worker.demand(channel, 10);
-    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
+    long sequence = worker.send(new Operation.Poll(channel));
+    fixture.advanceTime(Duration.ofMillis(1500));
+    assertThat(worker.results.get(sequence)).isEqualTo(new Result.WouldBlock());
     assertThat(putPart(2)).isEqualTo(DONE);
     assertThat(worker.getDeliveredValues()).containsExactly("buffered", "a", "b", "c");
     assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(CLOSED);
@@ -127,6 +129,98 @@ class PutPartTest {
     assertThat(worker.call(new Operation.Offer(channel, "other".getBytes(UTF_8)))).isEqualTo(DONE);
     worker.demand(channel, 10);
     assertThat(worker.getDeliveredValues()).containsExactly("other");
+  }
+
+  /** Parks the first part and then another put, and makes room for the part. */
+  private void admitParkedPart() {
+    createChannel(ChannelBuffer.Kind.FIXED, 1);
+    worker.put(channel, "buffered");
+    assertThat(putPart(0)).isNull();
+    assertThat(worker.call(new Operation.Put(channel, "later".getBytes(UTF_8)))).isNull();
+    worker.demand(channel, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterPutFollowsAPutThatHadParked(boolean failsOver) {
+    admitParkedPart();
+    if (failsOver) {
+      fixture.failOver(0);
+      producer.reconnect();
+      worker.reconnect();
+    }
+    worker.demand(channel, 10);
+    putPart(1);
+    putPart(2);
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "a", "b", "c", "later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollWaitsForTheLastPartOfAPutThatHadParked(boolean isClosed) {
+    admitParkedPart();
+    if (isClosed) {
+      worker.call(new Operation.CloseChannel(channel));
+    }
+    long sequence = worker.send(new Operation.Poll(channel));
+    putPart(1);
+    putPart(2);
+    assertTookFirstOutput(sequence);
+  }
+
+  private void assertTookFirstOutput(long sequence) {
+    assertThat(worker.results.get(sequence))
+        .isInstanceOfSatisfying(
+            Result.Taken.class,
+            taken -> assertThat(taken.delivery().value()).asString(UTF_8).isEqualTo("a"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "poll! misses a waiting step over 4 MiB whose remaining parts take more than 1 s",
+      withExceptions = AssertionError.class)
+  void pollWaitsForASlowLastPart() {
+    admitParkedPart();
+    long sequence = worker.send(new Operation.Poll(channel));
+    putPart(1);
+    fixture.advanceTime(Duration.ofMillis(1500));
+    putPart(2);
+    assertTookFirstOutput(sequence);
+  }
+
+  @Test
+  void overduePartBlocksNoPutAndSurvivesAClose() {
+    admitParkedPart();
+    worker.demand(channel, 10);
+    fixture.advanceTime(Duration.ofSeconds(4));
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "later");
+    worker.call(new Operation.CloseChannel(channel));
+    putPart(1);
+    assertThat(putPart(2)).isEqualTo(DONE);
+    assertThat(worker.getDeliveredValues()).endsWith("a", "b", "c");
+  }
+
+  @Test
+  void overduePartLeavesItsTakerToThePutsThatFillTheRequestWindow() {
+    createChannel(ChannelBuffer.Kind.UNBUFFERED, 0);
+    worker.demand(channel, 1);
+    putPart(0);
+    assertThat(producer.call(new Operation.Put(channel, "own".getBytes(UTF_8)))).isNull();
+    fixture.advanceTime(Duration.ofSeconds(4));
+    assertThat(worker.getDeliveredValues()).containsExactly("own");
+  }
+
+  @Test
+  void takersCanFreeThePartsOfADeadProducerOnlyDuringAShortage() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    worker.demand(channel, 10);
+    putPart(0);
+    producer.connection.close();
+    fixture.advanceTime(Duration.ofSeconds(4));
+    assertThat(worker.deliveries).isEmpty();
+    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP, false));
+    fixture.advanceTime(Duration.ofMillis(500));
+    assertThat(worker.getDeliveredValues()).containsExactly("a");
   }
 
   private void refuseSecondPart() {

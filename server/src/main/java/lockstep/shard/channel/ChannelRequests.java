@@ -92,7 +92,9 @@ public final class ChannelRequests {
       endNotices(channel, session, Math.max(reduction.count(), 0));
       return DONE;
     } else if (operation instanceof Operation.Peek) {
-      return channel.hasValue() || channel.countUnmatchedTransactions() > 0
+      return channel.hasValue()
+              || channel.isAwaitingParts()
+              || channel.countUnmatchedTransactions() > 0
           ? DONE
           : describeEmptyChannel(channel, session);
     } else if (operation instanceof Operation.AwaitNotice
@@ -186,7 +188,8 @@ public final class ChannelRequests {
         return parkRequest(channel, session, sequence, put);
       }
     }
-    return table.matcher.applyBatch(channel, session.getId(), sequence, put);
+    return table.matcher.applyBatch(
+        channel, session.getId(), sequence, put, /* wasParked= */ false);
   }
 
   private boolean canAdmitWrite(Channel channel, boolean countsAwaits) {
@@ -414,6 +417,7 @@ public final class ChannelRequests {
     }
     table.delays.removeChannel(channel);
     table.stagedPuts.removeChannel(channel.name);
+    channel.exclusiveReservationCount = 0;
     table.expiries.removeTtl(channel.name);
     table.channels.remove(channel.name);
     table.listener.onSettled(channel);

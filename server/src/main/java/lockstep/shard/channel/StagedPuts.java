@@ -25,6 +25,13 @@ public final class StagedPuts {
     }
   }
 
+  /** The state of a staged put. It changes with each part. */
+  public record Progress(long sessionId, ObjectName channel, long putId, int nextIndex) {
+    private Key toKey() {
+      return new Key(sessionId, channel, putId);
+    }
+  }
+
   private static final Codec<StagedPut> CODEC = Codec.of(StagedPut.class);
   private static final Codec<Operation.PutPart> PART_CODEC = Codec.of(Operation.PutPart.class);
 
@@ -35,16 +42,24 @@ public final class StagedPuts {
     this.table = table;
   }
 
-  /** Applies the admitted request {@code sequence}. Returns false if its put has failed. */
-  boolean tryAddPart(Channel channel, long sessionId, long sequence, Operation.PutPart part) {
+  /**
+   * Applies the admitted request {@code sequence}. Returns false if its put has failed. If the
+   * first part {@code wasParked}, later writes wait for the last part.
+   */
+  boolean tryAddPart(
+      Channel channel, long sessionId, long sequence, Operation.PutPart part, boolean wasParked) {
     Key key = new Key(sessionId, channel.name, part.putId());
     StagedPut put = puts.remove(key);
     if (part.index() != (put == null ? 0 : put.nextIndex)) {
+      if (put != null) {
+        channel.endReservation(sessionId, put.reservationSequence);
+      }
       return false;
     }
     if (put == null) {
-      table.getTaker(sessionId).subscribe(channel).addReservation(sequence);
-      put = new StagedPut(key, sequence, 0, List.of());
+      long reservation = wasParked ? sequence | Subscription.EXCLUSIVE_FLAG : sequence;
+      table.getTaker(sessionId).subscribe(channel).addReservation(reservation);
+      put = new StagedPut(key, reservation, 0, List.of());
     }
     List<Operation.PutPart> parts = new ArrayList<>(put.parts);
     parts.add(part);
@@ -67,6 +82,37 @@ public final class StagedPuts {
     if (put != null && channel != null && !channel.isExhausted()) {
       puts.put(put.key, put.withParts(List.of()));
       appendValues(channel, put.parts);
+      table.matcher.settleChannel(channel);
+    }
+  }
+
+  public List<Progress> listProgress() {
+    return puts.values().stream()
+        .map(put -> new Progress(put.key.sessionId, put.key.channel, put.key.putId, put.nextIndex))
+        .toList();
+  }
+
+  public boolean hasValues(Progress progress) {
+    StagedPut put = puts.get(progress.toKey());
+    return put != null && !put.parts.isEmpty();
+  }
+
+  public boolean canReleaseRoom(Progress progress) {
+    StagedPut put = puts.get(progress.toKey());
+    return put != null && !Subscription.isClosingReservation(put.reservationSequence);
+  }
+
+  /** Lets other writes use the room of a put. It still delays the end of a closed channel. */
+  public void releaseRoom(long sessionId, ObjectName name, long putId) {
+    StagedPut put = puts.get(new Key(sessionId, name, putId));
+    Channel channel = table.channels.get(name);
+    if (put == null || channel == null) {
+      return;
+    }
+    long reservation = put.reservationSequence | Subscription.CLOSING_FLAG;
+    puts.put(put.key, new StagedPut(put.key, reservation, put.nextIndex, put.parts));
+    if (channel.endReservation(sessionId, put.reservationSequence)) {
+      table.getTaker(sessionId).subscribe(channel).addReservation(reservation);
       table.matcher.settleChannel(channel);
     }
   }

@@ -7,13 +7,23 @@ import lockstep.protocol.Operation;
 
 /** What one session has outstanding on one channel. It exists only while that is something. */
 final class Subscription {
+  /** Marks a reservation that later writes wait for. */
+  static final long EXCLUSIVE_FLAG = 1L << 61;
+
+  /**
+   * Marks a reservation that only delays the end of the channel, and uses no room. It is set in
+   * {@link ChannelRequests#CLOSING_RESERVATION} and {@link
+   * Operation.AwaitClose#RESERVATION_SEQUENCE}.
+   */
+  static final long CLOSING_FLAG = 1L << 62;
+
   final Taker taker;
   final Channel channel;
 
   /** In no order. */
   final List<HeldDelivery> deliveries = new ArrayList<>();
 
-  /** The sequence numbers of the requests that reserved room. */
+  /** The sequence numbers of the requests that reserved room, with their flags. */
   final LongLinkedOpenHashSet reservations = new LongLinkedOpenHashSet(0);
 
   private int demand;
@@ -100,11 +110,15 @@ final class Subscription {
     reservations.add(sequence);
     channel.sessionReservationCount++;
     channel.closingReservationCount += isClosingReservation(sequence) ? 1 : 0;
+    channel.exclusiveReservationCount += isExclusiveReservation(sequence) ? 1 : 0;
   }
 
-  private static boolean isClosingReservation(long sequence) {
-    return sequence == ChannelRequests.CLOSING_RESERVATION
-        || sequence == Operation.AwaitClose.RESERVATION_SEQUENCE;
+  private static boolean isExclusiveReservation(long sequence) {
+    return (sequence & EXCLUSIVE_FLAG) != 0 && !isClosingReservation(sequence);
+  }
+
+  static boolean isClosingReservation(long sequence) {
+    return (sequence & CLOSING_FLAG) != 0;
   }
 
   /** Returns whether the close of the channel waits for the session's final outputs. */
@@ -118,6 +132,7 @@ final class Subscription {
     }
     channel.sessionReservationCount--;
     channel.closingReservationCount -= isClosingReservation(sequence) ? 1 : 0;
+    channel.exclusiveReservationCount -= isExclusiveReservation(sequence) ? 1 : 0;
     updateRegistration();
     return true;
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What waits for one channel in the leader's memory: transactions that need room, and the polls and
  * withdrawals of their takers on an unbuffered channel. It logs their counts, so that parked puts
- * leave room for those transactions.
+ * leave room for those transactions. Polls also wait here for the last part of a staged put.
  */
 final class ChannelWaiters {
   /**
@@ -96,12 +96,18 @@ final class ChannelWaiters {
     return turns.getSize() == 0 && polls.isEmpty() && withdrawalsBySession.isEmpty();
   }
 
+  boolean hasPolls() {
+    return !polls.isEmpty();
+  }
+
   /** See {@link ProbeResponder#deferOperation}. */
   @Nullable RunningRequest deferOperation(long sessionId, Operation operation, Runnable task) {
     if (operation instanceof Operation.Poll && !channel.hasQueuedValue()) {
       hasEmptyPoll |= !channel.hasValue();
       scheduleUpdate();
-      if (channel.countUnmatchedTransactions() > 0 || turns.handleStarvingPoll()) {
+      if (channel.isAwaitingParts()
+          || channel.countUnmatchedTransactions() > 0
+          || turns.handleStarvingPoll()) {
         WaitingPoll poll = new WaitingPoll(task);
         polls.add(poll);
         return poll;
@@ -160,10 +166,13 @@ final class ChannelWaiters {
   }
 
   private boolean canResumeOldestPoll() {
-    return channel.isClosed()
-        || channel.hasQueuedValue()
-        || polls.size()
-            > Math.max(turns.countTurnsNeedingRoom(), channel.getTransactionReservationCount())
+    boolean awaitsTransaction =
+        !channel.isClosed()
+            && polls.size()
+                <= Math.max(
+                    turns.countTurnsNeedingRoom(), channel.getTransactionReservationCount());
+    return channel.hasQueuedValue()
+        || !(awaitsTransaction || channel.isAwaitingParts())
         || log.context.nanoTime() - polls.iterator().next().startNanos >= DEFERRAL_TIMEOUT_NANOS;
   }
 

@@ -94,14 +94,16 @@ final class ProbeResponder {
       sendReply(prober, probe.fullChannel());
       return;
     }
-    ChannelWaiters waiters =
-        waitersByChannel.computeIfAbsent(
-            channel.getName(),
-            name -> new ChannelWaiters(log, channel, next -> sendReply(next, name)));
+    ChannelWaiters waiters = getWaiters(channel);
     if (waitingCount < MAX_WAITING_PROBES || waiters.turns.hasTurn(prober)) {
       waitingCount += waiters.turns.addProbe(prober, probe) ? 1 : 0;
       waiters.scheduleUpdate();
     }
+  }
+
+  private ChannelWaiters getWaiters(Channel channel) {
+    return waitersByChannel.computeIfAbsent(
+        channel.getName(), name -> new ChannelWaiters(log, channel, next -> sendReply(next, name)));
   }
 
   private boolean hasRoomWithoutTurn(Channel channel) {
@@ -143,11 +145,16 @@ final class ProbeResponder {
 
   /**
    * Returns null if {@code operation} may run now. Otherwise it would end the take that a waiting
-   * transaction needs, and {@code task} runs later, unless the result is stopped.
+   * transaction needs, or miss a staged put, and {@code task} runs later, unless the result is
+   * stopped.
    */
   @Nullable RunningRequest deferOperation(
       long sessionId, Operation.ChannelOperation operation, Runnable task) {
-    ChannelWaiters waiters = waitersByChannel.get(operation.channel());
+    Channel channel = log.state.channels.findChannel(operation.channel());
+    ChannelWaiters waiters =
+        channel != null && channel.isAwaitingParts()
+            ? getWaiters(channel)
+            : waitersByChannel.get(operation.channel());
     return waiters == null ? null : waiters.deferOperation(sessionId, operation, task);
   }
 
@@ -172,7 +179,8 @@ final class ProbeResponder {
         waitersByChannel.isEmpty() ? null : waitersByChannel.get(channel.getName());
     if (waiters != null) {
       waiters.scheduleUpdate();
-      if (channel.isClosed()) {
+      boolean isDeleted = log.state.channels.findChannel(channel.getName()) == null;
+      if (isDeleted || (channel.isClosed() && !waiters.hasPolls())) {
         waitersByChannel.remove(channel.getName());
       }
     }

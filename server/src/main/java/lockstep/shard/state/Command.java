@@ -196,12 +196,21 @@ public sealed interface Command {
     }
   }
 
-  /** Lets takers free the staged values of a put whose next part a shortage has refused. */
+  /** Lets takers free the staged values of a put during a shortage. */
   @Tag(103)
   record FlushParts(long sessionId, ObjectName channel, long putId) implements Command {
     @Override
     public void applyTo(ShardState state) {
       state.channels.stagedPuts.flushParts(sessionId, channel, putId);
+    }
+  }
+
+  /** Lets other writes pass a staged put whose next part is overdue. */
+  @Tag(117)
+  record ReleaseStagedRoom(long sessionId, ObjectName channel, long putId) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.stagedPuts.releaseRoom(sessionId, channel, putId);
     }
   }
 
