@@ -334,3 +334,20 @@
        (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task))
        (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task)))
       (is (= [taken-count 1] [@counter (:held (lsa/get-stats channel))])))))
+
+(deftest check-after-an-acknowledgement-ignores-another-go-block
+  (doseq [taker [:go-block :thread]
+          taken-count [1 2]]
+    (let [channel (apply open-channel (repeat 3 :tick))
+          counter (ls/atom *client* (create-name) 0)
+          finish-task (fn [task]
+                        (ls/dosync
+                         (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task))
+                         (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task))
+                         (lsa/held? channel task)))]
+      (take-value (a/go (a/<! channel)))
+      (is (false? (take-value
+                   (case taker
+                     :go-block (a/go (when (= 2 taken-count) (a/<! channel)) (finish-task (a/<! channel)))
+                     :thread (a/thread (finish-task (last (repeatedly taken-count #(a/<!! channel)))))))))
+      (is (= [taken-count 1] [@counter (:held (lsa/get-stats channel))])))))

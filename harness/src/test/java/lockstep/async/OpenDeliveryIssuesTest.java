@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import clojure.java.api.Clojure;
 import clojure.lang.IFn;
 import clojure.lang.Keyword;
+import clojure.lang.Tuple;
 import java.io.File;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -149,5 +151,46 @@ class OpenDeliveryIssuesTest {
     channel.takeAsync().join();
     assertThatThrownBy(() -> channel.acknowledge(revoked)).isInstanceOf(LockstepException.class);
     assertThatThrownBy(() -> channel.acknowledge(revoked)).isInstanceOf(LockstepException.class);
+  }
+
+  /** Runs {@code body} in a transaction, in which the macro cannot predict {@code task}. */
+  private static void runWithUnpredictedTask(RemoteChannel<Object> channel, String body) throws Exception {
+    String program =
+        """
+        (require 'lockstep.core 'lockstep.async)
+        (fn [tasks batch] (lockstep.core/dosync (mapv (fn [task] %s) batch)))
+        """;
+    ((IFn) Clojure.var("clojure.core/load-string").invoke(program.formatted(body)))
+        .invoke(channel, Tuple.create(Objects.requireNonNull(channel.take()).getValue()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a transaction that acknowledges a keyword while held? is true exceeds a sandbox limit",
+      withExceptions = LockstepException.class)
+  void transactionCanAcknowledgeAKeywordWhileItIsHeld() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "loop");
+    channel.put(Keyword.intern("tick"));
+    runWithUnpredictedTask(
+        channel, "(while (lockstep.async/held? tasks task) (lockstep.async/ack! tasks task))");
+    assertThat(channel.getStatistics().heldCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "in a loop of a transaction, held? after ack! of a keyword is true for another taker's"
+              + " delivery",
+      withExceptions = AssertionError.class)
+  void repeatedCheckOfAKeywordIgnoresAnotherTaker() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "repeated-check");
+    channel.put(Keyword.intern("tick"));
+    channel.takeAsync().join();
+    channel.put(Keyword.intern("tick"));
+    runWithUnpredictedTask(
+        channel,
+        "(dotimes [_ 2] (when (lockstep.async/held? tasks task) (lockstep.async/ack! tasks task)))");
+    assertThat(channel.getStatistics().heldCount()).isOne();
   }
 }

@@ -56,6 +56,14 @@ public final class CallerContext {
     return (List<Delivery<?>>) TAKEN_DELIVERIES.deref();
   }
 
+  /** Returns whether {@code delivery} is of a shared object, and this caller took or handles it. */
+  boolean ownsSharedValue(Delivery<?> delivery) {
+    return !delivery.hasUniqueValue
+        && (delivery.equals(handledDelivery)
+            || thread.equals(delivery.taker)
+            || takenDeliveries.contains(delivery));
+  }
+
   /** Returns whether {@code result} is a delivery that only its taker's context identifies. */
   public static boolean needsConveyance(@Nullable Object result) {
     return result instanceof Delivery<?> delivery
