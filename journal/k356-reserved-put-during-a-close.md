@@ -12,3 +12,5 @@ At first that put could overtake the earlier final outputs (1 of 935 random epis
 **Test.** `transducer_test.clj`: `alts-put-that-waits-during-a-close-is-delivered` and the test after it. Seen to fail without the fix.
 
 **Cost.** Such an input has a partition of its own. A clause that loses also makes a `close!` wait for its client.
+
+The new state lost values too. [Its replacement](k430-waiting-put-uses-a-new-state.md) describes the current fix.

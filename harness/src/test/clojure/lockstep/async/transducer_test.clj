@@ -1,6 +1,7 @@
 (ns lockstep.async.transducer-test
   "What becomes of the inputs that a transducer holds after their puts have succeeded."
   (:require [clojure.core.async :as a]
+            [clojure.core.async.impl.protocols :as impl]
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
@@ -217,7 +218,7 @@
 (deftest alts-put-that-waits-during-a-close-is-delivered
   (doseq [closing-client [*client* *other-client*]
           later-inputs [[] [:refused]]
-          [earlier-inputs expected] [[[] [:filler [2]]] [[1] [:filler [1] [2]]]]]
+          [earlier-inputs expected] [[[] [:filler [2]]] [[1] [:filler [1 2]]]]]
     (let [channel-name (create-name)
           pairs (lsa/chan *client* channel-name 1 (partition-all 2))
           plain (doto (lsa/chan closing-client channel-name) (a/>!! :filler))
@@ -231,7 +232,7 @@
       (is (= expected (take-value (a/into [] (lsa/auto-ack plain)))))
       (is (true? (first (await-value selection)))))))
 
-(deftest alts-put-follows-the-final-outputs-that-wait-behind-another-put
+(deftest alts-put-that-a-close-selects-does-not-wait-behind-another-put
   (let [channel-name (create-name)
         pairs (doto (lsa/chan *client* channel-name 1 (partition-all 2)) (a/>!! 1))
         source (doto (lsa/chan *other-client* channel-name) (a/>!! :filler))
@@ -239,6 +240,45 @@
     (a/do-alts #(deliver selection %) [[pairs 2]] {})
     (doto (lsa/chan *client* channel-name) (a/put! :later) lsa/get-stats)
     (a/close! source)
-    (take-value (lsa/auto-ack source))
-    (await-value selection)
-    (is (= [[1] [2]] (filter vector? (take-value (a/into [] (lsa/auto-ack source))))))))
+    (is (true? (first (await-value selection))))
+    (is (= [[1 2]] (filter vector? (take-value (a/into [] (lsa/auto-ack source))))))))
+
+(defn- start-alts-put [channel value & other-ports]
+  (let [selection (promise)]
+    (is (nil? (a/do-alts #(deliver selection (first %)) (into [[channel value]] other-ports) {})))
+    selection))
+
+(deftest alts-puts-that-wait-during-a-close-use-the-state-of-their-handle
+  (doseq [step [(drop 1) (drop-while odd?) (distinct) (map-indexed vector) (take 4)]
+          closer [:other-client :plain-handle :same-handle]]
+    (let [xform (comp step (partition-all 3))
+          channel-name (create-name)
+          channel (doto (lsa/chan *client* channel-name 1 xform) (a/>!! 1) (a/>!! 2))
+          source (doto (lsa/chan *other-client* channel-name) (a/>!! :filler))
+          selections (mapv #(start-alts-put channel %) [1 3])
+          cancellation (a/chan)
+          cancelled-selection (start-alts-put channel 4 cancellation)]
+      ;; The reservations of the clauses precede this request.
+      (lsa/get-stats channel)
+      (a/close! cancellation)
+      (is (nil? (await-value cancelled-selection)))
+      (a/close! (case closer :other-client source :plain-handle (lsa/chan *client* channel-name) channel))
+      (is (= (into [:filler] xform [1 2 1 3]) (take-value (a/into [] (lsa/auto-ack source)))))
+      (is (= [true true] (mapv await-value selections))))))
+
+(deftest put-is-refused-if-a-close-follows-its-selection
+  (let [channel-name (create-name)
+        pairs (doto (lsa/chan *client* channel-name 4 (partition-all 2)) (a/>!! 1))
+        source (lsa/chan *other-client* channel-name)
+        result (promise)
+        handler (reify
+                  java.util.concurrent.locks.Lock
+                  (lock [_])
+                  (unlock [_])
+                  impl/Handler
+                  (active? [_] true)
+                  (blockable? [_] true)
+                  (lock-id [_] Long/MAX_VALUE)
+                  (commit [_] (a/close! source) #(deliver result %)))]
+    (is (false? (if-let [box (impl/put! pairs 2 handler)] @box (await-value result))))
+    (is (= [[1]] (take-value (a/into [] (lsa/auto-ack source)))))))

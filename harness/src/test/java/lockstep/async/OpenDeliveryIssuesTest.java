@@ -154,7 +154,8 @@ class OpenDeliveryIssuesTest {
   }
 
   /** Runs {@code body} in a transaction, in which the macro cannot predict {@code task}. */
-  private static void runWithUnpredictedTask(RemoteChannel<Object> channel, String body) throws Exception {
+  private static void runWithUnpredictedTask(RemoteChannel<Object> channel, String body)
+      throws Exception {
     String program =
         """
         (require 'lockstep.core 'lockstep.async)

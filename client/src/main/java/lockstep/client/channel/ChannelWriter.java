@@ -170,7 +170,7 @@ final class ChannelWriter {
     if (transducer == null) {
       return submit(new Operation.Put(name, encode(value, options)), createHandler(listener));
     }
-    transducer.putValue(value, options, null, listener);
+    transducer.putValue(value, options, listener);
     // The outputs may hold the values of earlier puts.
     return () -> {};
   }

@@ -302,7 +302,8 @@ public final class HeldDeliveries {
       // A check after the acknowledgement of an equal value must not find another holder's.
       if (isCheck && excluded.stream().anyMatch(other -> other.hasEqualValue(channel, value))) {
         if (excluded.stream()
-            .anyMatch(other -> caller.ownsSharedValue(other) && other.hasEqualValue(channel, value))) {
+            .anyMatch(
+                other -> caller.ownsSharedValue(other) && other.hasEqualValue(channel, value))) {
           return null;
         }
         isEligible = isEligible.and(other -> isAvailableTo(other, caller));

@@ -1,6 +1,7 @@
 package lockstep.client.channel;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.runtime.ClientRuntime;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class PutClause {
   private final Channels channels;
   private final RemoteChannel<?> channel;
+
+  /** Null without a transducer, because {@link #reservedPut} then has the encoded value. */
+  private final @Nullable Object transducerInput;
+
   private final ChannelWriter.ReservedPut reservedPut;
   final PortHandler handler;
   private int offerCount;
@@ -26,6 +31,7 @@ final class PutClause {
     this.channels = channel.channels;
     this.channel = channel;
     this.reservedPut = channel.writer.prepareReservedPut(value);
+    this.transducerInput = channel.writer.transducer == null ? null : value;
     this.handler = handler;
   }
 
@@ -81,6 +87,31 @@ final class PutClause {
     }
   }
 
+  /**
+   * Selects this parked clause and puts its value, if it is an active clause of {@code transducer}.
+   * Returns false instead of waiting for a stalled poll of the same {@code alts!}.
+   */
+  boolean trySelectWithoutRoom(TransformedPuts transducer) {
+    if (transducerInput == null
+        || !transducer.equals(channel.writer.transducer)
+        || !handler.getGate().enterLocalClause(/* canSuspend= */ true, () -> {})) {
+      return false;
+    }
+    PortCallback callback;
+    try {
+      callback = ShardProbes.commitIfActive(handler);
+    } finally {
+      handler.getGate().exitLocalClause();
+    }
+    if (callback == null) {
+      return false;
+    }
+    callBack(
+        startPut(listener -> transducer.putSelectedValue(transducerInput, null, listener)),
+        callback);
+    return true;
+  }
+
   private @Nullable Selection trySelect(ReserveOutcome outcome, boolean isParked) {
     if (outcome instanceof ReserveOutcome.Granted granted
         && granted.reservation().isUnbuffered()
@@ -112,15 +143,24 @@ final class PutClause {
   }
 
   private CompletableFuture<Supplier<Boolean>> send(ReserveOutcome outcome) {
+    return startPut(
+        listener -> {
+          if (outcome instanceof ReserveOutcome.Granted granted) {
+            reservedPut.action().accept(granted.reservation(), listener);
+          } else if (outcome instanceof ReserveOutcome.Failed failed) {
+            throw ClientRuntime.createException(failed.failure(), channel.writer.describePut());
+          } else {
+            listener.handleOutcome(() -> false);
+          }
+        });
+  }
+
+  /** Returns the outcome that {@code put} reports or throws. */
+  private static CompletableFuture<Supplier<Boolean>> startPut(
+      Consumer<ChannelWriter.PutListener> put) {
     CompletableFuture<Supplier<Boolean>> result = new CompletableFuture<>();
     try {
-      if (outcome instanceof ReserveOutcome.Granted granted) {
-        reservedPut.action().accept(granted.reservation(), result::complete);
-      } else if (outcome instanceof ReserveOutcome.Failed failed) {
-        throw ClientRuntime.createException(failed.failure(), channel.writer.describePut());
-      } else {
-        result.complete(() -> false);
-      }
+      put.accept(result::complete);
     } catch (RuntimeException | Error e) {
       result.complete(
           () -> {

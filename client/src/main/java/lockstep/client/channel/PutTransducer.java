@@ -20,7 +20,6 @@ final class PutTransducer {
   private final List<Object> outputs = new ArrayList<>();
   private boolean isComplete;
   private boolean hasInput;
-  private boolean flushesEachInput;
   private final boolean canHoldInputs;
   private boolean hasWithheldInput;
   final RecentInputs recentInputs = new RecentInputs();
@@ -31,13 +30,6 @@ final class PutTransducer {
     this.transducer = transducer;
     this.reducer = createReducer();
     canHoldInputs = ReducerSteps.canHoldInputs(reducer, OutputCollector.class);
-  }
-
-  /** Returns a new state that emits its final outputs with those of each input. */
-  PutTransducer createFlushingCopy() {
-    PutTransducer copy = new PutTransducer(transducer, exceptionHandler);
-    copy.flushesEachInput = true;
-    return copy;
   }
 
   private final class OutputCollector extends AFn {
@@ -101,10 +93,7 @@ final class PutTransducer {
       hasWithheldInput |= outputs.isEmpty();
       recentInputs.addInput(input, !outputs.isEmpty());
     }
-    if (isReduced) {
-      return complete();
-    }
-    return flushesEachInput ? restart() : removeOutputs();
+    return isReduced ? complete() : removeOutputs();
   }
 
   /** Returns the final outputs. Idempotent. */

@@ -70,70 +70,71 @@ final class TransformedPuts {
     this.closeWatcher = closeWatcher;
   }
 
-  /** With {@code hadRoom}, the caller was granted a reservation and must not wait for room. */
+  /** With {@code hadRoom}, the caller is an offer or a clause, and must not wait for room. */
   private record Input(Object value, PutOptions options, boolean hadRoom) {}
 
-  void putValue(
-      Object value,
-      PutOptions options,
-      @Nullable PutReservation reservation,
-      PutListener listener) {
-    try {
-      if (options.key() != null) {
-        // Rejects an invalid key before the transducer retains the input and its options.
-        var unused = writer.encode(true, options);
-      }
-      synchronized (channelLock) {
-        // The client may have flushed the transducer since the put was admitted.
-        channels.requireOpen(writer::describePut);
-        putInput(new Input(value, options, reservation != null), reservation, listener);
-      }
-    } finally {
-      if (reservation != null) {
-        reservation.cancel();
-      }
+  void putValue(Object value, PutOptions options, PutListener listener) {
+    if (options.key() != null) {
+      // Rejects an invalid key before the transducer retains the input and its options.
+      var unused = writer.encode(true, options);
+    }
+    putIfClientOpen(new Input(value, options, false), null, listener);
+  }
+
+  /** Puts the value of an {@code offer!} or a selected clause, which does not wait for room. */
+  void putSelectedValue(Object value, @Nullable PutReservation reservation, PutListener listener) {
+    putIfClientOpen(new Input(value, PutOptions.DEFAULTS, true), reservation, listener);
+  }
+
+  private void putIfClientOpen(
+      Input input, @Nullable PutReservation reservation, PutListener listener) {
+    synchronized (channelLock) {
+      // The client may have flushed the transducer since the put was admitted.
+      channels.requireOpen(writer::describePut);
+      putInput(input, reservation, listener);
     }
   }
 
   /**
-   * Returns the step that puts {@code value} in room that is reserved after this call. A close does
-   * not refuse that put, so it carries its own final outputs if the close has flushed the others.
+   * Returns the step that puts {@code value} in room that is reserved after this call. A closed
+   * channel accepts a reserved put, but nothing would flush its input. So if a close may have
+   * intervened, the put omits the reservation, and a closed channel refuses it.
    */
   BiConsumer<PutReservation, PutListener> prepareReservedPut(Object value) {
-    if (!canHoldInputs) {
-      return (reservation, listener) -> putValue(value, PutOptions.DEFAULTS, reservation, listener);
-    }
-    long initialFlushCount;
+    long initialFlushCount = canHoldInputs ? getFlushCount() : 0;
     long initialFailureCount = closeWatcher.getFailureCount();
-    synchronized (channelLock) {
-      requireCloseWatch();
-      initialFlushCount = flushCount;
-    }
+    requireCloseWatch();
     return (reservation, listener) -> {
-      synchronized (channelLock) {
-        // Without a watch, the channel may have been closed unnoticed.
-        if (flushCount == initialFlushCount
-            && closeWatcher.getFailureCount() != initialFailureCount) {
-          flushTransducer();
+      try {
+        synchronized (channelLock) {
+          boolean mayBeClosed =
+              flushCount != initialFlushCount
+                  || closeWatcher.getFailureCount() != initialFailureCount;
+          putSelectedValue(value, canHoldInputs && mayBeClosed ? null : reservation, listener);
         }
-        TransformedPuts target = this;
-        if (flushCount != initialFlushCount && !transducer.isComplete()) {
-          if (hasPendingOutputs()) {
-            // The reserved put would overtake the final outputs that wait for room.
-            writer.submit(new Operation.FlushPuts(name), ResultHandler.onCompletion(() -> {}));
-          }
-          target =
-              new TransformedPuts(
-                  channels,
-                  writer,
-                  name,
-                  channelLock,
-                  closeWatcher,
-                  transducer.createFlushingCopy());
-        }
-        target.putValue(value, PutOptions.DEFAULTS, reservation, listener);
+      } finally {
+        reservation.cancel();
       }
     };
+  }
+
+  /** Waits for a close that has flushed the transducer to be submitted. */
+  private long getFlushCount() {
+    synchronized (channelLock) {
+      return flushCount;
+    }
+  }
+
+  /** Puts the values of the waiting {@code alts!} clauses, which precede the final outputs. */
+  private void putParkedClauses() {
+    boolean hasSelectedClause = false;
+    for (PutClause clause : channels.parkedClauses.listPuts(name)) {
+      hasSelectedClause |= !transducer.isComplete() && clause.trySelectWithoutRoom(this);
+    }
+    if (hasSelectedClause) {
+      // A selected clause can no longer time out, so it must not wait behind a parked put.
+      writer.submit(new Operation.FlushPuts(name), ResultHandler.onCompletion(() -> {}));
+    }
   }
 
   private void requireCloseWatch() {
@@ -238,6 +239,9 @@ final class TransformedPuts {
   private boolean putFinalOutputs(Supplier<List<Object>> completion) {
     synchronized (channelLock) {
       flushCount++;
+      if (canHoldInputs && !channels.isClosed()) {
+        putParkedClauses();
+      }
       List<Object> outputs = new ArrayList<>();
       runOrReport(() -> outputs.addAll(completion.get()));
       List<byte[]> values = new ArrayList<>();
