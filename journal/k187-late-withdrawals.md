@@ -24,7 +24,7 @@ Two cases reordered a channel without need.
 | Case | Fix | Tests that failed without it |
 |---|---|---|
 | An `alts!` take gave its late value back although no other clause had won | The clause wins with that value | `LatePollTest.waitingClauseGetsTheValueBeforeALaterEvent` |
-| The client's next poll or take was sent behind the unanswered poll, and overtook its value. A single consumer that retried was enough | They wait in the client for that answer, and follow the undo. Their timeouts still apply | `TakersTest.passesTheValueOfAWithdrawnPollToTheNextPoll`, `takeDoesNotOvertakeTheValueOfAPollThatTimedOut` |
+| The client's next poll or take was sent behind the unanswered poll, and overtook its value. A single consumer that retried was enough | They wait in the client for that answer, and follow the return of its value. Their timeouts still apply | `TakersTest.passesTheValueOfAWithdrawnPollToTheNextPoll`, `takeDoesNotOvertakeTheValueOfAPollThatTimedOut` |
 
 The last release handed the value directly to the next poll. That hides a reordering if another client has taken a later value in between.
 
@@ -40,4 +40,4 @@ A prompt call must end without a value in the first run, so it does in the secon
 The second run is excluded only if the shard delivers nothing until the last poll has confirmed its value. That limits a channel to one polled value per round trip and commit,
 and lets one frozen client stop every taker for 5 s. It was not built. Waiting without a limit would let one lost shard block every clause of an `alts!`, including its timeout, and break the documented timeout of `poll!`.
 
-The value is not lost. It returns with a higher delivery count, and uses no attempt. `TakersTest.pollThatTimesOutKeepsTheOrder` is expected to fail.
+The value is not lost. It returns with a higher delivery count, and uses no attempt. `ChannelOrderTest.pollThatTimesOutKeepsTheOrder` is expected to fail.

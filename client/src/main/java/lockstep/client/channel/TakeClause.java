@@ -32,7 +32,9 @@ final class TakeClause {
   volatile long number;
 
   /** The value of a poll that had timed out. It is removed under the lock of the call. */
-  private final AtomicReference<TakeOutcome.@Nullable Taken> lateValue = new AtomicReference<>();
+  private final AtomicReference<@Nullable LateValue> lateValue = new AtomicReference<>();
+
+  private record LateValue(TakeOutcome.Taken taken, Runnable onSettled) {}
 
   /** The clause won with what {@code result} returns or throws. */
   private record Selection(Supplier<@Nullable Object> result, PortCallback callback) {}
@@ -96,8 +98,10 @@ final class TakeClause {
   }
 
   /** A clause that still waits keeps the value, which could otherwise return behind later ones. */
-  private boolean tryKeepLateValue(TakeOutcome.Taken taken) {
-    if (number == 0 || !handler.isActive() || !lateValue.compareAndSet(null, taken)) {
+  private boolean tryKeepLateValue(TakeOutcome.Taken taken, Runnable onSettled) {
+    if (number == 0
+        || !handler.isActive()
+        || !lateValue.compareAndSet(null, new LateValue(taken, onSettled))) {
       return false;
     }
     channel.channels.runtime.getPortExecutor().execute(this::selectLateValue);
@@ -110,8 +114,9 @@ final class TakeClause {
     }
     Selection selection = null;
     handler.getLock().lock();
+    LateValue late = lateValue.getAndSet(null);
     try {
-      TakeOutcome.Taken taken = lateValue.getAndSet(null);
+      TakeOutcome.Taken taken = late == null ? null : late.taken();
       if (taken != null && handler.isActive() && !taken.epoch().hasEnded()) {
         selection = selectValue(taken);
       } else if (taken != null) {
@@ -119,6 +124,9 @@ final class TakeClause {
             new Operation.Nack(taken.delivered().id(), /* isFailure= */ false));
       }
     } finally {
+      if (late != null) {
+        late.onSettled().run();
+      }
       handler.getLock().unlock();
     }
     if (selection != null) {

@@ -1,7 +1,7 @@
 package lockstep.client.channel;
 
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
@@ -27,15 +27,17 @@ sealed interface TakeOutcome {
 
   /** Returns a handler that passes the outcome to {@code receiver}, on the event loop. */
   static TakeHandler createHandler(Consumer<TakeOutcome> receiver) {
-    return createHandler(receiver, taken -> false);
+    return createHandler(receiver, (taken, onSettled) -> false);
   }
 
   /** {@code lateReceiver} implements {@link TakeHandler#tryKeepLateDelivery}. */
-  static TakeHandler createHandler(Consumer<TakeOutcome> receiver, Predicate<Taken> lateReceiver) {
+  static TakeHandler createHandler(
+      Consumer<TakeOutcome> receiver, BiPredicate<Taken, Runnable> lateReceiver) {
     return new TakeHandler() {
       @Override
-      public boolean tryKeepLateDelivery(DeliveredValue delivered, TakerEpoch epoch) {
-        return lateReceiver.test(new Taken(delivered, epoch));
+      public boolean tryKeepLateDelivery(
+          DeliveredValue delivered, TakerEpoch epoch, Runnable onSettled) {
+        return lateReceiver.test(new Taken(delivered, epoch), onSettled);
       }
 
       @Override

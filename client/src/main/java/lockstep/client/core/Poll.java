@@ -1,6 +1,5 @@
 package lockstep.client.core;
 
-import java.util.List;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -95,9 +94,17 @@ final class Poll extends ClientCommand implements Cancellable {
   private void handleLateResult(ClientSession session, Result result) {
     if (result instanceof Result.Taken taken) {
       TakerEpoch epoch = session.takers.findEpoch(taken.delivery());
-      if (epoch != null && !handler.tryKeepLateDelivery(taken.delivery(), epoch)) {
-        session.takers.unseenValues.undoMatches(
-            List.of(new UnseenValues.Match(null, taken.delivery(), epoch)));
+      if (epoch == null) {
+        return;
+      }
+      Runnable onSettled =
+          () -> commands.addAction(() -> session.takers.countExpiredPolls(channel, -1));
+      if (handler.tryKeepLateDelivery(taken.delivery(), epoch, onSettled)) {
+        session.takers.countExpiredPolls(channel, 1);
+      } else {
+        // An undo fails if puts have refilled the buffer, and the next poll would then overtake.
+        session.takers.prepareGiveBack(channel);
+        session.takers.giveBack(taken.delivery());
       }
     }
   }

@@ -197,6 +197,7 @@ final class Request extends ClientCommand implements Cancellable {
       return;
     }
     if (operation.isPut()) {
+      target.takers.startTakesBefore(this);
       target.pendingPuts.addPut(this);
     } else if (operation instanceof Operation.Nack nack && !nack.isFailure()) {
       target.takers.prepareGiveBack(nack.channel());

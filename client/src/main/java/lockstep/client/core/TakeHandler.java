@@ -19,8 +19,13 @@ public interface TakeHandler {
   /** Nothing was taken. The kind is never {@code OUTCOME_UNKNOWN}. */
   void handleFailure(RequestFailure failure);
 
-  /** Offers the value of a poll that has timed out. With the result false, it is given back. */
-  default boolean tryKeepLateDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+  /**
+   * Offers the value of a poll that has timed out. With the result false, it is given back. With
+   * true, the channel's later takes and polls wait until the handler has used the value or given it
+   * back, and has then run {@code onSettled}, on any thread.
+   */
+  default boolean tryKeepLateDelivery(
+      DeliveredValue delivery, TakerEpoch epoch, Runnable onSettled) {
     return false;
   }
 }

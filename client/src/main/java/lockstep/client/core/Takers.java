@@ -101,7 +101,16 @@ final class Takers {
     if (taker == null || !mustWait.test(taker.withdrawnTakes)) {
       start.run();
     } else {
-      taker.withdrawnTakes.deferAction(command.createResumption(session, scheduler, start));
+      taker.withdrawnTakes.deferAction(
+          command, command.createResumption(session, scheduler, start));
+    }
+  }
+
+  /** Lets {@code put} see its thread's earlier takes, or a buffer could drop its value. */
+  void startTakesBefore(Request put) {
+    Taker taker = takers.isEmpty() ? null : takers.get(put.getChannel());
+    if (taker != null) {
+      taker.withdrawnTakes.startDeferredTakes(put.threadId);
     }
   }
 

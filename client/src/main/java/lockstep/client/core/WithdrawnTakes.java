@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import lockstep.protocol.DeliveredValue;
 import org.jspecify.annotations.Nullable;
 
 /** The takes on one channel that were withdrawn, and for which a value may be under way. */
 final class WithdrawnTakes {
-  private record DeferredAction(long addedCount, Runnable action) {}
+  private record DeferredAction(ClientCommand command, long addedCount, Runnable action) {}
 
   private final ArrayDeque<DeferredAction> deferredActions = new ArrayDeque<>(0);
   private long addedCount;
@@ -28,7 +29,7 @@ final class WithdrawnTakes {
   /** The deliveries that the withdrawals are known to have come too late for. */
   private int missedCount;
 
-  /** The polls that have timed out, and that the shard has not answered. */
+  /** The polls that have timed out, until they are answered and their values are settled. */
   int expiredPollCount;
 
   void addTake(Take take) {
@@ -42,8 +43,24 @@ final class WithdrawnTakes {
   }
 
   /** Runs {@code action} once the present takes have ended or asked to undo their deliveries. */
-  void deferAction(Runnable action) {
-    deferredActions.add(new DeferredAction(addedCount, action));
+  void deferAction(ClientCommand command, Runnable action) {
+    deferredActions.add(new DeferredAction(command, addedCount, action));
+  }
+
+  /** Starts the deferred takes of {@code threadId}, unless an abandoned take delays them. */
+  void startDeferredTakes(long threadId) {
+    if (deferredActions.isEmpty() || hasAbandonedTake()) {
+      return;
+    }
+    Predicate<DeferredAction> isOwnTake =
+        deferred -> deferred.command instanceof Take && deferred.command.threadId == threadId;
+    List<DeferredAction> ownTakes = deferredActions.stream().filter(isOwnTake).toList();
+    deferredActions.removeIf(isOwnTake);
+    ownTakes.forEach(deferred -> deferred.action.run());
+  }
+
+  private boolean hasAbandonedTake() {
+    return !takes.isEmpty() && !takes.stream().allMatch(Take::isPending);
   }
 
   void confirmSequence(long sequence) {
@@ -52,9 +69,7 @@ final class WithdrawnTakes {
 
   /** Returns whether a new take could overtake a value that its own take can no longer accept. */
   boolean delaysTakes() {
-    return expiredPollCount > 0
-        || !deferredActions.isEmpty()
-        || (!takes.isEmpty() && !takes.stream().allMatch(Take::isPending));
+    return expiredPollCount > 0 || !deferredActions.isEmpty() || hasAbandonedTake();
   }
 
   /** A poll has no demand through which it could get an earlier value. */

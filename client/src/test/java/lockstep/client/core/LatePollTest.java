@@ -80,8 +80,36 @@ class LatePollTest {
     parkAfterTimeout();
     clause.commit();
     leader.reply(2, new Result.Taken(VALUE));
-    assertThat(leader.drainOperations())
-        .containsExactly(Operation.UndoDeliveries.of(List.of(VALUE.id())));
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Nack(VALUE.id(), false));
+  }
+
+  @Test
+  void nextPollFollowsTheReturnOfAKeptValue() {
+    parkAfterTimeout();
+    operations.clear();
+    clause.getLock().lock();
+    try {
+      leader.reply(2, new Result.Taken(VALUE));
+      clause.commit();
+      cluster.client.poll(CHANNEL, ClientCore.NO_TIMEOUT, new RecordingHandler());
+      assertThat(leader.drainOperations()).isEmpty();
+    } finally {
+      clause.getLock().unlock();
+    }
+    awaitOperation(Operation.Poll.class);
+    assertThat(operations)
+        .containsExactly(new Operation.Nack(VALUE.id(), false), new Operation.Poll(CHANNEL));
+  }
+
+  @Test
+  void nextPollStartsOnceTheClauseHasWon() throws Exception {
+    parkAfterTimeout();
+    operations.clear();
+    cluster.client.poll(CHANNEL, ClientCore.NO_TIMEOUT, new RecordingHandler());
+    leader.reply(2, new Result.Taken(VALUE));
+    awaitOperation(Operation.Poll.class);
+    assertThat(operations).containsExactly(new Operation.Poll(CHANNEL));
+    assertThat(clause.result.get()).isEqualTo("first");
   }
 
   @Test

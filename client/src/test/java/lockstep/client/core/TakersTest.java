@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
@@ -281,8 +280,6 @@ class TakersTest {
     assertThat(handler.events).containsExactly(UNAVAILABLE);
     leader.drain();
     leader.reply(1, new Result.Taken(createValue(4, 1)));
-    assertThat(leader.drainOperations()).containsExactly(createUndo(4));
-    leader.reply(2, new Result.WouldBlock());
     assertThat(leader.drainOperations()).containsExactly(createGiveBack(4));
   }
 
@@ -301,7 +298,7 @@ class TakersTest {
     assertThat(leader.drainOperations()).isEmpty();
     leader.reply(1, new Result.Taken(createValue(4, 1)));
     assertThat(leader.drainOperations())
-        .containsExactly(createUndo(4), new Operation.Poll(CHANNEL));
+        .containsExactly(createGiveBack(4), new Operation.Poll(CHANNEL));
     leader.reply(2, DONE);
     leader.reply(3, new Result.Taken(createValue(4, 1)));
     assertThat(handler.events).containsExactly("value 4");
@@ -314,7 +311,36 @@ class TakersTest {
     assertThat(leader.drainOperations()).isEmpty();
     leader.reply(1, new Result.Taken(createValue(4, 1)));
     assertThat(leader.drainOperations())
-        .containsExactly(createUndo(4), new Operation.AddDemand(CHANNEL, 1, 1));
+        .containsExactly(createGiveBack(4), new Operation.AddDemand(CHANNEL, 1, 1));
+  }
+
+  private void putBehindDeferredTake() {
+    expirePoll();
+    Operation put = new Operation.Put(CHANNEL, new byte[1]);
+    client.take(CHANNEL, handler);
+    client.submit(put, null, NO_TIMEOUT, new RecordingHandler());
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Put.class);
+  }
+
+  @Test
+  void putDoesNotOvertakeATakeBehindAnUnansweredPoll() {
+    putBehindDeferredTake();
+    leader.reply(1, new Result.WouldBlock());
+    leader.send(createDelivered(1));
+    assertThat(handler.events).containsExactly("value 1");
+  }
+
+  @Test
+  void takeThatAPutHasStartedGivesItsValueBackAfterALateOne() {
+    putBehindDeferredTake();
+    leader.reply(1, new Result.Taken(createValue(4, 1)));
+    leader.send(new ServerMessage.Delivered(0, SESSION_ID, 1, createValue(5, 1)));
+    assertThat(leader.drainOperations())
+        .containsExactly(CANCEL_DEMAND, createGiveBack(4), createGiveBack(5));
+    leader.reply(4, DONE);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
+    assertThat(handler.events).isEmpty();
   }
 
   @Test
@@ -441,19 +467,6 @@ class TakersTest {
     var unused = client.close();
     cluster.advanceMillis(3000);
     assertThat(handler.events).containsExactly("empty");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the value of an alts! or poll! that timed out is delivered after later values",
-      withExceptions = AssertionError.class)
-  void pollThatTimesOutKeepsTheOrder() {
-    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), handler);
-    leader.acceptAttach();
-    cluster.advanceMillis(1500);
-    leader.reply(1, new Result.Taken(createValue(1, 1)));
-    leader.reply(2, new Result.WouldBlock());
-    assertThat(leader.drainOperations()).doesNotContain(createGiveBack(1));
   }
 
   @Test
