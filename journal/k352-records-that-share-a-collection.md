@@ -11,8 +11,7 @@ each converted record.
 **Fix.** `ConstructorGuard` stops repeating a check after 262,144 elements without a modification, and checks those objects
 once more at the end of the value. `StoredVersion` shares the snapshots of one field value between records, and a writer
 compares them once. Skipping constructors that only assign was rejected, because one `requireNonNull` would bring the cost
-back. A record that copies a shared object between a late write and the end keeps that write. Converted records that each
+back. A late write was at first undone at the end, which was wrong (k433). Converted records that each
 wrap the shared object in an object of their own still scan it once each.
 
-**Test.** `JavaVersionsTest.recordsThatShareAMapStayWithinTheAllocationLimit` failed without the fix. `ConstructorGuardTest`
-covers the late write.
+**Test.** `JavaVersionsTest.recordsThatShareAMapStayWithinTheAllocationLimit` failed without the fix.

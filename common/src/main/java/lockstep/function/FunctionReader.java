@@ -82,6 +82,7 @@ final class FunctionReader extends ValueReader {
       extension.requireEnd();
       capturedData = extension.capturedData;
     }
+    requireEnd();
     return new DecodedCall(
         values, bindings, settableVars, capturedData, collectGenericLayouts(), markedValues);
   }

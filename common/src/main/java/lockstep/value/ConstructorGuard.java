@@ -10,46 +10,56 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Undoes what the constructors of one decoded value's Java records write to their arguments.
- * Records can share a large argument, so checking it after each constructor takes quadratic time.
- * Once many elements have been checked and none was modified, an object is therefore checked only
- * after the first constructor that receives it, and at the end of the value.
+ * Undoes what one record constructor writes to its arguments while one value is decoded. Records
+ * can share a large argument, so checking it after each call takes quadratic time. Once many
+ * elements have been checked and none was modified, an object is therefore checked only after the
+ * first call that receives it, and at the end of the value.
  */
 final class ConstructorGuard {
   private static final int MAX_REPEATED_ELEMENT_COUNT = 1 << 18;
 
+  private final Constructor<?> constructor;
   private final List<MutableSnapshot> snapshots = new ArrayList<>();
   private Set<Object> visitedObjects = createIdentitySet();
   private long checkedElementCount;
   private boolean hasFoundModification;
 
-  Object invokeConstructor(Constructor<?> constructor, @Nullable Object[] arguments)
-      throws ReflectiveOperationException {
+  ConstructorGuard(Constructor<?> constructor) {
+    this.constructor = constructor;
+  }
+
+  Object invokeConstructor(@Nullable Object[] arguments) throws ReflectiveOperationException {
     int firstIndex = snapshots.size();
     addSnapshots(arguments);
     try {
       return constructor.newInstance(arguments);
     } finally {
-      restoreSnapshots(firstIndex);
+      List<MutableSnapshot> newSnapshots = snapshots.subList(firstIndex, snapshots.size());
+      for (MutableSnapshot snapshot : newSnapshots) {
+        hasFoundModification |= snapshot.restoreContent();
+      }
       if (hasFoundModification || checkedElementCount <= MAX_REPEATED_ELEMENT_COUNT) {
-        snapshots.subList(firstIndex, snapshots.size()).clear();
-        restoreArguments();
+        newSnapshots.clear();
+        checkSharedArguments();
       }
     }
   }
 
-  /** Undoes the remaining writes. Must be called before other code can use the arguments. */
-  void restoreArguments() {
-    restoreSnapshots(0);
+  /**
+   * Makes the remaining checks. Must be called before other code can use the arguments.
+   *
+   * @throws ValueLimitException if one was modified, since it may have been hashed or copied since
+   */
+  void checkSharedArguments() {
+    if (snapshots.stream().anyMatch(MutableSnapshot::isModified)) {
+      throw new ValueLimitException(
+          "The constructor of "
+              + constructor.getDeclaringClass().getName()
+              + " modifies an object that many or large records share. Copy the argument first.");
+    }
     snapshots.clear();
     if (!visitedObjects.isEmpty()) {
       visitedObjects = createIdentitySet();
-    }
-  }
-
-  private void restoreSnapshots(int firstIndex) {
-    for (int index = firstIndex; index < snapshots.size(); index++) {
-      hasFoundModification |= snapshots.get(index).restoreContent();
     }
   }
 

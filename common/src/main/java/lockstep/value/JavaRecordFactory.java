@@ -55,13 +55,13 @@ final class JavaRecordFactory {
    */
   Object createRecord(ValueReader reader, @Nullable Object[] values, IntPredicate isStored)
       throws ReflectiveOperationException {
-    ConstructorGuard guard = reader.getConstructorGuard();
+    ConstructorGuard guard = reader.getConstructorGuard(canonicalConstructor);
     if (restoringConstructor != null && reader.holdsCode()) {
       Object record = restoreRecord(reader, values);
       if (reader.deferredTables == null) {
-        adoptUnmodifiableCopies(guard, record, values);
+        adoptUnmodifiableCopies(reader, record, values);
       } else {
-        reader.deferredTables.addFinalAction(() -> adoptUnmodifiableCopies(guard, record, values));
+        reader.deferredTables.addFinalAction(() -> adoptUnmodifiableCopies(reader, record, values));
       }
       return record;
     } else if (reader.deferredTables != null) {
@@ -69,7 +69,7 @@ final class JavaRecordFactory {
     }
     Object constructed;
     try {
-      constructed = guard.invokeConstructor(canonicalConstructor, values);
+      constructed = guard.invokeConstructor(values);
     } catch (InvocationTargetException e) {
       if (isFatal(e.getCause()) || !hasAllFields(isStored)) {
         throw e;
@@ -99,11 +99,12 @@ final class JavaRecordFactory {
    * {@code values}. Their encoding lacks that property, and any comparator that cannot be stored.
    */
   private void adoptUnmodifiableCopies(
-      ConstructorGuard guard, Object record, @Nullable Object[] values) {
+      ValueReader reader, Object record, @Nullable Object[] values) {
     if (Arrays.stream(values).noneMatch(JavaRecordFactory::isJavaCollection)) {
       return;
     }
-    @Nullable Object[] copies = tryConstructFields(guard, values);
+    @Nullable Object[] copies =
+        tryConstructFields(reader.getConstructorGuard(canonicalConstructor), values);
     if (copies == null) {
       return;
     }
@@ -117,6 +118,13 @@ final class JavaRecordFactory {
         Collections.addAll(elements, (Object[]) MutableSnapshot.copyContent(value));
         if (!addsMutableObject(copies[index], elements)) {
           Reflection.setValue(fields[index], record, copies[index]);
+        } else if (JavaCollections.findHiddenComparator(copies[index]) != null) {
+          Object copy = Objects.requireNonNull(copies[index]);
+          MutableSnapshot.visitMutableValues(
+              Arrays.asList((Object[]) MutableSnapshot.copyContent(copy)),
+              reader.codeResolver,
+              reader::onMutableValue);
+          Reflection.setValue(fields[index], record, copy);
         }
       }
     }
@@ -134,7 +142,8 @@ final class JavaRecordFactory {
         wrapper instanceof Map<?, ?> map
             ? new LinkedHashMap<>(map)
             : new LinkedHashSet<>((Set<?>) wrapper);
-    @Nullable Object[] copies = tryConstructFields(new ConstructorGuard(), values);
+    @Nullable Object[] copies =
+        tryConstructFields(new ConstructorGuard(canonicalConstructor), values);
     return copies != null
         && comparator.getClass().isInstance(JavaCollections.findHiddenComparator(copies[index]));
   }
@@ -143,7 +152,7 @@ final class JavaRecordFactory {
   private @Nullable Object @Nullable [] tryConstructFields(
       ConstructorGuard guard, @Nullable Object[] values) {
     try {
-      return getFieldValues(guard.invokeConstructor(canonicalConstructor, values));
+      return getFieldValues(guard.invokeConstructor(values));
     } catch (ReflectiveOperationException e) {
       if (e.getCause() instanceof Error error && isFatal(error)) {
         throw error;
@@ -191,8 +200,7 @@ final class JavaRecordFactory {
   /** Returns the indexes of the fields that the constructor does not keep in its own result. */
   private BitSet findUnstableFields(ConstructorGuard guard, @Nullable Object[] values)
       throws ReflectiveOperationException {
-    return findChangedFields(
-        values, getFieldValues(guard.invokeConstructor(canonicalConstructor, values)));
+    return findChangedFields(values, getFieldValues(guard.invokeConstructor(values)));
   }
 
   private static boolean isFatal(@Nullable Throwable thrown) {

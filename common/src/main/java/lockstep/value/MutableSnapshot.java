@@ -8,6 +8,8 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import lockstep.protocol.Limits;
 
 /** A shallow copy of an array, a date or a Java collection, which detects a later change. */
 public final class MutableSnapshot {
@@ -23,6 +25,25 @@ public final class MutableSnapshot {
     return value instanceof Date
         || value.getClass().isArray()
         || ValueKind.of(value.getClass()) == ValueKind.JAVA_COLLECTION;
+  }
+
+  /** Passes {@code visitor} each mutable object that the encoding of {@code values} reaches. */
+  static void visitMutableValues(
+      List<?> values, CodeResolver codeResolver, Consumer<Object> visitor) {
+    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
+      new ValueWriter(output, codeResolver) {
+        @Override
+        protected void onMutableValue(Object value) {
+          visitor.accept(value);
+        }
+
+        @Override
+        Object selectVersion(Object record) {
+          // A run modifies the copies that a constructor has made, which no stored version has.
+          return record;
+        }
+      }.writeElements(values);
+    }
   }
 
   /** Undoes any change since this snapshot, and returns whether there was one. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,20 +59,8 @@ record StoredVersion(Supplier<GenericRecord> original, List<List<MutableSnapshot
 
   private static List<MutableSnapshot> takeSnapshots(CodeResolver codeResolver, Object fieldValue) {
     List<MutableSnapshot> snapshots = new ArrayList<>();
-    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      new ValueWriter(output, codeResolver) {
-        @Override
-        protected void onMutableValue(Object value) {
-          snapshots.add(new MutableSnapshot(value));
-        }
-
-        @Override
-        Object selectVersion(Object record) {
-          // A run modifies the copies that a constructor has made, which no stored version has.
-          return record;
-        }
-      }.writeValue(fieldValue);
-    }
+    MutableSnapshot.visitMutableValues(
+        List.of(fieldValue), codeResolver, value -> snapshots.add(new MutableSnapshot(value)));
     return snapshots;
   }
 

@@ -15,6 +15,7 @@ import clojure.lang.PersistentList;
 import clojure.lang.PersistentQueue;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
+import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -62,7 +63,7 @@ public class ValueReader {
   private Map<String, RecordLayout> genericLayouts = Map.of();
   private @Nullable IdentityHashMap<Object, Supplier<GenericRecord>> storedVersions;
   private @Nullable IdentityHashMap<Object, List<MutableSnapshot>> fieldSnapshots;
-  private @Nullable ConstructorGuard constructorGuard;
+  private Map<Constructor<?>, ConstructorGuard> constructorGuards = Map.of();
   private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordType.ResolvedType> recordTypes;
   private @Nullable List<StackTraceElement> frames;
@@ -104,19 +105,20 @@ public class ValueReader {
     if (input.hasRemaining()) {
       throw new MalformedDataException("unexpected bytes from offset " + input.getOffset());
     }
-    if (constructorGuard != null) {
-      constructorGuard.restoreArguments();
+    if (constructorGuards.isEmpty()) {
+      return;
+    }
+    for (ConstructorGuard guard : constructorGuards.values()) {
+      guard.checkSharedArguments();
       if (deferredTables != null) {
-        deferredTables.addFinalAction(constructorGuard::restoreArguments);
+        deferredTables.addFinalAction(guard::checkSharedArguments);
       }
     }
   }
 
-  final ConstructorGuard getConstructorGuard() {
-    if (constructorGuard == null) {
-      constructorGuard = new ConstructorGuard();
-    }
-    return constructorGuard;
+  final ConstructorGuard getConstructorGuard(Constructor<?> constructor) {
+    constructorGuards = constructorGuards.isEmpty() ? new HashMap<>() : constructorGuards;
+    return constructorGuards.computeIfAbsent(constructor, ConstructorGuard::new);
   }
 
   /** Returns the snapshots that {@link StoredVersion} has taken of each field value. */

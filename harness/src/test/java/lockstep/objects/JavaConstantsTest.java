@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import lockstep.client.LockstepClient;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.LockstepException;
@@ -131,6 +132,29 @@ class JavaConstantsTest {
       Map<String, Long> copy = new TreeMap<>(String::compareToIgnoreCase);
       copy.putAll(rates);
       rates = Collections.unmodifiableMap(copy);
+    }
+  }
+
+  record ZoneTable(Map<String, List<Long>> zones) {
+    static final ZoneTable DEFAULT = new ZoneTable(Map.of("north", List.of(7L)));
+
+    ZoneTable {
+      Map<String, List<Long>> copy = new TreeMap<>(String::compareToIgnoreCase);
+      zones.forEach((name, codes) -> copy.put(name, new ArrayList<>(codes)));
+      zones = Collections.unmodifiableMap(copy);
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Warehouse(byte[] image, List<Integer> visits) {}
+
+  record Waypoint(int id, List<Integer> visits) {
+    static final int LAST_ID = 1000;
+
+    Waypoint {
+      if (id == LAST_ID) {
+        visits.add(id);
+      }
     }
   }
 
@@ -429,6 +453,45 @@ class JavaConstantsTest {
     assertSameResult("NORTH", zone -> captured.rates().get(zone));
     assertSameResult("NORTH", zone -> RateTable.DEFAULT.rates().get(zone));
     assertSameResult(captured, table -> ((RateTable) table).rates().get("NORTH"));
+  }
+
+  @Test
+  void recordThatCopiesItsElementsKeepsItsComparator() {
+    ZoneTable captured = new ZoneTable(Map.of("north", List.of(5L)));
+    assertSameResult("NORTH", zone -> captured.zones().get(zone));
+    assertSameResult("NORTH", zone -> ZoneTable.DEFAULT.zones().get(zone));
+    assertThatThrownBy(() -> runShipped("NORTH", zone -> captured.zones().get(zone).add(1L)))
+        .isInstanceOf(LockstepException.class);
+    assertThatThrownBy(
+            () -> runShipped("NORTH", zone -> ZoneTable.DEFAULT.zones().get(zone).add(1L)))
+        .isInstanceOf(LockstepException.class);
+  }
+
+  @Test
+  void largeArgumentOfAnotherRecordDoesNotDelayTheUndoOfAWrite() {
+    List<Integer> visits = new ArrayList<>();
+    Waypoint last = new Waypoint(Waypoint.LAST_ID, visits);
+    assertSameResult(
+        List.of(
+            new Warehouse(new byte[300_000], visits),
+            last,
+            new HashSet<>(List.of(new Waypoint(1, visits)))),
+        value -> {
+          Set<?> waypoints = (Set<?>) ((List<?>) value).get(2);
+          return waypoints.contains(waypoints.iterator().next());
+        });
+  }
+
+  @Test
+  void lateWriteToALargeSharedArgumentIsRefused() {
+    List<Integer> visits = new ArrayList<>(Collections.nCopies(Waypoint.LAST_ID, 0));
+    List<Waypoint> waypoints =
+        IntStream.rangeClosed(1, Waypoint.LAST_ID)
+            .mapToObj(id -> new Waypoint(id, visits))
+            .toList();
+    assertThatThrownBy(() -> runShipped(waypoints, value -> value))
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContaining("Waypoint modifies");
   }
 
   @Test
