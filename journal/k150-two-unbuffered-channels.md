@@ -13,3 +13,6 @@ all its channels, so it first waits its turn on any that has parked puts.
 Such a transaction commits although nobody takes from the unbuffered channel, also if its other channels have buffers. It cannot wait for that taker: a program that takes from the other
 channel first works with two `>!!`s, and would deadlock, since neither value is visible before the commit. The manual of 0.2.0 promised a transaction only a wait for room, and that release
 gave it room for one value in every unbuffered channel. `SeveralChannelsTest.putOnAnUnbufferedChannelWaitsForATaker` is expected to fail, and the other test there shows that program.
+
+**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
+commit a transaction on several channels, but hold its reply until the unbuffered value is taken.

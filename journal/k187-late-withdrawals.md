@@ -41,3 +41,6 @@ The second run is excluded only if the shard delivers nothing until the last pol
 and lets one frozen client stop every taker for 5 s. It was not built. Waiting without a limit would let one lost shard block every clause of an `alts!`, including its timeout, and break the documented timeout of `poll!`.
 
 The value is not lost. It returns with a higher delivery count, and uses no attempt. `ChannelOrderTest.pollThatTimesOutKeepsTheOrder` is expected to fail.
+
+**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
+deliver nothing to other sessions until a polled value is confirmed, given back or expired.

@@ -22,3 +22,6 @@ None of these was built.
 and `versionWithACoarserEqualityKeepsAllElements`, failed without the fix. `olderVersionFindsAKeyWhoseAddedFieldHasItsDefault` is expected to fail.
 
 **Cost.** A type check per field of each decoded record, and an identity map of the converted ones.
+
+**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
+mark defaulted fields, or refuse keys of two versions that agree on their shared fields.

@@ -30,3 +30,6 @@ a write, the transaction, a read. Yet the runs need opposite orders of the two p
 So no choice of positions is right. A fix must hide a transaction's writes, and all that depends on them, until the channel's shard has heard of the commit.
 The loss of that shard would then block keys of healthy ones, and a busy key would pass one such transaction per round trip unless all outputs of its shard were held. That was not built.
 `VisiblePutOrderTest.putOfATransactionInFlightFollowsVisibleTransaction` is expected to fail.
+
+**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
+make a channel's claim exclusive, or get a sequence number from its shard between the run and the commit.

@@ -19,3 +19,6 @@ So a `close` that ends the session must give this task back, as it does for a ha
 **Test.** `attempt_test.clj`: `handler-does-not-await-its-block-after-the-acknowledgement`. Seen to fail without the fix.
 
 **Cost.** What a block does after its `ack!` does not count against `:concurrency`, and `close` does not await it.
+
+**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
+let a close from the handler's own block keep only that session until the block ends.

@@ -17,3 +17,6 @@
 **Tests.** `BlockedPutsTest.putWithoutATakerLosesAfterAnOutage` failed without the fix. It replaces a test that depended on timers. `putOfDoAltsWithoutATakerLosesAfterAnOutage` is expected to fail.
 
 **Cost.** None without an outage.
+
+**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
+wrap the Var `do-alts` as `alts!!` is wrapped, which leaves only direct-linked callers.
