@@ -25,9 +25,11 @@ A rule that began while the server was stopped could still hide all of its next 
 its port is refused within 3.75 s of a ping, which is too soon for a reboot, and no exit follows. The witness then vouches for no longer restart without that peer.
 `WitnessTest.firewallThatRejectsDoesNotHideAWholeBoot` failed without that. The cost is the same wait after a peer's crash that resets its connection.
 
-One case remains (`WitnessTest.firewallThatRejectsDoesNotHideTheBootsOfAMajority`): that peer too is stopped, or already silent, when the rule begins.
-The witness then receives exactly the packets of two servers that stayed down, and the rolled-back disk is the same too.
+One case remains (`WitnessTest.firewallThatRejectsDoesNotHideAWholeBootWithASilentPeer`, expected to fail): that peer is already silent when the rule begins.
+The witness then receives exactly the packets of a server that stayed down and a peer that lost power, and the rolled-back disk is the same too.
 Distrusting refusals would make every restart of over 3.75 s need `force` while another server is down, which the guarantees rule out.
+
+An earlier test stopped that peer too. It showed no bug: it failed in its setup, because the two restarted servers never committed a write.
 
 ## Tests and cost
 

@@ -42,5 +42,8 @@ and lets one frozen client stop every taker for 5 s. It was not built. Waiting w
 
 The value is not lost. It returns with a higher delivery count, and uses no attempt. `ChannelOrderTest.pollThatTimesOutKeepsTheOrder` is expected to fail.
 
+One client also reorders if its second poll was already in flight when the first timed out. `TakersTest.pollInFlightDoesNotOvertakeTheValueOfAPollThatTimedOut` is expected to fail.
+The client could give the second value back too and poll again. That was not attempted.
+
 **Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
 deliver nothing to other sessions until a polled value is confirmed, given back or expired.

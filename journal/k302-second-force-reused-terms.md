@@ -27,7 +27,8 @@ the rollback erased the only record that both could have shared, and a term has 
 The running majority could be preferred, as it is when its terms are higher. That was not built. The recovery gate would have to ignore the most recent
 reported log, which is its defence against rollbacks, and a paused server returns without passing the gate.
 
-`shardWaitsForAnOperatorIfTheLaterForceHasLowerTerms` replaces the test that expected the shard to keep serving. It requires the stop, and that the documented procedure then restores every write of the later history.
+`laterOfTwoForcesWithOneEpochKeepsServingWithLowerTerms` shows the open bug, and is expected to fail.
+`shardWaitsForAnOperatorIfTheLaterForceHasLowerTerms` requires the stop, and that the documented procedure then restores every write of the later history.
 
 **Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
 send a random id of the `force` in votes, appends and gate reports, and ignore the terms and logs of another id.

@@ -57,7 +57,8 @@
           (run! transfer-value (range 50))
           (let [initial-count (count-requests cluster)]
             (is (= (range 200) (mapv transfer-value (range 200))))
-            (is (<= (quot (- (count-requests cluster) initial-count) 200) (+ 3 channel-count))))
+            ;; Each of the 24 waiting calls may have a request in flight when initial-count is read.
+            (is (<= (- (count-requests cluster) initial-count) (+ 24 (* 200 (+ 3 channel-count))))))
           (run! a/close! channels)
           (dotimes [_ (* 2 (count workers))] (take-value output))
           (finally (run! #(.close ^Closeable %) clients)))))))

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
@@ -302,6 +303,23 @@ class TakersTest {
     leader.reply(2, DONE);
     leader.reply(3, new Result.Taken(createValue(4, 1)));
     assertThat(handler.events).containsExactly("value 4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "if a poll times out while a later poll of the same client is in flight, the later poll overtakes its value",
+      withExceptions = AssertionError.class)
+  void pollInFlightDoesNotOvertakeTheValueOfAPollThatTimedOut() {
+    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), new RecordingHandler());
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    cluster.advanceMillis(1500);
+    leader.drain();
+    leader.reply(1, new Result.Taken(createValue(4, 1)));
+    leader.reply(2, new Result.Taken(createValue(5, 1)));
+    // The second poll may receive value 4, or give value 5 back and poll again.
+    assertThat(handler.events).isSubsetOf("value 4");
   }
 
   @Test

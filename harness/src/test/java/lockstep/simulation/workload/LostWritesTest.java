@@ -344,6 +344,17 @@ class LostWritesTest {
         .anyMatch(server -> nodes.getReplicaStatus(server, 0).role() == ReplicaRole.DIVERGED);
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "a shard can stop when a server returns with the history of an earlier force that a rollback hid",
+      withExceptions = AssertionError.class)
+  void laterOfTwoForcesWithOneEpochKeepsServingWithLowerTerms() {
+    forceTwiceWithOneEpoch(3996, 4000);
+
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1 + WRITE_COUNT);
+  }
+
   /** Both histories have acknowledged writes, and no file shows which command was the later. */
   @Test
   void shardWaitsForAnOperatorIfTheLaterForceHasLowerTerms() {

@@ -1,6 +1,7 @@
 package lockstep.simulation.workload;
 
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,31 @@ class PeerConnectionsTest {
     long syncCount = blocked.getDisk().getLogSyncCount();
     nodes.writeIncrements(0, 5);
     assertThat(blocked.getDisk().getLogSyncCount()).isEqualTo(syncCount);
+  }
+
+  /** {@code /readyz} answers 503 while {@code oneWayNodeIds} is not empty. */
+  @Test
+  @ExpectedToFail(
+      value = "a restart of one server makes healthy servers fail /readyz for about 0.1 s",
+      withExceptions = AssertionError.class)
+  void restartedServerIsNotReportedAsOneWay() {
+    nodes.scheduler.runFor(SECOND);
+    // Jitter lets one connection of a pair open more than a round trip before the other.
+    servers.get(2).getHost().setExtraDelay(10 * MILLISECOND);
+    List<Integer> oneWayNodeIds = new ArrayList<>();
+    // The downtime determines which side of each pair connects first.
+    for (long downtime = SECOND; downtime < 1050 * MILLISECOND; downtime += MILLISECOND) {
+      servers.get(2).startOutage(false);
+      nodes.scheduler.runFor(downtime);
+      servers.get(2).endOutage();
+      for (int pollCount = 0; pollCount < 20; pollCount++) {
+        oneWayNodeIds.addAll(nodes.getStatus(servers.get(0)).health().oneWayNodeIds());
+        nodes.scheduler.runFor(10 * MILLISECOND);
+      }
+      nodes.awaitHealthy();
+    }
+
+    assertThat(oneWayNodeIds).isEmpty();
   }
 
   @Test

@@ -143,21 +143,20 @@ class WitnessTest {
     firewallThatRejectsDoesNotHideAWholeBoot();
   }
 
-  /** The witness receives the same packets as if both servers had stayed stopped. */
+  /** The witness receives the same packets as if the holder had lost power. */
   @Test
   @ExpectedToFail(
       value =
-          "a shard serves an earlier state if a firewall that rejects hides a whole boot of two servers, and a rollback undoes one",
+          "a shard serves an earlier state if a firewall that rejects hides a whole boot of a server while its peer is already silent, and a rollback undoes that boot",
       withExceptions = AssertionError.class)
-  void firewallThatRejectsDoesNotHideTheBootsOfAMajority() {
+  void firewallThatRejectsDoesNotHideAWholeBootWithASilentPeer() {
     nodes.scheduler.runFor(SECOND);
     restarted.startOutage(false);
-    holder.startOutage(false);
     SimulatedDisk.Image image = restarted.getDisk().captureImage();
-    nodes.scheduler.runFor(SECOND);
+    nodes.separate(witness.getHost(), List.of(holder));
+    nodes.scheduler.runFor(10 * SECOND);
     Runnable reconnect = nodes.rejectConnections(witness.getHost(), List.of(restarted, holder));
     restarted.endOutage();
-    holder.endOutage();
     nodes.writeIncrements(0, 20);
     rollBack(image, /* isPowerLoss= */ false);
     reconnect.run();
