@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
@@ -337,6 +338,22 @@ class TakersTest {
     Operation put = new Operation.Put(CHANNEL, new byte[1]);
     client.take(CHANNEL, handler);
     client.submit(put, null, NO_TIMEOUT, new RecordingHandler());
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Put.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a go block's put overtakes its take if it resumes on another thread",
+      withExceptions = AssertionError.class)
+  void putOfAnotherThreadDoesNotOvertakeADeferredTake() {
+    expirePoll();
+    Operation put = new Operation.Put(CHANNEL, new byte[1]);
+    client.take(CHANNEL, handler);
+    CompletableFuture.runAsync(
+            () -> client.submit(put, null, NO_TIMEOUT, new RecordingHandler()),
+            task -> new Thread(task).start())
+        .join();
     assertThat(leader.drainOperations())
         .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Put.class);
   }
