@@ -64,4 +64,28 @@ class PutContinuationTest {
     assertThat(worker.getDeliveredValues()).containsExactly("buffered", "a1", "a2", "a3", "other");
     fixture.checkReplicas();
   }
+
+  @Test
+  void abandonedPlainPutKeepsTheFinalOutputBehindIt() {
+    long plainSequence = producer.send(new Operation.Put(channel, "plain".getBytes(UTF_8)));
+    long finalSequence = putPart("final", true);
+    producer.abandon(plainSequence);
+    worker.demand(channel, 10);
+    assertThat(producer.results.get(plainSequence)).isEqualTo(new Result.NotApplied());
+    assertThat(producer.results.get(finalSequence)).isEqualTo(new Result.Done());
+    assertThat(worker.getDeliveredValues())
+        .containsExactly("buffered", "a1", "a2", "a3", "other", "b1", "b2", "final");
+    fixture.checkReplicas();
+  }
+
+  @Test
+  void closedSessionPutsNoFinalOutputBehindAPlainPut() {
+    producer.send(new Operation.Put(channel, "plain".getBytes(UTF_8)));
+    putPart("final", true);
+    worker.demand(channel, 4);
+    producer.sendMessage(new ClientMessage.CloseSession(0));
+    worker.demand(channel, 10);
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "a1", "a2", "a3", "other");
+    fixture.checkReplicas();
+  }
 }

@@ -55,11 +55,25 @@ final class ParkedRequest implements PendingRequest {
   @Override
   public void cancel() {
     findContinuations().forEach(request -> request.complete(new Result.NotApplied()));
+    leaveChannel();
+  }
+
+  /** The continuations of a plain put, such as a transducer's final outputs, only follow it. */
+  @Override
+  public void cancelInOpenSession() {
+    if (operation instanceof Operation.BatchPut) {
+      cancel();
+    } else {
+      leaveChannel();
+    }
+  }
+
+  private void leaveChannel() {
     leaveQueue();
     table.matcher.settleChannel(channel);
   }
 
-  /** Returns whether this has further outputs of the input of its session's previous put. */
+  /** As in {@link Operation.BatchPut#isContinuation}. */
   boolean isContinuation() {
     return operation instanceof Operation.BatchPut put && put.isContinuation();
   }
