@@ -7,29 +7,23 @@ With 20 ms of delay on some links, its value came first in 8 of 25 runs.
 
 **First attempt.** A local transaction took a position above those bounds and the shard's clock. That failed if the coordinator's positions were ahead of that clock.
 
-**Fix.** The channel's shard asks the coordinators of its claims for their highest positions, and a new attempt waits for a bound above the answers (`PositionQueries`).
-An answer waits for no key, so there is no deadlock. The queries are held outputs, and all attempts that arrive before they leave share them. Nothing is logged.
-If a coordinator is unreachable, the waiting attempts abort and park, so none commits a put that would be held for the whole outage.
+**Second attempt.** The channel's shard asked the coordinators of its claims for their highest positions, and a new attempt waited for a bound above the answers.
+That left transactions which were in flight together. Let T1 and T2 both have their grants, and run on shards S1 and S2. In one run T2 commits, a client reads its write and
+then writes T1's input, and T1 commits. The other run is the mirror image. Each shard sees the same events in both, yet the runs need opposite orders. So no choice of positions is right.
+
+**Fix.** The right to put on a channel is a key (`PutKey`), as a model that wrote none of the code proposed. One coordinator has it at a time, and its attempts share it.
+Ranks order the waits, so there is no deadlock. A busy channel draws its transactions to one coordinator, as a busy object does.
+This replaces the queries, and the separate tracking of channels that a lost coordinator had claimed. The log format is unchanged.
 
 | Rejected | Why |
 |---|---|
-| Wait for the earlier claims to end | One of them can wait for a key of the new attempt |
+| Wait for the earlier claims to end, in the order of arrival | One of them can wait for a key of the new attempt |
 | An upper bound on each claim's position | New claims exceed it, and raise the clocks of other coordinators above their own upper bounds |
+| A sequence number from the channel's shard between the run and the commit | The coordinator's own keys would be locked for that round trip, also against reads |
 
-**Tests.** `ChannelChangeTest.putFollowsVisibleTransactionOfAShardWithHigherPositions` and `VisiblePutOrderTest.putFollowsVisibleTransaction` failed without the fix.
+**Tests.** `VisiblePutOrderTest.putOfATransactionInFlightFollowsVisibleTransaction` failed without the fix. It no longer requires that the second transaction commits
+while the first has its grant. The tests of the queries became tests of the wait. `HotKeyTest.transactionRunsOnTheShardOfItsBusyChannel` covers the routing.
+On three servers with pauses of 100 ms, 6 of 17,532 values preceded the put that had caused them, and 0 of 24,358 with the fix.
 
-**Cost.** Only for a transaction that may put on a channel with claims of other coordinators: up to one round trip with its keys held, and also a commit if it runs on the channel's shard.
-While such a coordinator is silent, it holds its keys until that one has a new leader or counts as unreachable. The transactions of the dispatch job do not put.
-
-## What remains
-
-Let T1 and T2 both have their grants from the channel's shard, and run on shards S1 and S2. Each reads one local key and writes another.
-In one run T2 commits, a client reads its write and then writes T1's input, and T1 commits. The other run is the mirror image. Each shard can see the same events in both:
-a write, the transaction, a read. Yet the runs need opposite orders of the two puts.
-
-So no choice of positions is right. A fix must hide a transaction's writes, and all that depends on them, until the channel's shard has heard of the commit.
-The loss of that shard would then block keys of healthy ones, and a busy key would pass one such transaction per round trip unless all outputs of its shard were held. That was not built.
-`VisiblePutOrderTest.putOfATransactionInFlightFollowsVisibleTransaction` is expected to fail.
-
-**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
-make a channel's claim exclusive, or get a sequence number from its shard between the run and the commit.
+**Cost.** Transactions that may put on one channel conflict like those on one ref. A change of coordinator takes two commits and a round trip, and one shard runs
+the calls of a busy channel. With 64 threads on 1, 16 or 200 channels, one run of each version on a loaded machine showed no loss of throughput. The transactions of the dispatch job do not put.

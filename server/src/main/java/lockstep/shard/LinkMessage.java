@@ -180,28 +180,13 @@ public sealed interface LinkMessage {
   @Tag(122)
   record Pong(long term, long sentNanos) implements LinkMessage {}
 
-  /** Asks for a position that no executed attempt in the term of {@code baseId} exceeds. */
-  @Tag(123)
-  record QueryPosition(long term, long roundId, long baseId) implements LinkMessage {}
-
-  /** Answers {@code query}. */
-  @Tag(124)
-  record HighestPosition(QueryPosition query, long position) implements LinkMessage {}
-
-  /** Raises the bound of the grant of {@code step} in {@code term}. It waits for no commit. */
-  @Tag(125)
-  record RaiseBound(long attemptId, int step, long term, long lowestPosition)
-      implements LinkMessage {}
-
   /**
    * What an attempt may read on a participant.
    *
-   * @param pendingBoundTerm the term of the {@link RaiseBound} that the attempt must await, or 0
    * @param objects one per key of the proposal, in its order
    */
   record GrantedValues(
       long lowestPosition,
-      long pendingBoundTerm,
       List<KeyState> objects,
       List<DeliveryId> revokedDeliveries,
       List<Reservation> reservations,

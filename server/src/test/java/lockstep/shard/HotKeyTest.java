@@ -68,6 +68,33 @@ class HotKeyTest {
   }
 
   @Test
+  void transactionRunsOnTheShardOfItsBusyChannel() {
+    ObjectName channel = fixture.createName("events", 3);
+    clients
+        .get(3)
+        .call(
+            new Operation.CreateChannel(
+                channel, new ChannelBuffer(ChannelBuffer.Kind.DROPPING, 1)));
+    for (int tick = 0; tick < 20; tick++) {
+      for (int count = 0; count < 10; count++) {
+        writeAndPut(fixture.createName("fresh" + tick + "-" + count, 4), channel);
+      }
+      fixture.advanceTime(TICK);
+    }
+    assertThat(findForwardTargets(() -> writeAndPut(cold, channel))).containsExactly(3);
+  }
+
+  private void writeAndPut(ObjectName key, ObjectName channel) {
+    clients
+        .get(key.getShard(5))
+        .transact(
+            List.of(key),
+            List.of(),
+            List.of(channel),
+            run -> run.append(key, "a") + run.put(channel, "a"));
+  }
+
+  @Test
   void transactionsOfAUniformLoadAreRarelyForwarded() {
     List<ObjectName> keys =
         IntStream.range(0, 600)

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -15,14 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 has high positions, and its decisions are slow to reach the channel on shard 1. */
 class VisiblePutOrderTest {
   private static final ChannelBuffer BUFFER = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 100);
   private static final Duration SECOND = Duration.ofSeconds(1);
-  private static final Predicate<Envelope> IS_DELAYED_DECISION =
-      envelope -> envelope.source() == 0 && envelope.hasCommand(LinkCommand.Decision.class);
 
   private final ShardFixture fixture = new ShardFixture(3);
   private final List<TestClient> clients =
@@ -33,6 +29,10 @@ class VisiblePutOrderTest {
   void createChannel() {
     fixture.reconnectsDetachedClients = true;
     clients.get(1).call(new Operation.CreateChannel(channel, BUFFER));
+  }
+
+  private static boolean isDelayedDecision(Envelope envelope) {
+    return envelope.source() == 0 && envelope.hasCommand(LinkCommand.Decision.class);
   }
 
   private ObjectName getKey(int shard) {
@@ -49,7 +49,7 @@ class VisiblePutOrderTest {
             run -> run.append(getKey(shard), value) + run.put(channel, value));
   }
 
-  private void commitVisibleTransaction() {
+  private void submitTransactionWithHighPosition() {
     ObjectName other = fixture.createName("other", 0);
     clients.get(0).call(new Operation.CreateChannel(other, BUFFER));
     for (int count = 0; count < BUFFER.size(); count++) {
@@ -57,6 +57,10 @@ class VisiblePutOrderTest {
     }
     writeAndPut(0, "a", true);
     fixture.settle();
+  }
+
+  private void commitVisibleTransaction() {
+    submitTransactionWithHighPosition();
     assertThat(fixture.readValue(getKey(0))).isEqualTo("a");
   }
 
@@ -72,26 +76,26 @@ class VisiblePutOrderTest {
   @ParameterizedTest
   @CsvSource({"1,true", "1,false", "2,true", "2,false"})
   void putFollowsVisibleTransaction(int shard, boolean isPredicted) {
-    fixture.holdMessages(IS_DELAYED_DECISION);
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
     commitVisibleTransaction();
     writeAndPut(shard, "b", isPredicted);
     assertThat(takeValues()).containsExactly("a", "b");
   }
 
   @ParameterizedTest
-  @ValueSource(
-      classes = {
-        LinkMessage.QueryPosition.class,
-        LinkMessage.HighestPosition.class,
-        LinkMessage.RaiseBound.class
-      })
+  @ValueSource(classes = {LinkMessage.Propose.class, LinkMessage.Granted.class})
   void lostMessageIsRepeated(Class<?> type) {
-    fixture.holdMessages(IS_DELAYED_DECISION.or(envelope -> type.isInstance(envelope.message())));
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
     commitVisibleTransaction();
+    List<Envelope> decisions = fixture.takeHeldMessages();
+    fixture.holdMessages(envelope -> type.isInstance(envelope.message()));
     writeAndPut(2, "b", true);
     fixture.settle();
+    fixture.messagesInFlight.addAll(decisions);
+    fixture.settle();
     assertThat(fixture.readValue(getKey(2))).isEmpty();
-    fixture.holdMessages(IS_DELAYED_DECISION);
+    assertThat(fixture.takeHeldMessages()).isNotEmpty();
+    fixture.releaseMessages();
     fixture.advanceTime(SECOND);
     assertThat(fixture.readValue(getKey(2))).isEqualTo("b");
     assertThat(takeValues()).containsExactly("a", "b");
@@ -99,53 +103,39 @@ class VisiblePutOrderTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void orderSurvivesAFailoverDuringTheQuery(int shard) {
-    fixture.holdMessages(
-        IS_DELAYED_DECISION.or(
-            envelope -> envelope.message() instanceof LinkMessage.QueryPosition));
+  void orderSurvivesAFailoverDuringTheWait(int shard) {
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
     commitVisibleTransaction();
     writeAndPut(2, "b", true);
     fixture.settle();
-    fixture.holdMessages(IS_DELAYED_DECISION);
     fixture.failOver(shard);
     clients.get(shard).reconnect();
     assertThat(takeValues()).containsExactly("a", "b");
   }
 
   @Test
-  void transactionsOfOneEntryShareAQuery() {
-    fixture.holdMessages(IS_DELAYED_DECISION);
+  void transactionsOfOneCoordinatorShareTheChannel() {
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
     commitVisibleTransaction();
-    for (int count = 0; count < 20; count++) {
-      writeAndPut(1, "b", true);
-    }
-    assertThat(takeValues()).hasSize(21).startsWith("a");
-    assertThat(fixture.findMessages(LinkMessage.QueryPosition.class)).hasSize(1);
+    writeAndPut(0, "b", true);
+    fixture.settle();
+    assertThat(fixture.readValue(getKey(0))).isEqualTo("ab");
+    assertThat(takeValues()).containsExactly("a", "b");
   }
 
   @Test
-  void replyFromBeforeATransactionDoesNotBoundIt() {
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
-    writeAndPut(0, "", true);
-    fixture.settle();
-    List<Envelope> grants = fixture.takeHeldMessages();
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.HighestPosition);
-    writeAndPut(1, "concurrent", true);
-    fixture.settle();
-    List<Envelope> replies = fixture.takeHeldMessages();
-    fixture.holdMessages(IS_DELAYED_DECISION);
-    fixture.messagesInFlight.addAll(grants);
+  void claimOnAChannelLeavesTheObjectOfThatNameFree() {
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
     commitVisibleTransaction();
-    writeAndPut(2, "b", true);
+    clients.get(1).append("x", channel);
     fixture.settle();
-    fixture.messagesInFlight.addAll(replies);
-    assertThat(takeValues()).containsSubsequence("a", "b");
+    assertThat(fixture.readValue(channel)).isEqualTo("x");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void transactionReleasesItsKeysIfTheQueriedShardIsLost(int shard) {
-    fixture.holdMessages(IS_DELAYED_DECISION);
+  void transactionReleasesItsKeysIfTheClaimingShardIsLost(int shard) {
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
     commitVisibleTransaction();
     fixture.shards.get(0).isDown = true;
     clients
@@ -163,9 +153,6 @@ class VisiblePutOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction in flight reads a write that followed another one, and puts before it",
-      withExceptions = AssertionError.class)
   void putOfATransactionInFlightFollowsVisibleTransaction() {
     fixture.holdMessages(
         envelope -> envelope.target() == 2 && envelope.message() instanceof LinkMessage.Granted);
@@ -177,8 +164,13 @@ class VisiblePutOrderTest {
             List.of(channel),
             run -> "" + run.put(channel, run.append(getKey(2), "b")));
     fixture.settle();
-    commitVisibleTransaction();
-    clients.get(2).append("after a: ", getKey(2));
-    assertThat(takeValues()).isNotEqualTo(List.of("after a: b", "a"));
+    submitTransactionWithHighPosition();
+    boolean isVisible = fixture.readValue(getKey(0)).equals("a");
+    clients.get(2).append("later ", getKey(2));
+    List<String> values = takeValues();
+    assertThat(values).containsExactlyInAnyOrder("a", "later b");
+    if (isVisible) {
+      assertThat(values).startsWith("a");
+    }
   }
 }

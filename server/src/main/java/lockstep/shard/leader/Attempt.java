@@ -39,21 +39,8 @@ final class Attempt extends Ticket {
     /** Present instead of {@link #values} if those need more memory than is reserved. */
     @Nullable List<Integer> objectSizes;
 
-    /** A grant that arrived before its {@link #raisedBound}. */
-    LinkMessage.@Nullable Granted deferredGrant;
-
-    LinkMessage.@Nullable RaiseBound raisedBound;
-
     Part(int shard) {
       this.shard = shard;
-    }
-
-    /** Returns whether the bound of {@code granted}, a grant of {@link #step}, is still pending. */
-    boolean isBoundPending(LinkMessage.GrantedValues granted) {
-      return granted.pendingBoundTerm() != 0
-          && (raisedBound == null
-              || raisedBound.step() != step
-              || raisedBound.term() != granted.pendingBoundTerm());
     }
 
     long countReservedBytes() {
@@ -78,9 +65,6 @@ final class Attempt extends Ticket {
 
   /** What the last run of the call certainly needed. */
   @Nullable Footprint needed;
-
-  /** Null unless {@link #localPart} has a channel. */
-  @Nullable PutBound putBound;
 
   @Nullable Batch batch;
   @Nullable Affinity affinity;
@@ -145,13 +129,9 @@ final class Attempt extends Ticket {
    * Returns the highest of the lower bounds on the position. Every participant must have granted.
    */
   long findLowestPosition() {
-    long position = Math.max(getRank(), putBound == null ? 0 : putBound.position);
+    long position = getRank();
     for (int index = 0; index < parts.size(); index++) {
-      Part part = parts.get(index);
-      position = Math.max(position, requireNonNull(part.values).lowestPosition());
-      if (part.raisedBound != null) {
-        position = Math.max(position, part.raisedBound.lowestPosition());
-      }
+      position = Math.max(position, requireNonNull(parts.get(index).values).lowestPosition());
     }
     return position;
   }

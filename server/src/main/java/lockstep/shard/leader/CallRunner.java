@@ -13,6 +13,7 @@ import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.ordering.DiscoveryCache;
 import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.PutKey;
 import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs calls, and commits their outcomes. */
 final class CallRunner {
   private final LeaderLog log;
-  private final StuckPuts stuckPuts;
   private final ShardState state;
   private final Evaluator evaluator;
   private final KeyScheduler scheduler;
@@ -32,13 +32,11 @@ final class CallRunner {
 
   CallRunner(
       LeaderLog log,
-      StuckPuts stuckPuts,
       Evaluator evaluator,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
       WithheldResults withheldResults) {
     this.log = log;
-    this.stuckPuts = stuckPuts;
     this.evaluator = evaluator;
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
@@ -110,37 +108,12 @@ final class CallRunner {
       log.appendCommand(Outcomes.createCommit(sessionId, sequence, outcome));
       return null;
     }
-    if (hasStuckPut(completed)) {
-      return Footprint.EMPTY;
-    }
-    List<ObjectName> claimedChannels = listClaimedChannels(completed);
-    if (!claimedChannels.isEmpty()) {
-      // Only an attempt can wait for a PutBound.
-      Footprint addition = footprint.findAddition(List.of(), claimedChannels);
-      recordDiscovery(call, addition);
-      return addition;
-    }
     RequestId request = new RequestId(state.shard, sessionId, sequence);
     executeTransaction(
         new Command.Execute(log.takeAttemptId(), findPosition(0), request, List.of(), outcome),
         completed,
         view);
     return null;
-  }
-
-  /** Returns the channels of this shard on which both {@code completed} and a claim put. */
-  List<ObjectName> listClaimedChannels(Evaluation.Completed completed) {
-    return completed.puts().isEmpty()
-        ? List.of()
-        : completed.puts().stream()
-            .map(Evaluation.Put::channel)
-            .filter(state.heldPuts::hasClaims)
-            .distinct()
-            .toList();
-  }
-
-  boolean hasStuckPut(Evaluation.Completed completed) {
-    return stuckPuts.hasStuckChannel(completed);
   }
 
   private boolean isLocalAndFree(Footprint footprint) {
@@ -158,7 +131,9 @@ final class CallRunner {
     }
     return footprint.putChannels().isEmpty()
         || footprint.putChannels().stream()
-            .allMatch(channel -> state.isLocal(channel) && !state.heldPuts.hasClaims(channel));
+            .allMatch(
+                channel ->
+                    state.isLocal(channel) && scheduler.isAvailable(new PutKey(channel), null));
   }
 
   /**

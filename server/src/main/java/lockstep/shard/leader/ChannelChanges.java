@@ -88,13 +88,11 @@ final class ChannelChanges {
   }
 
   private final LeaderLog log;
-  private final StuckPuts stuckPuts;
   private final ShardState state;
   private final Map<ObjectName, PendingChange> changes = new LinkedHashMap<>();
 
-  ChannelChanges(LeaderLog log, StuckPuts stuckPuts) {
+  ChannelChanges(LeaderLog log) {
     this.log = log;
-    this.stuckPuts = stuckPuts;
     state = log.state;
   }
 
@@ -193,25 +191,20 @@ final class ChannelChanges {
     return change;
   }
 
-  /**
-   * Returns whether a claim on {@code footprint} would delay a waiting change, or have a stuck put.
-   */
+  /** Returns whether a claim on {@code footprint} would delay a waiting change. */
   boolean hasConflict(Footprint footprint) {
-    return stuckPuts.hasStuckChannel(footprint)
-        || (!changes.isEmpty()
-            && changes.values().stream().anyMatch(change -> change.conflictsWith(footprint)));
+    return !changes.isEmpty()
+        && changes.values().stream().anyMatch(change -> change.conflictsWith(footprint));
   }
 
   /** Returns whether {@link #hasConflict} holds until an unreachable coordinator returns. */
   boolean isStuck(Footprint footprint) {
-    return stuckPuts.hasStuckChannel(footprint)
-        || changes.values().stream()
-            .anyMatch(
-                change ->
-                    change.conflictsWith(footprint)
-                        && !change.haveClaimsEnded()
-                        && !log.context.isShardReachable(
-                            change.claims.getFirst().getCoordinator()));
+    return changes.values().stream()
+        .anyMatch(
+            change ->
+                change.conflictsWith(footprint)
+                    && !change.haveClaimsEnded()
+                    && !log.context.isShardReachable(change.claims.getFirst().getCoordinator()));
   }
 
   /** Resumes the changes whose claims have ended, and forgets those that were abandoned. */

@@ -42,7 +42,6 @@ final class CoordinatorLeader {
   private final KeyScheduler scheduler;
   private final Sequencer sequencer;
   private final CoordinatorSelector selector;
-  private final PositionQueries positionQueries;
 
   /** Takes what another origin would receive as a message. */
   private final Consumer<LinkMessage.Declined> localOrigin;
@@ -62,7 +61,6 @@ final class CoordinatorLeader {
       KeyScheduler scheduler,
       Sequencer sequencer,
       CoordinatorSelector selector,
-      PositionQueries positionQueries,
       Consumer<LinkMessage.Declined> localOrigin,
       Function<RequestId, @Nullable RunningTransaction> predecessorFinder) {
     this.log = log;
@@ -71,7 +69,6 @@ final class CoordinatorLeader {
     this.scheduler = scheduler;
     this.sequencer = sequencer;
     this.selector = selector;
-    this.positionQueries = positionQueries;
     this.localOrigin = localOrigin;
     this.predecessorFinder = predecessorFinder;
     state = log.state;
@@ -122,19 +119,9 @@ final class CoordinatorLeader {
     attempt.affinity = match != null && match.hasSeveralKeys() ? match.affinity() : null;
     sequencer.addAttempt(attempt);
     sequencer.extendAttempt(attempt, footprint, parts, false);
-    extendPutBound(attempt, attempt.localPart.putChannels());
-    selector.countAttempt(attempt.localPart.keys(), attempt.affinity);
+    selector.countAttempt(attempt.localPart.listKeysAndChannels(), attempt.affinity);
     selector.countCoordination(match);
     return attempt.getId();
-  }
-
-  private void extendPutBound(Attempt attempt, List<ObjectName> localChannels) {
-    if (!localChannels.isEmpty()) {
-      if (attempt.putBound == null) {
-        attempt.putBound = new PutBound(() -> scheduler.scheduleTicket(attempt));
-      }
-      positionQueries.extendBound(attempt.putBound, state.shard, localChannels);
-    }
   }
 
   void handleVote(int source, LinkMessage.Vote vote) {
@@ -166,24 +153,9 @@ final class CoordinatorLeader {
     } else if (granted.values() == null) {
       part.objectSizes = granted.objectSizes();
       continueAfterGrant(attempt);
-    } else if (part.isBoundPending(granted.values())) {
-      part.deferredGrant = granted;
     } else {
       sequencer.handleGrant(attempt, part, granted.values(), granted.receivedCount());
       continueAfterGrant(attempt);
-    }
-  }
-
-  void handleRaisedBound(int source, LinkMessage.RaiseBound bound) {
-    Attempt attempt = sequencer.findAttempt(bound.attemptId());
-    Attempt.Part part = attempt == null ? null : attempt.findPart(source);
-    if (part != null && part.step == bound.step()) {
-      part.raisedBound = bound;
-      LinkMessage.Granted granted = part.deferredGrant;
-      part.deferredGrant = null;
-      if (granted != null) {
-        handleGranted(source, granted);
-      }
     }
   }
 
@@ -214,7 +186,6 @@ final class CoordinatorLeader {
         || attempt.isAwaitingTurn
         || attempt.isAwaitingBundle
         || !attempt.isGranted()
-        || (attempt.putBound != null && attempt.putBound.isPending())
         || !scheduler.requestRun(attempt)) {
       return;
     }
@@ -308,13 +279,6 @@ final class CoordinatorLeader {
 
   private void executeAttempt(
       Attempt attempt, Evaluation.Completed completed, TransactionView view) {
-    if (runner.hasStuckPut(completed)) {
-      attempt.needed = view.listNeededNames();
-      abortAttempt(attempt, null);
-      return;
-    } else if (tryAwaitPutBound(attempt, runner.listClaimedChannels(completed))) {
-      return;
-    }
     Outcome outcome = Outcomes.createOutcome(completed, view);
     BundleId validatorBundle = outcome.validatorBundle();
     if (validatorBundle != null && attempt.bundle != null) {
@@ -336,23 +300,6 @@ final class CoordinatorLeader {
         view);
     sequencer.recordExecution(attempt);
     sequencer.removeAttempt(attempt);
-  }
-
-  /**
-   * Returns false if the bound of {@code attempt} covers {@code channels}, or else runs it again.
-   */
-  private boolean tryAwaitPutBound(Attempt attempt, List<ObjectName> channels) {
-    if (channels.isEmpty()
-        || (attempt.putBound != null && attempt.putBound.channels.containsAll(channels))) {
-      return false;
-    }
-    Footprint addition = attempt.footprint.findAddition(List.of(), channels);
-    if (addition.putChannels().isEmpty()) {
-      extendPutBound(attempt, channels);
-    } else {
-      extendAttempt(attempt, addition);
-    }
-    return true;
   }
 
   private void handleMissedNames(
@@ -399,10 +346,10 @@ final class CoordinatorLeader {
     } else {
       attempt.affinity = match != null && match.hasSeveralKeys() ? match.affinity() : null;
       selector.countAttempt(
-          additionsByShard.getOrDefault(state.shard, Footprint.EMPTY).keys(), attempt.affinity);
+          additionsByShard.getOrDefault(state.shard, Footprint.EMPTY).listKeysAndChannels(),
+          attempt.affinity);
       sequencer.extendAttempt(
           attempt, addition, additionsByShard, ++attempt.discoveryCount > MAX_REQUEUED_DISCOVERIES);
-      extendPutBound(attempt, attempt.localPart.putChannels());
     }
   }
 

@@ -51,7 +51,7 @@ final class CoordinatorSelector {
   /** A transaction on one key stays with that key, which keeps a session's writes in order. */
   BusyKeyTable.@Nullable Match findMatch(Footprint footprint) {
     return footprint.countNames() > 1
-        ? table.findMatch(footprint.keys(), state.shardCount, isReachable)
+        ? table.findMatch(footprint.listKeysAndChannels(), state.shardCount, isReachable)
         : null;
   }
 

@@ -1,7 +1,5 @@
 package lockstep.shard.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +19,6 @@ import lockstep.shard.ordering.Ticket;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Claim;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +31,6 @@ final class ParticipantLeader {
   private final class RemoteAttempt extends Ticket {
     Proposal proposal;
     List<ObjectName> turnChannels = List.of();
-
-    /** Null until a proposal with a channel is granted. */
-    @Nullable PutBound putBound;
 
     long maxValueBytes = Sequencer.UNRESERVED_BYTES_PER_KEY;
 
@@ -74,7 +68,6 @@ final class ParticipantLeader {
   private final RankClock clock;
   private final CoordinatorSelector selector;
   private final OriginLeader origin;
-  private final PositionQueries positionQueries;
   private final ChannelChanges channelChanges;
   private final IdTable<RemoteAttempt> attempts = new IdTable<>();
 
@@ -92,7 +85,6 @@ final class ParticipantLeader {
       RankClock clock,
       CoordinatorSelector selector,
       OriginLeader origin,
-      PositionQueries positionQueries,
       ChannelChanges channelChanges) {
     this.log = log;
     this.roundTrips = roundTrips;
@@ -102,7 +94,6 @@ final class ParticipantLeader {
     this.clock = clock;
     this.selector = selector;
     this.origin = origin;
-    this.positionQueries = positionQueries;
     this.channelChanges = channelChanges;
     state = log.state;
     lastCheckNanos = log.context.nanoTime();
@@ -131,7 +122,7 @@ final class ParticipantLeader {
                 claim.getFootprint(),
                 false,
                 claim.findRequest(state.shard)));
-    scheduler.attachTicket(attempt, claim.getFootprint().keys(), claim.getFootprint().deliveries());
+    scheduler.attachTicket(attempt, claim.getFootprint());
     scheduler.enqueueTicket(attempt, claim.getRank(), false);
     scheduler.holdKeys(attempt);
     return attempt;
@@ -153,19 +144,19 @@ final class ParticipantLeader {
     attempt.maxValueBytes = message.maxValueBytes();
     attempt.turnChannels = message.turnChannels();
     if (isNew) {
-      selector.countAttempt(proposal.footprint().keys(), message.affinity());
+      selector.countAttempt(proposal.footprint().listKeysAndChannels(), message.affinity());
       queueAttempt(attempt, false);
     } else if (proposal.step() > attempt.proposal.step()) {
       if (attempt.isHolding()) {
         // The coordinator has discarded the values of the earlier step.
         log.appendCommand(new Command.Withdraw(source, attempt.getId()));
       }
-      Footprint knownPart = attempt.proposal.footprint();
-      List<ObjectName> keys = proposal.footprint().keys();
-      selector.countAttempt(keys.subList(knownPart.keys().size(), keys.size()), message.affinity());
+      Footprint footprint = proposal.footprint();
+      Footprint addition =
+          attempt.proposal.footprint().findAddition(footprint.keys(), footprint.putChannels());
+      selector.countAttempt(addition.listKeysAndChannels(), message.affinity());
       attempt.proposal = proposal;
-      queueAttempt(
-          attempt, proposal.rank() == attempt.getRank() && keys.size() > knownPart.keys().size());
+      queueAttempt(attempt, proposal.rank() == attempt.getRank() && !addition.isEmpty());
     } else if (attempt.isHolding()) {
       sendGrant(attempt, message.canOmit());
     } else {
@@ -176,7 +167,7 @@ final class ParticipantLeader {
   /** Queues {@code attempt} at its proposed rank, or else just above the holders of its keys. */
   private void queueAttempt(RemoteAttempt attempt, boolean isBarrier) {
     Proposal proposal = attempt.proposal;
-    scheduler.attachTicket(attempt, proposal.footprint().keys(), proposal.footprint().deliveries());
+    scheduler.attachTicket(attempt, proposal.footprint());
     long lowestRank = RankClock.roundUp(scheduler.findLowestRank(attempt), attempt.coordinator);
     scheduler.enqueueTicket(attempt, Math.max(lowestRank, proposal.rank()), isBarrier);
     if (tryGrant(attempt)) {
@@ -186,7 +177,7 @@ final class ParticipantLeader {
       refuseAttempt(attempt);
     } else {
       sendVote(attempt);
-      selector.checkCongestion(attempt, proposal.footprint().keys());
+      selector.checkCongestion(attempt, proposal.footprint().listKeysAndChannels());
     }
   }
 
@@ -230,18 +221,8 @@ final class ParticipantLeader {
   private void sendGrant(RemoteAttempt attempt, boolean canOmit) {
     attempt.sentNanos = log.context.nanoTime();
     Footprint footprint = attempt.proposal.footprint();
-    if (!footprint.putChannels().isEmpty()) {
-      if (attempt.putBound == null) {
-        attempt.putBound = new PutBound(() -> sendRaisedBound(attempt));
-      }
-      positionQueries.extendBound(attempt.putBound, attempt.coordinator, footprint.putChannels());
-      if (refuseIfUnbounded(attempt, attempt.putBound)) {
-        return;
-      }
-    }
     LinkMessage.GrantedValues values =
-        ClaimReader.readValues(
-            log, attempt, footprint, attempt.putBound, canOmit, attempt.maxValueBytes);
+        ClaimReader.readValues(log, attempt, footprint, canOmit, attempt.maxValueBytes);
     log.context.sendToShard(
         attempt.coordinator,
         new LinkMessage.Granted(
@@ -252,33 +233,10 @@ final class ParticipantLeader {
             values == null ? ClaimReader.readSizes(state, footprint) : List.of()));
   }
 
-  private void sendRaisedBound(RemoteAttempt attempt) {
-    PutBound bound = requireNonNull(attempt.putBound);
-    if (attempt.isHolding() && !bound.isPending() && !refuseIfUnbounded(attempt, bound)) {
-      log.context.sendToShardImmediately(
-          attempt.coordinator,
-          new LinkMessage.RaiseBound(
-              attempt.getId(), attempt.proposal.step(), log.context.getTerm(), bound.position));
-    }
-  }
-
-  /** Asks the coordinator to abort {@code attempt} if {@code bound} lacks one of its channels. */
-  private boolean refuseIfUnbounded(RemoteAttempt attempt, PutBound bound) {
-    boolean isUnbounded = !bound.channels.containsAll(attempt.proposal.footprint().putChannels());
-    if (isUnbounded) {
-      sendRefusal(attempt);
-    }
-    return isUnbounded;
-  }
-
-  private void sendRefusal(RemoteAttempt attempt) {
-    log.context.sendToShardImmediately(
-        attempt.coordinator, new LinkMessage.Refused(attempt.getId()));
-  }
-
   /** Drops {@code attempt}, which holds nothing. */
   private void refuseAttempt(RemoteAttempt attempt) {
-    sendRefusal(attempt);
+    log.context.sendToShardImmediately(
+        attempt.coordinator, new LinkMessage.Refused(attempt.getId()));
     removeAttempt(attempt);
   }
 

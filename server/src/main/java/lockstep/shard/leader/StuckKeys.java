@@ -1,6 +1,5 @@
 package lockstep.shard.leader;
 
-import java.util.List;
 import java.util.stream.IntStream;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.ordering.KeyScheduler;
@@ -21,13 +20,8 @@ final class StuckKeys {
   }
 
   static boolean hasStuckKey(LeaderLog log, KeyScheduler scheduler, Footprint footprint) {
-    return hasStuckKey(log, scheduler, footprint.keys())
-        || hasStuckKey(log, scheduler, footprint.deliveries());
-  }
-
-  private static boolean hasStuckKey(LeaderLog log, KeyScheduler scheduler, List<?> keys) {
-    for (int index = 0; index < keys.size(); index++) {
-      if (isStuck(log, scheduler, keys.get(index))) {
+    for (int index = 0; index < footprint.countNames(); index++) {
+      if (isStuck(log, scheduler, KeyScheduler.getKey(footprint, index))) {
         return true;
       }
     }

@@ -25,8 +25,6 @@ final class TransactionLeader {
 
   private final LinkTransport transport;
   private final LinkRoundTrips roundTrips;
-  private final StuckPuts stuckPuts;
-  private final PositionQueries positionQueries;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
   private final CoordinatorSelector selector;
@@ -46,16 +44,13 @@ final class TransactionLeader {
     roundTrips = new LinkRoundTrips(log);
     remoteObjects = new RemoteObjects(state, log.memory.grantedValues);
     releaseWaiters = new ReleaseWaiters(log, scheduler);
-    stuckPuts = new StuckPuts(log);
-    positionQueries = new PositionQueries(log, roundTrips, stuckPuts);
-    channelChanges = new ChannelChanges(log, stuckPuts);
+    channelChanges = new ChannelChanges(log);
     probeResponder =
         new ProbeResponder(log, clock, scheduler, channelChanges, this::sendProbeReply);
     withheldResults = new WithheldResults(log, roundTrips, gateway);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
-    CallRunner runner =
-        new CallRunner(log, stuckPuts, evaluator, scheduler, remoteObjects, withheldResults);
+    CallRunner runner = new CallRunner(log, evaluator, scheduler, remoteObjects, withheldResults);
     coordinator =
         new CoordinatorLeader(
             log,
@@ -64,7 +59,6 @@ final class TransactionLeader {
             scheduler,
             sequencer,
             selector,
-            positionQueries,
             this::handleLocalDecline,
             this::findPredecessor);
     origin =
@@ -80,7 +74,6 @@ final class TransactionLeader {
             clock,
             selector,
             origin,
-            positionQueries,
             channelChanges);
     linkRestarts = new LinkRestarts(log, transport, coordinator);
 
@@ -120,12 +113,6 @@ final class TransactionLeader {
       transport.handleAcknowledgement(source, acknowledgement);
     } else if (message instanceof LinkMessage.PutsAppended appended) {
       withheldResults.handleAppended(source, appended.attemptId());
-    } else if (message instanceof LinkMessage.QueryPosition query) {
-      positionQueries.handleQuery(source, query);
-    } else if (message instanceof LinkMessage.HighestPosition reply) {
-      positionQueries.handleReply(source, reply);
-    } else if (message instanceof LinkMessage.RaiseBound bound) {
-      coordinator.handleRaisedBound(source, bound);
     } else if (message instanceof LinkMessage.BusyKeys busyKeys) {
       selector.handleBusyKeys(busyKeys);
       origin.resumeDispatch();
@@ -160,15 +147,12 @@ final class TransactionLeader {
     selector.handleReset(shard);
     participant.handleReset(shard);
     sequencer.handleReset(shard);
-    positionQueries.handleReset(shard);
     withheldResults.handleReset(shard);
     origin.handleReset(shard);
   }
 
   void handleTick() {
     transport.handleTick();
-    stuckPuts.handleTick();
-    positionQueries.handleTick();
     remoteObjects.forgetAcknowledgedWrites(transport);
     selector.handleTick();
     participant.handleTick();

@@ -19,6 +19,7 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.PutKey;
 import lockstep.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
@@ -208,6 +209,9 @@ final class TransactionView implements TransactionInput {
 
   private PutAccess findPutAccess(ObjectName channel) {
     if (state.isLocal(channel)) {
+      if (!scheduler.isAvailable(new PutKey(channel), attempt)) {
+        return PutAccess.NOT_RESERVED;
+      }
       boolean canOverflow = attempt != null && attempt.job.canOverflow();
       boolean hasTurn = attempt != null && attempt.job.turnChannels().contains(channel);
       return state.channels.getPutAccess(channel, canOverflow, hasTurn, deliveries);

@@ -23,6 +23,10 @@ public record Footprint(
     return keys.size() + deliveries.size() + putChannels.size();
   }
 
+  public List<ObjectName> listKeysAndChannels() {
+    return putChannels.isEmpty() ? keys : concatenate(keys, putChannels);
+  }
+
   /** Returns those of the given names that this footprint lacks, in order and up to the limits. */
   public Footprint findAddition(List<ObjectName> neededKeys, List<ObjectName> neededChannels) {
     return new Footprint(

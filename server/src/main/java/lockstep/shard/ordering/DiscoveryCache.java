@@ -22,7 +22,7 @@ public final class DiscoveryCache {
   private static final int MAX_NAMES_PER_BUNDLE = 8;
   private static final long LIFETIME_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A needless key makes calls wait for each other, and a needless channel does not. */
+  /** A needless key also delays reads, and a needless channel only other transactions. */
   private static final int MAX_KEY_MISSES = 2;
 
   private static final int MAX_CHANNEL_MISSES = 16;

@@ -75,7 +75,7 @@ final class KeyQueue {
     }
   }
 
-  /** An {@link ObjectName} or a {@link DeliveryId}. */
+  /** An {@link ObjectName}, a {@link PutKey} or a {@link DeliveryId}. */
   final Object key;
 
   /** In the order of their grants. All belong to one term of one coordinator. */

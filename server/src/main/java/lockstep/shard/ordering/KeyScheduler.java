@@ -4,13 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,17 +35,28 @@ public final class KeyScheduler {
     this.onHoldEnded = onHoldEnded;
   }
 
-  /** Gives {@code ticket} these keys in place of its present ones, without queueing it. */
-  public void attachTicket(Ticket ticket, List<ObjectName> keys, List<DeliveryId> deliveries) {
-    KeyQueue.Node[] nodes = new KeyQueue.Node[keys.size() + deliveries.size()];
+  /** Replaces the keys of {@code ticket} with those of {@code footprint}, without queueing it. */
+  public void attachTicket(Ticket ticket, Footprint footprint) {
+    KeyQueue.Node[] nodes = new KeyQueue.Node[footprint.countNames()];
     for (int index = 0; index < nodes.length; index++) {
-      Object key = index < keys.size() ? keys.get(index) : deliveries.get(index - keys.size());
-      KeyQueue queue = queues.computeIfAbsent(key, KeyQueue::new);
+      KeyQueue queue = queues.computeIfAbsent(getKey(footprint, index), KeyQueue::new);
       queue.nodeCount++;
       nodes[index] = new KeyQueue.Node(ticket, queue);
     }
     detachTicket(ticket);
     ticket.nodes = nodes;
+  }
+
+  /** Returns key {@code index} of the objects, channels and deliveries of {@code footprint}. */
+  public static Object getKey(Footprint footprint, int index) {
+    int channelIndex = index - footprint.keys().size();
+    int deliveryIndex = channelIndex - footprint.putChannels().size();
+    if (channelIndex < 0) {
+      return footprint.keys().get(index);
+    }
+    return deliveryIndex < 0
+        ? new PutKey(footprint.putChannels().get(channelIndex))
+        : footprint.deliveries().get(deliveryIndex);
   }
 
   /** Ends the wait or the hold of {@code ticket}, and undoes {@link #attachTicket}. */
@@ -205,7 +215,7 @@ public final class KeyScheduler {
             : queue.canRun(ticket));
   }
 
-  /** Returns the oldest holder of an {@link ObjectName} or a {@link DeliveryId}, if any. */
+  /** Returns the oldest holder of {@code key}, a result of {@link #getKey}, if any. */
   public @Nullable Ticket findHolder(Object key) {
     KeyQueue queue = findQueue(key);
     return queue == null || queue.holders.first == null ? null : queue.holders.first.ticket;

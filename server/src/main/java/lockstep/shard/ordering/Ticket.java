@@ -8,7 +8,7 @@ public abstract class Ticket extends IdTable.Entry {
 
   public final int coordinator;
 
-  /** One per key and delivery, in the order of the footprint. */
+  /** One per key, in the order of {@link KeyScheduler#getKey}. */
   KeyQueue.Node[] nodes = NO_NODES;
 
   long rank;

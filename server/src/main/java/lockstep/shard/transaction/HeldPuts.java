@@ -2,10 +2,8 @@ package lockstep.shard.transaction;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
@@ -35,13 +33,6 @@ public final class HeldPuts {
     void onAppended(int coordinator, long attemptId);
   }
 
-  /** One leader of the coordinator {@code shard}, whose attempt ids follow {@code baseId}. */
-  public record CoordinatorTerm(int shard, long baseId) {
-    CoordinatorTerm(Claim claim) {
-      this(claim.getCoordinator(), AttemptIds.getBaseId(claim.getId()));
-    }
-  }
-
   private record AttemptKey(int coordinator, long attemptId) {}
 
   /** Exists while the channel has a claim or a held put. */
@@ -49,7 +40,6 @@ public final class HeldPuts {
     /** The number of claims with each lowest position. */
     final TreeMap<Long, Integer> claimCounts = new TreeMap<>();
 
-    final Map<CoordinatorTerm, Integer> claimCountsByTerm = new LinkedHashMap<>();
     final TreeMap<Long, Puts> putsByPosition = new TreeMap<>();
   }
 
@@ -86,19 +76,12 @@ public final class HeldPuts {
     return orders.containsKey(channel);
   }
 
-  /** Returns the leaders whose attempts have a claim on {@code channel}. */
-  public Set<CoordinatorTerm> getClaimingTerms(ObjectName channel) {
-    ChannelOrder order = orders.get(channel);
-    return order == null ? Set.of() : order.claimCountsByTerm.keySet();
-  }
-
   /** Makes the puts above the lowest position of {@code claim} wait for its end. */
   void addClaim(Claim claim) {
     List<ObjectName> names = claim.footprint.putChannels();
     for (int index = 0; index < names.size(); index++) {
       ChannelOrder order = getOrder(names.get(index));
       order.claimCounts.merge(claim.getLowestPosition(), 1, Integer::sum);
-      order.claimCountsByTerm.merge(new CoordinatorTerm(claim), 1, Integer::sum);
     }
   }
 
@@ -106,14 +89,10 @@ public final class HeldPuts {
     List<ObjectName> names = claim.footprint.putChannels();
     for (int index = 0; index < names.size(); index++) {
       ChannelOrder order = getOrder(names.get(index));
-      decrementCount(order.claimCounts, claim.getLowestPosition());
-      decrementCount(order.claimCountsByTerm, new CoordinatorTerm(claim));
+      order.claimCounts.computeIfPresent(
+          claim.getLowestPosition(), (unused, count) -> count == 1 ? null : count - 1);
       appendPuts(names.get(index));
     }
-  }
-
-  private static <K> void decrementCount(Map<K, Integer> counts, K key) {
-    counts.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1);
   }
 
   /** Holds {@code puts} at least until the next {@link #appendPuts} on their channel. */
