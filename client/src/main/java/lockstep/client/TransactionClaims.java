@@ -131,11 +131,16 @@ final class TransactionClaims {
     List<Object> uses = new ArrayList<>(acknowledgements);
     uses.addAll(checks);
     Set<List<?>> claimedUses = new HashSet<>();
+    Set<List<?>> checkedUses = new HashSet<>();
+    for (int offset = 0; offset < checks.size(); offset += Procedure.REPORTED_USE_LENGTH) {
+      checkedUses.add(checks.subList(offset, offset + Procedure.REPORTED_USE_LENGTH));
+    }
+    Set<List<?>> exhaustedUses = new HashSet<>();
     boolean isComplete = true;
     for (int offset = 0; offset < uses.size(); offset += Procedure.REPORTED_USE_LENGTH) {
       List<?> use = uses.subList(offset, offset + Procedure.REPORTED_USE_LENGTH);
       boolean isCheck = offset >= acknowledgements.size();
-      if (isCheck && claimedUses.contains(use)) {
+      if (isCheck ? claimedUses.contains(use) : exhaustedUses.contains(use)) {
         continue;
       }
       RemoteChannel<?> channel = (RemoteChannel<?>) use.get(0);
@@ -144,6 +149,14 @@ final class TransactionClaims {
           markedIndex instanceof Long index
               ? call.markedValues().get(index.intValue())
               : findOriginal(call, channel, use.get(1), encoder);
+      if (value != null
+          && claimedUses.contains(use)
+          && checkedUses.contains(use)
+          && heldDeliveries.hasClaimedAllOwnDeliveries(channel, value, caller, claimedDeliveries)) {
+        // The run guessed that its checks are true. The next reports what it still acknowledges.
+        exhaustedUses.add(use);
+        continue;
+      }
       boolean isClaimed =
           value != null
               && (isCheck
@@ -154,6 +167,7 @@ final class TransactionClaims {
       }
       if (value == null || !(isClaimed || (isCheck && addPlaceholder(channel, value)))) {
         isComplete = false;
+        exhaustedUses.add(use);
       } else {
         claimedUses.add(use);
         furtherValues.add(markedIndex != null ? markedIndex : encoder.apply(value));

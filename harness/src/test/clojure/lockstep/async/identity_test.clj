@@ -335,6 +335,38 @@
        (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task)))
       (is (= [taken-count 1] [@counter (:held (lsa/get-stats channel))])))))
 
+(defn- finish-while-held! [channel results task]
+  (while (lsa/held? channel task)
+    (lsa/put! results task)
+    (lsa/ack! channel task)))
+
+(deftest loop-of-checks-finishes-only-the-callers-deliveries
+  (doseq [taker [:go-block :thread]
+          taken-count [1 3 40]]
+    (testing [taker taken-count]
+      (let [channel (apply open-channel (repeat (+ 20 taken-count) :tick))
+            results (open-channel)
+            finish-tasks (fn [] (ls/dosync (finish-while-held! channel results :tick)) true)]
+        (take-value (a/go (dotimes [_ 20] (a/<! channel)) true))
+        (take-value (case taker
+                      :go-block (a/go (dotimes [_ taken-count] (a/<! channel)) (finish-tasks))
+                      :thread (a/thread (dotimes [_ taken-count] (a/<!! channel)) (finish-tasks))))
+        (is (= [taken-count 20] [(:buffered (lsa/get-stats results)) (:held (lsa/get-stats channel))]))))))
+
+(deftest batch-of-unpredicted-keywords-is-finished
+  (doseq [taker [:go-block :thread]]
+    (let [channel (apply open-channel (repeat 40 :tick))
+          batch (take-value (case taker
+                              :go-block (a/into [] (a/take 40 channel))
+                              :thread (a/thread (vec (repeatedly 40 #(a/<!! channel))))))]
+      (ls/dosync (run! (fn [task] (when (lsa/held? channel task) (lsa/ack! channel task))) batch))
+      (is (zero? (:held (lsa/get-stats channel))))))
+  (testing "an ack! that depends on no check also finishes deliveries that the caller was passed"
+    (let [channel (apply open-channel (repeat 40 :tick))
+          batch (conj (take-value (a/into [] (a/take 39 channel))) (a/<!! channel))]
+      (ls/dosync (run! (fn [task] (lsa/held? channel task) (lsa/ack! channel task)) batch))
+      (is (zero? (:held (lsa/get-stats channel)))))))
+
 (deftest check-after-an-acknowledgement-ignores-another-go-block
   (doseq [taker [:go-block :thread]
           taken-count [1 2]]

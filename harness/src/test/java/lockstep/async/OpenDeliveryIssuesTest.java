@@ -166,10 +166,6 @@ class OpenDeliveryIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a transaction that acknowledges a keyword while held? is true exceeds a sandbox limit",
-      withExceptions = LockstepException.class)
   void transactionCanAcknowledgeAKeywordWhileItIsHeld() throws Exception {
     RemoteChannel<Object> channel = openChannel(client, "loop");
     channel.put(Keyword.intern("tick"));
@@ -179,11 +175,6 @@ class OpenDeliveryIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "in a loop of a transaction, held? after ack! of a keyword is true for another taker's"
-              + " delivery",
-      withExceptions = AssertionError.class)
   void repeatedCheckOfAKeywordIgnoresAnotherTaker() throws Exception {
     RemoteChannel<Object> channel = openChannel(client, "repeated-check");
     channel.put(Keyword.intern("tick"));

@@ -58,10 +58,22 @@ public final class CallerContext {
 
   /** Returns whether {@code delivery} is of a shared object, and this caller took or handles it. */
   boolean ownsSharedValue(Delivery<?> delivery) {
-    return !delivery.hasUniqueValue
-        && (delivery.equals(handledDelivery)
-            || thread.equals(delivery.taker)
-            || takenDeliveries.contains(delivery));
+    return !delivery.hasUniqueValue && ownsDelivery(delivery);
+  }
+
+  /** Returns whether this caller took or handles {@code delivery}. */
+  boolean ownsDelivery(Delivery<?> delivery) {
+    return delivery.equals(handledDelivery)
+        || thread.equals(delivery.taker)
+        || takenDeliveries.contains(delivery)
+        || hasEvicted(delivery);
+  }
+
+  /** Returns whether this caller took {@code delivery} before its {@link #takenDeliveries}. */
+  boolean hasEvicted(Delivery<?> delivery) {
+    return delivery.isEvicted
+        && !takenDeliveries.isEmpty()
+        && delivery.takenListToken == takenDeliveries.get(0).takenListToken;
   }
 
   /** Returns whether {@code result} is a delivery that only its taker's context identifies. */
@@ -74,10 +86,16 @@ public final class CallerContext {
 
   /** Returns the value of {@link #TAKEN_DELIVERIES} after the caller has taken {@code delivery}. */
   public static List<Delivery<?>> prependTakenDelivery(Delivery<?> delivery) {
-    return Stream.concat(
-            Stream.of(delivery), getTakenDeliveries().stream().filter(taken -> !taken.isFinished))
-        .limit(MAX_TAKEN_COUNT)
-        .toList();
+    List<Delivery<?>> previous = getTakenDeliveries();
+    delivery.takenListToken = previous.isEmpty() ? new Object() : previous.get(0).takenListToken;
+    List<Delivery<?>> deliveries =
+        Stream.concat(Stream.of(delivery), previous.stream().filter(taken -> !taken.isFinished))
+            .toList();
+    if (deliveries.size() <= MAX_TAKEN_COUNT) {
+      return deliveries;
+    }
+    deliveries.get(MAX_TAKEN_COUNT).isEvicted = true;
+    return List.copyOf(deliveries.subList(0, MAX_TAKEN_COUNT));
   }
 
   /** Records that the handler of {@code delivery} has returned, and only its result is pending. */

@@ -299,8 +299,11 @@ public final class HeldDeliveries {
             : findOwnDelivery(channel, value, caller, isEligible);
     Delivery<?> delivery = own;
     if (own == null && !isFinished) {
-      // A check after the acknowledgement of an equal value must not find another holder's.
-      if (isCheck && excluded.stream().anyMatch(other -> other.hasEqualValue(channel, value))) {
+      if (!excluded.isEmpty() && holdsEvictedDelivery(channel, value, caller, isEligible)) {
+        isEligible = isEligible.and(caller::hasEvicted);
+      } else if (isCheck
+          && excluded.stream().anyMatch(other -> other.hasEqualValue(channel, value))) {
+        // A check after the acknowledgement of an equal value must not find another holder's.
         if (excluded.stream()
             .anyMatch(
                 other -> caller.ownsSharedValue(other) && other.hasEqualValue(channel, value))) {
@@ -315,6 +318,30 @@ public final class HeldDeliveries {
       delivery.isGuessed |= own == null;
     }
     return delivery;
+  }
+
+  /**
+   * Returns whether the equal deliveries in {@code claimed}, of which there must be one, are all
+   * that {@code caller} took or handles, and no others.
+   */
+  public synchronized boolean hasClaimedAllOwnDeliveries(
+      RemoteChannel<?> channel, Object value, CallerContext caller, Set<Delivery<?>> claimed) {
+    Predicate<Delivery<?>> isEligible = delivery -> !claimed.contains(delivery);
+    Delivery<?> own = findOwnDelivery(channel, value, caller, isEligible);
+    return (own == null || own.isPlaceholder())
+        && claimed.stream()
+            .filter(delivery -> delivery.hasEqualValue(channel, value))
+            .allMatch(delivery -> delivery.isPlaceholder() || caller.ownsDelivery(delivery))
+        && !holdsEvictedDelivery(channel, value, caller, isEligible);
+  }
+
+  private boolean holdsEvictedDelivery(
+      RemoteChannel<?> channel,
+      Object value,
+      CallerContext caller,
+      Predicate<Delivery<?>> isEligible) {
+    return !caller.takenDeliveries.isEmpty()
+        && findEqual(channel, value, isEligible.and(caller::hasEvicted)) != null;
   }
 
   /** Returns the delivery that {@link #claim} would select for the calling thread. */

@@ -102,7 +102,10 @@ final class ChannelEffects {
     }
     // The run will have no effect. It continues on the likelier branch, to find further values.
     unmatchedChecks.addAll(describeUse(channel, value));
-    return !isAcknowledged;
+    // Ends a loop that acknowledges while the value is held, after more than a transaction may use.
+    return !isAcknowledged
+        && unmatchedAcknowledgements.size()
+            <= Limits.MAX_TRANSACTION_KEYS * Procedure.REPORTED_USE_LENGTH;
   }
 
   /** Returns whether the delivery at {@code index} is held, and records it otherwise. */
@@ -194,6 +197,10 @@ final class ChannelEffects {
         }
       }
       case OPEN, OPEN_FOR_REQUEUE -> {
+        if (!unmatchedChecks.isEmpty()) {
+          // The run has no effect, and may be on a branch that the next one does not take.
+          return true;
+        }
         if (puts.size() == Limits.MAX_TRANSACTION_PUTS) {
           throw Guard.exceedLimit(
               "a transaction puts more than "
