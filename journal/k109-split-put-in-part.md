@@ -24,8 +24,18 @@ The last part appends them all. A frozen client loses the reservation as a taker
 `PutPartTest` replaces the test that was expected to fail. `outputs-of-a-step-stay-adjacent-beyond-the-request-window` in `order_test.clj` covers the client.
 The cost is that each replica holds the whole step before a taker gets any of it. Steps up to 4 MiB are unchanged.
 
-## Open: a shortage between the parts
+## A shortage between the parts
 
 No taker can free staged values, so a step that filled the heap would keep the shard's writes refused for good. If a shortage refuses a later part,
-the staged values therefore enter the channel, and another put can follow them. For a step larger than the heap, the only other outcomes are to
-lose the outputs or to stop all other writers of the channel. `PutPartTest.partsStayAdjacentAcrossAShortage` is expected to fail.
+the staged values therefore enter the channel, and another put could follow them. The flush now makes the reservation exclusive, so writes that need room wait for the last part.
+The timeout of 3 s for that part does not run while the shortage lasts and the channel has values. `PutPartTest.partsStayAdjacentAcrossAShortage` failed without the fix.
+The cost is that the channel counts as full meanwhile, also for a transaction that would shrink the state.
+
+## Open
+
+| A put still lands among the flushed outputs if | Why it does not wait |
+|---|---|
+| The channel is drained, and no part is accepted for 3 s | A worker may have to put there before it acknowledges the tasks that cause the shortage |
+| It has its room or needs none: a second such step, a requeue, a due value, a dropping or sliding buffer | It would have to complete into a second queue that no taker can free. That was not built |
+
+`PutPartTest.partsStayAdjacentAcrossAShortageInASlidingBuffer` is expected to fail.

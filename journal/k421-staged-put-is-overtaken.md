@@ -14,7 +14,11 @@ Undoing the staging was rejected: a close would again cut a step short, and othe
 The tests in `PutPartTest` for a put that had parked and for an overdue part cover this. All but `overduePartBlocksNoPutAndSurvivesAClose`, which guards
 the new wait, failed without the fix. The cost is that a frozen producer can delay the channel's other writers by 3 s.
 
+## A slow last part
+
+At first a poll waited at most 1 s, and missed a step whose remaining parts took longer. It now waits for as long as parts keep arriving.
+`PutPartTest.pollWaitsForASlowLastPart` failed without that. The cost is that such a step can delay an `alts!` for 2 s instead of 1 s, and make a `poll!` time out.
+
 ## Open
 
-A poll waits at most 1 s, because `alts!` gives up on it after 2 s. It misses a step whose remaining parts take longer.
-`PutPartTest.pollWaitsForASlowLastPart` is expected to fail. Later writes pass a step that stalls for 3 s.
+Polls and later writes pass a step that stalls for 3 s. Without that limit, the deadlock above returns. `PutPartTest.pollWaitsForAnOverduePart` is expected to fail.

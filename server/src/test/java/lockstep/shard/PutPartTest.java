@@ -85,7 +85,11 @@ class PutPartTest {
     putPart(1);
     worker.demand(channel, 10);
     long sequence = worker.send(new Operation.Poll(channel));
-    fixture.advanceTime(Duration.ofMillis(1500));
+    fixture.settle();
+    if (bufferSize == 1) {
+      // The first part had parked, so the poll waits until the last one is overdue.
+      fixture.advanceTime(Duration.ofSeconds(4));
+    }
     assertThat(worker.results.get(sequence)).isEqualTo(new Result.WouldBlock());
     assertThat(putPart(2)).isEqualTo(DONE);
     assertThat(worker.getDeliveredValues()).containsExactly("buffered", "a", "b", "c");
@@ -176,14 +180,24 @@ class PutPartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "poll! misses a waiting step over 4 MiB whose remaining parts take more than 1 s",
-      withExceptions = AssertionError.class)
   void pollWaitsForASlowLastPart() {
     admitParkedPart();
     long sequence = worker.send(new Operation.Poll(channel));
     putPart(1);
     fixture.advanceTime(Duration.ofMillis(1500));
+    putPart(2);
+    assertTookFirstOutput(sequence);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "poll! misses a waiting step over 4 MiB whose next part takes more than 3 s",
+      withExceptions = AssertionError.class)
+  void pollWaitsForAnOverduePart() {
+    admitParkedPart();
+    long sequence = worker.send(new Operation.Poll(channel));
+    putPart(1);
+    fixture.advanceTime(Duration.ofSeconds(4));
     putPart(2);
     assertTookFirstOutput(sequence);
   }
@@ -242,14 +256,54 @@ class PutPartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "in a shortage, another put can land among a step's outputs that exceed 4 MiB",
-      withExceptions = AssertionError.class)
   void partsStayAdjacentAcrossAShortage() {
     refuseSecondPart();
     worker.put(channel, "other");
     putPart(1);
     putPart(2);
     assertThat(worker.getDeliveredValues()).containsSequence(OUTPUTS);
+  }
+
+  @Test
+  void partsStayAdjacentIfNoTakerArrivesDuringALongShortage() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8);
+    putPart(0);
+    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP, true));
+    assertThat(putPart(1).isRefusal()).isTrue();
+    fixture.advanceTime(Duration.ofSeconds(4));
+    fixture.shortages.clear();
+    worker.put(channel, "other");
+    fixture.advanceTime(Duration.ofMillis(500));
+    putPart(1);
+    putPart(2);
+    worker.demand(channel, 10);
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b", "c", "other");
+  }
+
+  @Test
+  void putThatWaitsForTheLastPartDoesNotGetItRefused() {
+    refuseSecondPart();
+    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP, false));
+    worker.put(channel, "other");
+    assertThat(List.of(putPart(1), putPart(2))).containsOnly(DONE);
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b", "c", "other");
+  }
+
+  @Test
+  void overduePartBlocksNoPutAfterAFlush() {
+    refuseSecondPart();
+    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP, true));
+    worker.put(channel, "other");
+    fixture.advanceTime(Duration.ofSeconds(4));
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "other");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "in a shortage, a put that needs no room can land among outputs that exceed 4 MiB",
+      withExceptions = AssertionError.class)
+  void partsStayAdjacentAcrossAShortageInASlidingBuffer() {
+    createChannel(ChannelBuffer.Kind.SLIDING, 8);
+    partsStayAdjacentAcrossAShortage();
   }
 }

@@ -25,8 +25,8 @@ public final class StagedPuts {
     }
   }
 
-  /** The state of a staged put. It changes with each part. */
-  public record Progress(long sessionId, ObjectName channel, long putId, int nextIndex) {
+  /** The state of a staged put. It changes with each part, and when its values are flushed. */
+  public record Progress(long sessionId, ObjectName channel, long putId, int nextIndex, boolean hasValues) {
     private Key toKey() {
       return new Key(sessionId, channel, putId);
     }
@@ -75,12 +75,19 @@ public final class StagedPuts {
     return true;
   }
 
-  /** Moves the staged values of a put to its channel, without waiting for the last part. */
+  /**
+   * Moves the staged values of a put to its channel before the last part. If puts on that channel
+   * can wait, later writes wait for that part.
+   */
   public void flushParts(long sessionId, ObjectName name, long putId) {
     StagedPut put = puts.remove(new Key(sessionId, name, putId));
     Channel channel = table.channels.get(name);
     if (put != null && channel != null && !channel.isExhausted()) {
-      puts.put(put.key, put.withParts(List.of()));
+      long reservation = put.reservationSequence;
+      if (channel.isBlocking() && !put.parts.isEmpty()) {
+        reservation = (reservation & ~Subscription.CLOSING_FLAG) | Subscription.EXCLUSIVE_FLAG;
+      }
+      replaceReservation(channel, put.withParts(List.of()), reservation);
       appendValues(channel, put.parts);
       table.matcher.settleChannel(channel);
     }
@@ -88,13 +95,8 @@ public final class StagedPuts {
 
   public List<Progress> listProgress() {
     return puts.values().stream()
-        .map(put -> new Progress(put.key.sessionId, put.key.channel, put.key.putId, put.nextIndex))
+        .map(put -> new Progress(put.key.sessionId, put.key.channel, put.key.putId, put.nextIndex, !put.parts.isEmpty()))
         .toList();
-  }
-
-  public boolean hasValues(Progress progress) {
-    StagedPut put = puts.get(progress.toKey());
-    return put != null && !put.parts.isEmpty();
   }
 
   public boolean canReleaseRoom(Progress progress) {
@@ -109,11 +111,15 @@ public final class StagedPuts {
     if (put == null || channel == null) {
       return;
     }
-    long reservation = put.reservationSequence | Subscription.CLOSING_FLAG;
+    replaceReservation(channel, put, put.reservationSequence | Subscription.CLOSING_FLAG);
+    table.matcher.settleChannel(channel);
+  }
+
+  /** A reservation that has expired is not renewed. */
+  private void replaceReservation(Channel channel, StagedPut put, long reservation) {
     puts.put(put.key, new StagedPut(put.key, reservation, put.nextIndex, put.parts));
-    if (channel.endReservation(sessionId, put.reservationSequence)) {
-      table.getTaker(sessionId).subscribe(channel).addReservation(reservation);
-      table.matcher.settleChannel(channel);
+    if (channel.endReservation(put.key.sessionId, put.reservationSequence)) {
+      table.getTaker(put.key.sessionId).subscribe(channel).addReservation(reservation);
     }
   }
 

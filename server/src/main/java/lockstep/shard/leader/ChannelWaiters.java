@@ -171,9 +171,11 @@ final class ChannelWaiters {
             && polls.size()
                 <= Math.max(
                     turns.countTurnsNeedingRoom(), channel.getTransactionReservationCount());
+    boolean isOverdue =
+        log.context.nanoTime() - polls.iterator().next().startNanos >= DEFERRAL_TIMEOUT_NANOS;
+    // StagedPutTimer bounds the wait for each part.
     return channel.hasQueuedValue()
-        || !(awaitsTransaction || channel.isAwaitingParts())
-        || log.context.nanoTime() - polls.iterator().next().startNanos >= DEFERRAL_TIMEOUT_NANOS;
+        || (!channel.isAwaitingParts() && (!awaitsTransaction || isOverdue));
   }
 
   /**

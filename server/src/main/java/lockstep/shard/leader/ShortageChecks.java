@@ -63,7 +63,7 @@ final class ShortageChecks {
             : DRAINING_CHANNEL_BYTES;
     boolean isExempt =
         operation instanceof Operation.ChannelOperation use
-            && isBeingDrained(log, use.channel(), maxChannelBytes);
+            && isBeingDrained(log, use, maxChannelBytes);
     return addsData && !isExempt ? createFailure(shortage, log.state.shard) : null;
   }
 
@@ -83,14 +83,15 @@ final class ShortageChecks {
   }
 
   /**
-   * Returns whether {@code name} has a taker and holds less than {@code maxBytes}. A worker may
+   * Returns whether the channel of {@code write} has a taker and holds less than {@code maxBytes}. A worker may
    * have to put its result there before it acknowledges its task.
    */
-  private static boolean isBeingDrained(LeaderLog log, ObjectName name, int maxBytes) {
-    Channel channel = log.state.channels.findChannel(name);
+  private static boolean isBeingDrained(LeaderLog log, Operation.ChannelOperation write, int maxBytes) {
+    Channel channel = log.state.channels.findChannel(write.channel());
+    boolean isLaterPart = write instanceof Operation.PutPart part && part.index() > 0;
     return channel != null
         && channel.hasTaker()
-        && channel.getParkedWriteCount() == 0
+        && (channel.getParkedWriteCount() == 0 || (isLaterPart && channel.isAwaitingParts()))
         && channel.getByteCount() + BYTES_PER_VALUE * channel.countAllValues() < maxBytes;
   }
 

@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,16 +26,19 @@ final class StagedPutTimer {
     StagedPuts puts = log.state.channels.stagedPuts;
     Map<StagedPuts.Progress, Long> previousStarts = startNanosByPut;
     startNanosByPut = new HashMap<>();
+    boolean hasShortage = log.context.getShortages().containsKey(log.state.shard);
     for (StagedPuts.Progress put : puts.listProgress()) {
-      long startNanos = previousStarts.getOrDefault(put, nowNanos);
+      // A shortage refuses the next part until takers have drained the flushed values.
+      boolean awaitsTakers = hasShortage && !put.hasValues()
+              && requireNonNull(log.state.channels.findChannel(put.channel())).hasQueuedValue();
+      long startNanos = awaitsTakers ? nowNanos : previousStarts.getOrDefault(put, nowNanos);
       startNanosByPut.put(put, startNanos);
       if (Math.min(nowNanos - startNanos, nowNanos - graceStartNanos) < PART_TIMEOUT_NANOS) {
         continue;
       }
-      if (log.context.getShortages().containsKey(log.state.shard) && puts.hasValues(put)) {
+      if (hasShortage && put.hasValues()) {
         log.appendCommand(new Command.FlushParts(put.sessionId(), put.channel(), put.putId()));
-      }
-      if (puts.canReleaseRoom(put)) {
+      } else if (puts.canReleaseRoom(put)) {
         log.appendCommand(
             new Command.ReleaseStagedRoom(put.sessionId(), put.channel(), put.putId()));
       }
