@@ -8,11 +8,17 @@ all its channels, so it first waits its turn on any that has parked puts.
 
 `PutAdmissionTest.transactionOnTwoUnbufferedChannelsNeedsNoTakerOnBothAtOnce` failed without the fix. Without a taker, such a transaction runs twice.
 
+## The caller did not wait for the taker
+
+Such a transaction also returned although nobody took from the unbuffered channel. As a model that wrote none of the code proposed, its result is now withheld until
+its first value on each unbuffered channel is taken, or the channel is deleted (`UntakenPuts`, in the snapshot from format 3). A transaction that acknowledges a value of that channel does not wait.
+Meanwhile its origin ends its turns, and does not count it as backlog.
+
+`SeveralChannelsTest.putOnAnUnbufferedChannelWaitsForATaker` failed without the fix, and `UntakenPutTest` covers other shards and failovers.
+The cost is that a timeout without a taker has an unknown outcome, and that `status` counts the transaction as pending until the take.
+
 ## What remains
 
-Such a transaction commits although nobody takes from the unbuffered channel, also if its other channels have buffers. It cannot wait for that taker: a program that takes from the other
-channel first works with two `>!!`s, and would deadlock, since neither value is visible before the commit. The manual of 0.2.0 promised a transaction only a wait for room, and that release
-gave it room for one value in every unbuffered channel. `SeveralChannelsTest.putOnAnUnbufferedChannelWaitsForATaker` is expected to fail, and the other test there shows that program.
-
-**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
-commit a transaction on several channels, but hold its reply until the unbuffered value is taken.
+The commit still precedes the take, so other clients see the transaction's effects earlier. It cannot wait: a program that takes from the other
+channel first works with two `>!!`s, and would deadlock, since neither value is visible before an atomic commit.
+`SeveralChannelsTest.takerMayTakeFromTheBufferedChannelFirst` shows that program, and `commitWaitsForATaker` is expected to fail.

@@ -32,7 +32,7 @@ The leader defers the poll, logs it as a taker, and applies it after the commit.
 | Keep unlimited room for transactions that wait for another channel | Takers would starve beside parked puts. At most the buffer size is kept |
 
 A take that ends after the transaction has reserved its room still leaves the value for the next taker, as a [withdrawn take](k50-withdrawn-takes-reorder.md) does with a plain put.
-A transaction on [several channels](k150-two-unbuffered-channels.md) still needs no taker on an empty unbuffered one.
+A transaction on [several channels](k150-two-unbuffered-channels.md) still commits with no taker on an empty unbuffered one.
 
 `PutAdmissionTest.transactionAmongLaterPutsNeedsATaker` and 11 cases of `TransactionTurnTest` failed without the fix. Room stays unused for one round trip between shards per waiting transaction,
 and for up to 2 s if its origin is lost. A transaction that meets an `alts!` take on an unbuffered channel runs twice.

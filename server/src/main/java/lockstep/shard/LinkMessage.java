@@ -120,7 +120,7 @@ public sealed interface LinkMessage {
   @Tag(36)
   record QueryPuts(long attemptId, long commandCount) implements LinkMessage {}
 
-  /** The puts of the attempt on the sender's shard are in their channels. */
+  /** The puts of the attempt on the sender's shard are in their channels, and need no taker. */
   @Tag(37)
   record PutsAppended(long attemptId) implements LinkMessage {}
 

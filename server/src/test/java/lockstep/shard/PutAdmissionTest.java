@@ -182,6 +182,8 @@ class PutAdmissionTest {
     takeValues(2);
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(worker.getDeliveredValues()).containsExactly("1", "2");
+    worker.demand(other, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("1", "2", "3");
   }
 
   @ParameterizedTest

@@ -38,10 +38,15 @@ class SeveralChannelsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction that puts on several channels needs no taker on an unbuffered one",
-      withExceptions = AssertionError.class)
   void putOnAnUnbufferedChannelWaitsForATaker() {
     assertThat(producer.unanswered).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction on several channels commits before an unbuffered one has a taker",
+      withExceptions = AssertionError.class)
+  void commitWaitsForATaker() {
+    assertThat(fixture.shards.get(0).getStatistics().bufferedValueCount()).isZero();
   }
 }

@@ -165,7 +165,10 @@ class TransactionTurnTest {
     createFullChannel(producer, channel, 1);
     long transaction = startTransaction(0, List.of(), other, channel);
     assertThat(origins.get(0).results).doesNotContainKey(transaction);
+    assertThat(fixture.shards.get(0).getStatistics().bufferedValueCount()).isEqualTo(1);
     worker.demand(channel, 1);
+    assertThat(fixture.shards.get(0).getStatistics().bufferedValueCount()).isEqualTo(2);
+    worker.demand(other, 1);
     assertThat(origins.get(0).getReturned(transaction)).isEqualTo("committed");
   }
 

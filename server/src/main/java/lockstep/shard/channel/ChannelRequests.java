@@ -417,6 +417,7 @@ public final class ChannelRequests {
     }
     table.delays.removeChannel(channel);
     table.stagedPuts.removeChannel(channel.name);
+    table.untakenPuts.removePutsBelow(channel.name, Long.MAX_VALUE);
     channel.exclusiveReservationCount = 0;
     table.expiries.removeTtl(channel.name);
     table.channels.remove(channel.name);

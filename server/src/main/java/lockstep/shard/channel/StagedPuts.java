@@ -26,7 +26,8 @@ public final class StagedPuts {
   }
 
   /** The state of a staged put. It changes with each part, and when its values are flushed. */
-  public record Progress(long sessionId, ObjectName channel, long putId, int nextIndex, boolean hasValues) {
+  public record Progress(
+      long sessionId, ObjectName channel, long putId, int nextIndex, boolean hasValues) {
     private Key toKey() {
       return new Key(sessionId, channel, putId);
     }
@@ -95,7 +96,14 @@ public final class StagedPuts {
 
   public List<Progress> listProgress() {
     return puts.values().stream()
-        .map(put -> new Progress(put.key.sessionId, put.key.channel, put.key.putId, put.nextIndex, !put.parts.isEmpty()))
+        .map(
+            put ->
+                new Progress(
+                    put.key.sessionId,
+                    put.key.channel,
+                    put.key.putId,
+                    put.nextIndex,
+                    !put.parts.isEmpty()))
         .toList();
   }
 

@@ -60,6 +60,9 @@ final class OriginLeader {
   /** The transactions that wait, in order, for the pool of transaction values. */
   private final Set<RunningTransaction> awaitingMemory = new LinkedHashSet<>();
 
+  /** The executed transactions that had a turn. Only these can wait long for a taker. */
+  private final Set<RunningTransaction> awaitingTaker = new LinkedHashSet<>();
+
   private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
   private long lastTransactionId;
 
@@ -287,6 +290,15 @@ final class OriginLeader {
     }
   }
 
+  /** Reacts to the execution of {@code request}, whose result waits for its puts. */
+  void handleWithheld(RequestId request) {
+    RunningTransaction transaction =
+        request.origin() == state.shard ? findTransaction(request) : null;
+    if (transaction != null && !transaction.turnChannels.isEmpty()) {
+      awaitingTaker.add(transaction);
+    }
+  }
+
   void handleDeclined(int source, LinkMessage.Declined declined) {
     RunningTransaction transaction = findTransaction(declined.request());
     if (transaction != null
@@ -416,6 +428,9 @@ final class OriginLeader {
 
   private void forgetTransaction(RunningTransaction transaction) {
     window.recordEnd();
+    if (!awaitingTaker.isEmpty()) {
+      awaitingTaker.remove(transaction);
+    }
     if (!awaitingMemory.isEmpty()) {
       awaitingMemory.remove(transaction);
     }
@@ -469,7 +484,15 @@ final class OriginLeader {
             ? StuckTransactions.findTransactions(log, gateway, coordinator, parked)
             : Set.of();
     stuck.forEach(transaction -> setCharged(transaction, false));
-    window.handleTick(nowNanos, parked.getCount() + stuck.size());
+    int blockedCount = parked.getCount() + stuck.size();
+    for (RunningTransaction transaction : awaitingTaker) {
+      parked.removeTransaction(transaction);
+      transaction.turnChannels = List.of();
+      transaction.fullChannel = null;
+      setCharged(transaction, false);
+      blockedCount += stuck.contains(transaction) ? 0 : 1;
+    }
+    window.handleTick(nowNanos, blockedCount);
   }
 
   /**

@@ -283,7 +283,10 @@ final class ParticipantLeader {
     if (decision instanceof LinkCommand.Complete complete && complete.result() == null) {
       Claim claim = state.claims.findClaim(source, decision.attemptId());
       if (claim != null) {
-        adoptClaim(claim);
+        RequestId request = adoptClaim(claim).proposal.request();
+        if (request != null) {
+          origin.handleWithheld(request);
+        }
       }
     }
   }

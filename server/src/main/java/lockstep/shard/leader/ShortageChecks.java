@@ -83,10 +83,11 @@ final class ShortageChecks {
   }
 
   /**
-   * Returns whether the channel of {@code write} has a taker and holds less than {@code maxBytes}. A worker may
-   * have to put its result there before it acknowledges its task.
+   * Returns whether the channel of {@code write} has a taker and holds less than {@code maxBytes}.
+   * A worker may have to put its result there before it acknowledges its task.
    */
-  private static boolean isBeingDrained(LeaderLog log, Operation.ChannelOperation write, int maxBytes) {
+  private static boolean isBeingDrained(
+      LeaderLog log, Operation.ChannelOperation write, int maxBytes) {
     Channel channel = log.state.channels.findChannel(write.channel());
     boolean isLaterPart = write instanceof Operation.PutPart part && part.index() > 0;
     return channel != null

@@ -29,7 +29,9 @@ final class StagedPutTimer {
     boolean hasShortage = log.context.getShortages().containsKey(log.state.shard);
     for (StagedPuts.Progress put : puts.listProgress()) {
       // A shortage refuses the next part until takers have drained the flushed values.
-      boolean awaitsTakers = hasShortage && !put.hasValues()
+      boolean awaitsTakers =
+          hasShortage
+              && !put.hasValues()
               && requireNonNull(log.state.channels.findChannel(put.channel())).hasQueuedValue();
       long startNanos = awaitsTakers ? nowNanos : previousStarts.getOrDefault(put, nowNanos);
       startNanosByPut.put(put, startNanos);

@@ -47,7 +47,7 @@ final class TransactionLeader {
     channelChanges = new ChannelChanges(log);
     probeResponder =
         new ProbeResponder(log, clock, scheduler, channelChanges, this::sendProbeReply);
-    withheldResults = new WithheldResults(log, roundTrips, gateway);
+    withheldResults = new WithheldResults(log, roundTrips, gateway, this::handleWithheld);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
     CallRunner runner = new CallRunner(log, evaluator, scheduler, remoteObjects, withheldResults);
@@ -166,6 +166,10 @@ final class TransactionLeader {
 
   List<ObjectName> findStuckKeys(int limit) {
     return participant.findStuckKeys(limit);
+  }
+
+  private void handleWithheld(RequestId request) {
+    origin.handleWithheld(request);
   }
 
   private void handleLocalDecline(LinkMessage.Declined declined) {

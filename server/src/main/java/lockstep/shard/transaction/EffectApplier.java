@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
@@ -44,7 +45,11 @@ public final class EffectApplier {
                   unused.remove(reservation);
                   heldPuts.addPuts(
                       new HeldPuts.Puts(
-                          claim.getCoordinator(), claim.getId(), position, reservation, values));
+                          claim.getCoordinator(),
+                          claim.getId(),
+                          position,
+                          markRequeue(reservation, effects),
+                          values));
                 }
               });
       claim.reservations = List.copyOf(unused);
@@ -62,9 +67,22 @@ public final class EffectApplier {
         (channel, values) ->
             heldPuts.addPuts(
                 new HeldPuts.Puts(
-                    shard, attemptId, position, channels.forceReservation(channel), values)));
+                    shard,
+                    attemptId,
+                    position,
+                    markRequeue(channels.forceReservation(channel), effects),
+                    values)));
     applyWrites(effects);
     valuesByChannel.keySet().forEach(heldPuts::appendPuts);
+  }
+
+  /** A transaction that acknowledges a value of the channel may be its only taker. */
+  private static Reservation markRequeue(Reservation reservation, Effects effects) {
+    return effects.acknowledgements().stream()
+            .anyMatch(id -> id.channel().equals(reservation.channel()))
+        ? new Reservation(
+            reservation.channel(), reservation.channelId(), PutAccess.OPEN_FOR_REQUEUE)
+        : reservation;
   }
 
   boolean hasHeldPuts(int coordinator, long attemptId) {

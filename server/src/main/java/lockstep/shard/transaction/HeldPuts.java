@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.channel.UntakenPuts;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
@@ -29,7 +31,10 @@ public final class HeldPuts {
   public interface Listener {
     Listener NONE = (coordinator, attemptId) -> {};
 
-    /** The last put of an attempt on this shard has been appended. */
+    /**
+     * The last put of an attempt on this shard has been appended, and none is in {@link
+     * UntakenPuts}.
+     */
     void onAppended(int coordinator, long attemptId);
   }
 
@@ -53,6 +58,8 @@ public final class HeldPuts {
 
   public HeldPuts(ChannelTable channels) {
     this.channels = channels;
+    channels.untakenPuts.setListener(
+        put -> removePendingChannel(put.coordinator(), put.attemptId()));
   }
 
   public void setListener(Listener listener) {
@@ -103,7 +110,7 @@ public final class HeldPuts {
     while (queue.putIfAbsent(position, puts) != null) {
       position++;
     }
-    channelCounts.merge(new AttemptKey(puts.coordinator(), puts.attemptId()), 1, Integer::sum);
+    addPendingChannel(puts.coordinator(), puts.attemptId());
     puts.values().forEach(value -> byteCount += value.length);
   }
 
@@ -113,19 +120,35 @@ public final class HeldPuts {
     long limit = order.claimCounts.isEmpty() ? Long.MAX_VALUE : order.claimCounts.firstKey();
     while (!order.putsByPosition.isEmpty() && order.putsByPosition.firstKey() <= limit) {
       Puts puts = order.putsByPosition.pollFirstEntry().getValue();
-      for (byte[] value : puts.values()) {
+      for (int index = 0; index < puts.values().size(); index++) {
+        byte[] value = puts.values().get(index);
+        long valueId = channels.getLastId() + 1;
         channels.putValue(channel, value, puts.reservation());
         byteCount -= value.length;
+        if (index == 0
+            && puts.reservation().access() != PutAccess.OPEN_FOR_REQUEUE
+            && channels.untakenPuts.tryAddPut(
+                new UntakenPuts.Put(puts.coordinator(), puts.attemptId(), channel, valueId))) {
+          addPendingChannel(puts.coordinator(), puts.attemptId());
+        }
       }
       channels.endReservation(puts.reservation());
-      AttemptKey key = new AttemptKey(puts.coordinator(), puts.attemptId());
-      if (channelCounts.merge(key, -1, Integer::sum) == 0) {
-        channelCounts.remove(key);
-        listener.onAppended(puts.coordinator(), puts.attemptId());
-      }
+      removePendingChannel(puts.coordinator(), puts.attemptId());
     }
     if (order.claimCounts.isEmpty()) {
       orders.remove(channel);
+    }
+  }
+
+  private void addPendingChannel(int coordinator, long attemptId) {
+    channelCounts.merge(new AttemptKey(coordinator, attemptId), 1, Integer::sum);
+  }
+
+  private void removePendingChannel(int coordinator, long attemptId) {
+    AttemptKey key = new AttemptKey(coordinator, attemptId);
+    if (channelCounts.merge(key, -1, Integer::sum) == 0) {
+      channelCounts.remove(key);
+      listener.onAppended(coordinator, attemptId);
     }
   }
 
@@ -138,11 +161,16 @@ public final class HeldPuts {
         PUTS_CODEC,
         new TreeMap<>(orders)
             .values().stream().flatMap(order -> order.putsByPosition.values().stream()).toList());
+    channels.untakenPuts.capture(snapshot);
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
     if (snapshot.getFormatVersion() > 1) {
       snapshot.readAll(PUTS_CODEC).forEach(this::addPuts);
+    }
+    if (snapshot.getFormatVersion() > 2) {
+      channels.untakenPuts.restore(
+          snapshot, put -> addPendingChannel(put.coordinator(), put.attemptId()));
     }
   }
 }
