@@ -41,3 +41,6 @@ remains the suspect. No test shows it.
 
 On 4 cores, `verify membership` had no late task at 100 a second. At 1,000 a second, tasks were late from the start until a backlog had drained at 40 s,
 and none was during the rolling restart. Each ran once, and neither showed a stall.
+
+`SteadinessTest`'s cluster does charge for computation. With 11% of each CPU withheld, as on the measured machines, the latest call took 39 to 76 ms
+after a kill of the busiest server, and 305 to 479 ms after a power loss (six seeds each). So that model does not show the late tasks either.
