@@ -85,8 +85,8 @@
   (execute handle Procedure/CREATE (get-create-arguments initial-value options)))
 
 (defn atom
-  "Returns a handle to the atom `name`. Handles are equal by name, and can be stored in other
-  objects or put on channels.
+  "Returns a handle to the atom `name`. Handles are equal by cluster and name,
+  and can be stored in other objects or put on channels.
 
   With `initial-value`, creates the atom unless it exists; one that exists keeps its value,
   validator, metadata and TTL. Without, performs no I/O.

@@ -13,6 +13,7 @@ import lockstep.function.CapturedCall;
 import lockstep.function.verifier.BundleVerifier;
 import lockstep.function.verifier.VerificationException;
 import lockstep.handle.ErrorType;
+import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
@@ -194,7 +195,7 @@ final class Calls {
   @SuppressWarnings("ReferenceEquality")
   static void requireSameCluster(LockstepClient client, @Nullable Object value) {
     LockstepClient owner = findClient(value);
-    if (owner != null && owner != client && !owner.isSameCluster(client)) {
+    if (owner != null && owner != client && !Handles.isSameCluster(owner, client)) {
       throw new LockstepException(
           ErrorType.FUNCTION_REJECTED,
           "%s belongs to another cluster than the %s; one operation can use only one cluster"

@@ -31,6 +31,7 @@ import lockstep.handle.Procedure;
 import lockstep.handle.RefHandle;
 import lockstep.handle.ReferenceHandle;
 import lockstep.handle.Store;
+import lockstep.handle.ClusterStore;
 import lockstep.handle.TransactionBody;
 import lockstep.handle.Transactions;
 import lockstep.handle.Validator;
@@ -60,7 +61,7 @@ import org.jspecify.annotations.Nullable;
  *
  * Operations throw {@link LockstepException}, or what the application's function threw.
  */
-public final class LockstepClient implements Store, Closeable {
+public final class LockstepClient implements ClusterStore, Closeable {
   private final List<Address> servers;
   private final NettyEventLoop loop;
   private final ClientRuntime runtime;
@@ -297,8 +298,9 @@ public final class LockstepClient implements Store, Closeable {
     return "client of " + servers;
   }
 
-  boolean isSameCluster(LockstepClient other) {
-    return runtime.getCore().getClusterId() == other.runtime.getCore().getClusterId();
+  @Override
+  public long getClusterId() {
+    return runtime.getCore().getClusterId();
   }
 
   /** {@code isRedelivered} is whether a consumer gives its value back if the operation fails. */

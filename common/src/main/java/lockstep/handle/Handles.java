@@ -25,6 +25,12 @@ public final class Handles {
     return kind.name().toLowerCase(Locale.ROOT) + " \"" + name + '"';
   }
 
+  /** A store that is not a client's belongs to shipped code, which uses only one cluster. */
+  public static boolean isSameCluster(Store first, Store second) {
+    return !(first instanceof ClusterStore firstClient && second instanceof ClusterStore secondClient)
+        || firstClient.getClusterId() == secondClient.getClusterId();
+  }
+
   /** Returns the error for an object of which {@code actualKind} is absent or another kind. */
   public static LockstepException createNotFoundException(
       Handle handle, @Nullable ObjectKind actualKind) {

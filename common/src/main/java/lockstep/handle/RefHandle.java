@@ -122,7 +122,7 @@ public final class RefHandle<T extends @Nullable Object> extends Ref implements 
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RefHandle<?> handle && name.equals(handle.name);
+    return other instanceof RefHandle<?> handle && name.equals(handle.name) && Handles.isSameCluster(store, handle.store);
   }
 
   @Override

@@ -114,6 +114,22 @@
       (is (= :lockstep/function-rejected
              (catch-error-type (a/>!! (lsa/chan client (generate-name) 1) {:stock foreign})))))))
 
+(deftest handles-are-equal-only-within-a-cluster
+  (with-open [other-cluster (TestCluster/start)
+              first-client (ls/connect (.getServerList other-cluster))
+              second-client (ls/connect (.getServerList other-cluster))]
+    (doseq [open-handle [ls/atom ls/ref lsa/chan]]
+      (let [object-name (generate-name)
+            [local foreign same-foreign] (map #(open-handle % object-name 1)
+                                              [client first-client second-client])]
+        (is (not= local foreign))
+        (is (= foreign same-foreign))))
+    (let [channel-name (generate-name)
+          local (lsa/chan client channel-name 1)
+          foreign (lsa/chan first-client channel-name 1)]
+      (a/>!! foreign {:task 1})
+      (is (= :foreign (a/alt!! local :local foreign :foreign))))))
+
 (defn finish! [channel task]
   (lsa/ack! channel task))
 

@@ -47,7 +47,7 @@ import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A handle to a channel in the cluster. Handles are equal by name and transducer, and can be stored
+ * A handle to a channel in the cluster. Handles are equal by cluster, name and transducer, and can be stored
  * in atoms or sent on channels. Thread-safe.
  *
  * <p>{@link #put} and {@link #take} wait without a timeout, also while the shard is unavailable.
@@ -480,8 +480,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
         || (result instanceof Result.Failed failed && failed.kind() == FailureKind.NOT_FOUND);
   }
 
+  /** Returns whether {@code other} has this name in the same cluster. */
   boolean hasSameName(@Nullable RemoteChannel<?> other) {
-    return other != null && name.equals(other.name);
+    return other != null && name.equals(other.name) && Handles.isSameCluster(getStore(), other.getStore());
   }
 
   @Override
