@@ -183,7 +183,7 @@ final class Calls {
   static void requireOneCluster(LockstepClient client, CapturedCall captured) {
     requireOneCluster(client, captured.handles());
     requireOneCluster(client, captured.unlistedHandles());
-    requireSameCluster(client, captured.store());
+    requireOneCluster(client, captured.stores());
   }
 
   private static void requireOneCluster(LockstepClient client, List<?> handles) {

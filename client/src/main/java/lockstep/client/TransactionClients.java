@@ -74,7 +74,7 @@ final class TransactionClients {
     }
     call.handles().forEach(handle -> addClient(clients, handle));
     call.unlistedHandles().forEach(handle -> addClient(clients, handle));
-    addClient(clients, call.store());
+    call.stores().forEach(store -> addClient(clients, store));
     return clients;
   }
 

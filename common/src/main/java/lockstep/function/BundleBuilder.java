@@ -73,7 +73,7 @@ final class BundleBuilder implements Reachability.Listener {
   private final List<Object> deliveredValues = new ArrayList<>();
   private final List<Handle> handles = new ArrayList<>();
   private final List<Handle> unlistedHandles = new ArrayList<>();
-  private @Nullable StoreMarker store;
+  private final List<StoreMarker> stores = new ArrayList<>();
   private @Nullable List<Class<?>> recordClasses;
   private long dataBytes;
   private final Set<String> keywordNamespaces = new HashSet<>();
@@ -145,7 +145,7 @@ final class BundleBuilder implements Reachability.Listener {
         deliveredValues,
         handles,
         unlistedHandles,
-        store);
+        stores);
   }
 
   /**
@@ -181,7 +181,7 @@ final class BundleBuilder implements Reachability.Listener {
       isComplete &= queue.runAllDespiteFailures();
     }
     return skipped.stream().anyMatch(Ref.class::isInstance)
-        || (isComplete && store == null && handles.isEmpty() && unlistedHandles.isEmpty());
+        || (isComplete && stores.isEmpty() && handles.isEmpty() && unlistedHandles.isEmpty());
   }
 
   /** Runs last, because the keywords of all other code and data select the specs. */
@@ -378,7 +378,7 @@ final class BundleBuilder implements Reachability.Listener {
       }
       handles.addAll(writer.handles);
       unlistedHandles.addAll(writer.unlistedHandles);
-      store = store == null ? writer.store : store;
+      stores.addAll(writer.stores);
       byte[] bytes = output.toByteArray();
       dataBytes += bytes.length;
       checkBundleSize(dataBytes);

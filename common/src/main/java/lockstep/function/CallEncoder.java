@@ -450,6 +450,7 @@ public final class CallEncoder {
       if (bundle != null) {
         handles.addAll(bundle.handles());
         unlistedHandles.addAll(bundle.unlistedHandles());
+        stores.addAll(bundle.stores());
       }
       return new CapturedCall(
           new Call(
@@ -458,7 +459,7 @@ public final class CallEncoder {
           bundle == null ? null : bundle.bytes(),
           handles,
           unlistedHandles,
-          store != null || bundle == null ? store : bundle.store(),
+          stores,
           markedValues,
           bundle == null ? List.of() : bundle.deliveredValues(),
           settableVars,
@@ -480,7 +481,7 @@ public final class CallEncoder {
       namesPrintingFunction = code.namesPrintingFunction;
       handles.addAll(call.handles());
       unlistedHandles.addAll(call.unlistedHandles());
-      store = call.store();
+      stores.addAll(call.stores());
       markedValues.addAll(call.markedValues());
       return finishCall(true, classRequests.updateInclusion(call.requestedClasses()), call.call());
     }

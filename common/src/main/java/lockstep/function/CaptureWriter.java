@@ -36,7 +36,7 @@ abstract class CaptureWriter extends FunctionWriter {
 
   final List<Handle> handles = new ArrayList<>();
   final List<Handle> unlistedHandles = new ArrayList<>();
-  @Nullable StoreMarker store;
+  final List<StoreMarker> stores = new ArrayList<>();
   boolean hasClojureRecord;
 
   CaptureWriter(ValueOutput output, CodeResolver codeResolver) {
@@ -160,7 +160,14 @@ abstract class CaptureWriter extends FunctionWriter {
     if (handles.size() - start > MAX_LISTED_HANDLES_PER_COLLECTION
         && (value instanceof Collection || value instanceof Map || value instanceof Object[])) {
       unlistedHandles.add(handles.get(start));
-      handles.subList(start, handles.size()).clear();
+      List<Handle> omittedHandles = handles.subList(start, handles.size());
+      for (Handle handle : omittedHandles) {
+        StoreMarker store = handle.getStore();
+        if (store != null) {
+          onStore(store);
+        }
+      }
+      omittedHandles.clear();
     }
   }
 
@@ -180,8 +187,8 @@ abstract class CaptureWriter extends FunctionWriter {
 
   @Override
   final void onStore(StoreMarker encountered) {
-    if (store == null) {
-      store = encountered;
+    if (!stores.contains(encountered)) {
+      stores.add(encountered);
     }
   }
 }

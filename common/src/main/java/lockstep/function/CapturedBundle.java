@@ -7,10 +7,9 @@ import java.util.function.BooleanSupplier;
 import lockstep.protocol.BundleId;
 import lockstep.value.Handle;
 import lockstep.value.StoreMarker;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An encoded bundle with what a client needs to reuse it. The handle lists and {@code store} are
+ * An encoded bundle with what a client needs to reuse it. The handle lists and {@code stores} are
  * those of {@link CapturedCall}, for the bundle's data.
  *
  * @param objectLocations the objects with identity in its data, keyed by identity
@@ -30,7 +29,7 @@ record CapturedBundle(
     List<Object> deliveredValues,
     List<Handle> handles,
     List<Handle> unlistedHandles,
-    @Nullable StoreMarker store) {
+    List<StoreMarker> stores) {
   /** Returns whether nothing that the bundle holds has been redefined or modified. */
   boolean isCurrent() {
     for (int index = 0; index < vars.length; index++) {

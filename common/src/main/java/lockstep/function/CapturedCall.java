@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param handles the handles that the call captures or reaches through Vars, in order of discovery
  *     and possibly repeated, except those in collections that hold more than 16
  * @param unlistedHandles one handle from each such collection
- * @param store the first client that the call captures or reaches through Vars
+ * @param stores the clients that the call captures or reaches through Vars, and those of the
+ *     handles in such collections
  * @param markedValues the {@link DeliveredValues} in the payload of a transaction, at any depth
  * @param bundledDeliveredValues those that the call reaches through Vars and static fields
  * @param settableVars as in {@link DecodedCall}
@@ -25,7 +26,7 @@ public record CapturedCall(
     byte @Nullable [] bundle,
     List<Handle> handles,
     List<Handle> unlistedHandles,
-    @Nullable StoreMarker store,
+    List<StoreMarker> stores,
     List<Object> markedValues,
     List<Object> bundledDeliveredValues,
     List<Var> settableVars,

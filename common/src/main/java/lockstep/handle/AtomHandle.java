@@ -138,7 +138,9 @@ public final class AtomHandle<T extends @Nullable Object> implements ReferenceHa
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof AtomHandle<?> handle && name.equals(handle.name) && Handles.isSameCluster(store, handle.store);
+    return other instanceof AtomHandle<?> handle
+        && name.equals(handle.name)
+        && Handles.isSameCluster(store, handle.store);
   }
 
   @Override

@@ -27,7 +27,8 @@ public final class Handles {
 
   /** A store that is not a client's belongs to shipped code, which uses only one cluster. */
   public static boolean isSameCluster(Store first, Store second) {
-    return !(first instanceof ClusterStore firstClient && second instanceof ClusterStore secondClient)
+    return !(first instanceof ClusterStore firstClient
+            && second instanceof ClusterStore secondClient)
         || firstClient.getClusterId() == secondClient.getClusterId();
   }
 

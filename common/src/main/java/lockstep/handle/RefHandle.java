@@ -122,7 +122,9 @@ public final class RefHandle<T extends @Nullable Object> extends Ref implements 
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RefHandle<?> handle && name.equals(handle.name) && Handles.isSameCluster(store, handle.store);
+    return other instanceof RefHandle<?> handle
+        && name.equals(handle.name)
+        && Handles.isSameCluster(store, handle.store);
   }
 
   @Override

@@ -13,12 +13,14 @@ import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What atoms and refs have in common. A handle is an immutable value, equal by cluster, kind and name, and
- * holds no state of its object. Operations on an absent object throw {@link ErrorType#NOT_FOUND}.
+ * What atoms and refs have in common. A handle is an immutable value, equal by cluster, kind and
+ * name, and holds no state of its object. Operations on an absent object throw {@link
+ * ErrorType#NOT_FOUND}.
  *
  * @param <T> the type of the object's value, which is not checked
  */
 public interface ReferenceHandle<T extends @Nullable Object> extends Handle, IRef, IReference {
+  @Override
   Store getStore();
 
   /** Returns the current value, by a linearizable read. */

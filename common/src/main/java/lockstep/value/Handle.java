@@ -3,6 +3,7 @@ package lockstep.value;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reference to an atom, a ref or a channel. It is encoded as its kind, name and auto-ack flag.
@@ -20,5 +21,10 @@ public interface Handle {
   /** Returns a handle to the same channel for which {@link #isAutoAck} holds. */
   default Handle withAutoAck() {
     throw new MalformedDataException("only a channel has auto-ack, but the kind is " + getKind());
+  }
+
+  /** Returns what this handle delegates to, or null if it is only a name. */
+  default @Nullable StoreMarker getStore() {
+    return null;
   }
 }

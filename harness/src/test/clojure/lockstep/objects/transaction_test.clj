@@ -114,6 +114,26 @@
       (is (= :lockstep/function-rejected
              (catch-error-type (a/>!! (lsa/chan client (generate-name) 1) {:stock foreign})))))))
 
+(deftest every-client-of-a-transaction-belongs-to-one-cluster
+  (with-open [other-cluster (TestCluster/start)
+              first-client (ls/connect (.getServerList other-cluster))
+              second-client (ls/connect (.getServerList other-cluster))]
+    (let [ref-name (generate-name)
+          local (ls/ref client ref-name 0)
+          foreign (ls/ref first-client ref-name 0)
+          increment-last! (fn [clients] (ls/dosync (alter (ls/ref (peek clients) ref-name) inc)))
+          mixed-refs (conj (mapv #(ls/ref client (str ref-name "/" %)) (range 20)) foreign)]
+      (testing "captured clients"
+        (is (= :lockstep/function-rejected (catch-error-type (increment-last! [client first-client])))))
+      (testing "a captured client, and one in a Var"
+        (is (= :lockstep/function-rejected
+               (catch-error-type
+                (ls/dosync (ref-set (ls/ref client ref-name) (+ 10 @(ls/ref first-client ref-name))))))))
+      (testing "a collection of over 16 handles"
+        (is (= :lockstep/function-rejected (catch-error-type (ls/dosync (alter (peek mixed-refs) inc))))))
+      (increment-last! [first-client second-client])
+      (is (= [0 1] [@local @foreign])))))
+
 (deftest handles-are-equal-only-within-a-cluster
   (with-open [other-cluster (TestCluster/start)
               first-client (ls/connect (.getServerList other-cluster))

@@ -47,8 +47,8 @@ import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A handle to a channel in the cluster. Handles are equal by cluster, name and transducer, and can be stored
- * in atoms or sent on channels. Thread-safe.
+ * A handle to a channel in the cluster. Handles are equal by cluster, name and transducer, and can
+ * be stored in atoms or sent on channels. Thread-safe.
  *
  * <p>{@link #put} and {@link #take} wait without a timeout, also while the shard is unavailable.
  * The other operations have the client's timeout, and throw {@link LockstepException}.
@@ -115,6 +115,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return ObjectKind.CHANNEL;
   }
 
+  @Override
   public Store getStore() {
     return channels.store;
   }
@@ -482,7 +483,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Returns whether {@code other} has this name in the same cluster. */
   boolean hasSameName(@Nullable RemoteChannel<?> other) {
-    return other != null && name.equals(other.name) && Handles.isSameCluster(getStore(), other.getStore());
+    return other != null
+        && name.equals(other.name)
+        && Handles.isSameCluster(getStore(), other.getStore());
   }
 
   @Override
