@@ -143,7 +143,7 @@
         call (encode-call f)]
     (is (= (conj pair hub) (.handles call)))
     (is (= [(first depots)] (.unlistedHandles call)))
-    (is (identical? client (.store call)))
+    (is (= [client] (.stores call)))
     (is (= (f nil) (run-shipped f nil)))))
 
 (deftest closures-created-on-the-server-can-be-encoded
