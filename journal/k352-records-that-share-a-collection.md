@@ -12,6 +12,6 @@ each converted record.
 once more at the end of the value. `StoredVersion` shares the snapshots of one field value between records, and a writer
 compares them once. Skipping constructors that only assign was rejected, because one `requireNonNull` would bring the cost
 back. A late write was at first undone at the end, which was wrong (k433). Converted records that each
-wrap the shared object in an object of their own still scan it once each.
+wrapped the shared object in an object of their own still scanned it once each, so `SnapshotGraph` shares the snapshots of each array and Java collection, at any depth.
 
-**Test.** `JavaVersionsTest.recordsThatShareAMapStayWithinTheAllocationLimit` failed without the fix.
+**Test.** `JavaVersionsTest.recordsThatShareAMapStayWithinTheAllocationLimit` and `recordsThatWrapASharedMapStayWithinTheAllocationLimit` failed without their fixes.

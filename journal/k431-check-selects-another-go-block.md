@@ -10,4 +10,4 @@ An unidentified caller still guesses, as it does outside a transaction: it may h
 
 **Test.** `identity_test.clj`: `check-after-an-acknowledgement-ignores-another-go-block`. Seen to fail without the fix.
 
-**Cost.** For a caller that took one keyword and was passed an equal one, that second check is false. [Unpredicted values](repeated-check-of-an-unpredicted-keyword.md) are not covered.
+**Cost.** For a caller that took one keyword and was passed an equal one, that second check is false. [Unpredicted values](k480-repeated-check-of-an-unpredicted-keyword.md) have their own fix.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fieldSnapshots for each field value that has mutable objects, their snapshots
  */
-record StoredVersion(Supplier<GenericRecord> original, List<List<MutableSnapshot>> fieldSnapshots) {
+record StoredVersion(Supplier<GenericRecord> original, List<SnapshotGraph> fieldSnapshots) {
   /** Associates {@code record} with {@code original}, whose keys and values are {@code entries}. */
   static void retainVersion(
       ValueReader reader,
@@ -26,7 +26,7 @@ record StoredVersion(Supplier<GenericRecord> original, List<List<MutableSnapshot
     if (versions == null) {
       return;
     }
-    List<List<MutableSnapshot>> fieldSnapshots = new ArrayList<>();
+    List<SnapshotGraph> fieldSnapshots = new ArrayList<>();
     try {
       addSnapshots(
           reader, RecordType.getJavaFactory(record).getFieldValues(record), fieldSnapshots);
@@ -39,7 +39,7 @@ record StoredVersion(Supplier<GenericRecord> original, List<List<MutableSnapshot
   }
 
   private static void addSnapshots(
-      ValueReader reader, @Nullable Object[] values, List<List<MutableSnapshot>> fieldSnapshots) {
+      ValueReader reader, @Nullable Object[] values, List<SnapshotGraph> fieldSnapshots) {
     for (Object value : values) {
       if (value == null
           || value instanceof Keyword
@@ -47,26 +47,17 @@ record StoredVersion(Supplier<GenericRecord> original, List<List<MutableSnapshot
           || value instanceof Number) {
         continue;
       }
-      List<MutableSnapshot> snapshots =
-          reader
-              .getFieldSnapshots()
-              .computeIfAbsent(value, unused -> takeSnapshots(reader.codeResolver, value));
+      SnapshotGraph snapshots =
+          SnapshotGraph.captureValue(value, reader.codeResolver, reader.getFieldSnapshots());
       if (!snapshots.isEmpty()) {
         fieldSnapshots.add(snapshots);
       }
     }
   }
 
-  private static List<MutableSnapshot> takeSnapshots(CodeResolver codeResolver, Object fieldValue) {
-    List<MutableSnapshot> snapshots = new ArrayList<>();
-    MutableSnapshot.visitMutableValues(
-        List.of(fieldValue), codeResolver, value -> snapshots.add(new MutableSnapshot(value)));
-    return snapshots;
-  }
-
   /** Returns the retained version of {@code record} if it is still valid, or else the record. */
   static Object selectVersion(
-      CodeResolver codeResolver, Record record, Predicate<List<MutableSnapshot>> isModified) {
+      CodeResolver codeResolver, Record record, Predicate<SnapshotGraph> isModified) {
     Map<Object, Object> versions = codeResolver.findStoredVersions();
     return versions != null
             && !versions.isEmpty()

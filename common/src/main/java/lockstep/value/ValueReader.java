@@ -62,7 +62,7 @@ public class ValueReader {
 
   private Map<String, RecordLayout> genericLayouts = Map.of();
   private @Nullable IdentityHashMap<Object, Supplier<GenericRecord>> storedVersions;
-  private @Nullable IdentityHashMap<Object, List<MutableSnapshot>> fieldSnapshots;
+  private @Nullable IdentityHashMap<Object, SnapshotGraph> fieldSnapshots;
   private Map<Constructor<?>, ConstructorGuard> constructorGuards = Map.of();
   private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordType.ResolvedType> recordTypes;
@@ -122,7 +122,7 @@ public class ValueReader {
   }
 
   /** Returns the snapshots that {@link StoredVersion} has taken of each field value. */
-  final IdentityHashMap<Object, List<MutableSnapshot>> getFieldSnapshots() {
+  final IdentityHashMap<Object, SnapshotGraph> getFieldSnapshots() {
     if (fieldSnapshots == null) {
       fieldSnapshots = new IdentityHashMap<>();
     }

@@ -51,7 +51,7 @@ public class ValueWriter {
   /** The record field being written, if the record's constructor restores its comparator. */
   @Nullable Object rebuiltWrapper;
 
-  private @Nullable IdentityHashMap<List<MutableSnapshot>, Boolean> modificationsBySnapshots;
+  private @Nullable IdentityHashMap<SnapshotGraph, Boolean> modificationsBySnapshots;
   private @Nullable List<RecordDescriptor> recordDescriptors;
   private @Nullable Map<StackTraceElement, Integer> frameIndexes;
   private @Nullable SharedObjects sharedObjects;
@@ -91,12 +91,16 @@ public class ValueWriter {
       if (depth == 0 && rootValue == null) {
         rootValue = value;
       }
-      if (++depth > MAX_DEPTH) {
-        throw new ValueLimitException(
-            "the value is nested more than " + MAX_DEPTH + " levels deep; flatten it");
-      }
+      checkDepth(++depth);
       writeComposite(value);
       depth--;
+    }
+  }
+
+  static void checkDepth(int depth) {
+    if (depth > MAX_DEPTH) {
+      throw new ValueLimitException(
+          "the value is nested more than " + MAX_DEPTH + " levels deep; flatten it");
     }
   }
 
@@ -188,12 +192,11 @@ public class ValueWriter {
   }
 
   /** Compares {@code snapshots} only once, because many records can share them. */
-  private boolean isModified(List<MutableSnapshot> snapshots) {
+  private boolean isModified(SnapshotGraph snapshots) {
     if (modificationsBySnapshots == null) {
       modificationsBySnapshots = new IdentityHashMap<>();
     }
-    return modificationsBySnapshots.computeIfAbsent(
-        snapshots, unused -> snapshots.stream().anyMatch(MutableSnapshot::isModified));
+    return snapshots.isModified(modificationsBySnapshots);
   }
 
   /** Writes a cause or a suppressed exception. */

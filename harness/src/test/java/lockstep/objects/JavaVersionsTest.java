@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes that share values, although they have other versions of the classes, or none. */
@@ -313,6 +315,46 @@ class JavaVersionsTest {
             }
             """);
     assertThat(runVersions(versions, 0, 1)).endsWith("7998");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new Contract(tariff)",
+        "Optional.of(tariff)",
+        "List.of(tariff)",
+        "Collections.unmodifiableMap(tariff)"
+      })
+  void recordsThatWrapASharedMapStayWithinTheAllocationLimit(String wrapper) throws Exception {
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            Map<Integer, Integer> tariff = new HashMap<>();
+            List<Parcel> parcels = new ArrayList<>();
+            for (int id = 0; id < 8000; id++) {
+              tariff.put(id, id);
+              parcels.add(new Parcel(tariff));
+            }
+            state.create(Map.of("parcels", parcels));
+            state.updateVoid(map -> { ((Parcel) ((List<?>) map.get("parcels")).get(0)).applyChange(); return map; });
+            System.out.println(((Parcel) ((List<?>) state.getValue().get("parcels")).get(7999)).rateCount());
+            """,
+            """
+            record Parcel(Map<Integer, Integer> tariff) { void applyChange() {} int rateCount() { return 0; } }
+            """,
+            """
+            record Contract(Object tariff) {}
+            record Parcel(Map<Integer, Integer> tariff, Object wrapper, Integer rateCount) {
+              Parcel {
+                wrapper = wrapper == null ? %s : wrapper;
+                rateCount = rateCount == null ? tariff.size() : rateCount;
+              }
+              Parcel(Map<Integer, Integer> tariff) { this(tariff, null, null); }
+              void applyChange() { tariff.remove(0); }
+            }
+            """
+                .formatted(wrapper));
+    assertThat(runVersions(versions, 0, 1)).endsWith("8000");
   }
 
   @Test
