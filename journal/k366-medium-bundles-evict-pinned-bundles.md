@@ -6,7 +6,9 @@
 
 **Cause.** The two bundles exceed the pool of code. A pin holds only against the awaited bundle, so any other load of more than 1/32 of the pool evicts them.
 
-**Open; no fix was tried.** A pin that holds against every load needs an end for calls that never return, and a bound on all pins together.
-The cache knows neither calls nor time, and without both, pins would exhaust the heap.
+**Fix.** The cache reserves the bundles of one waiting call at a time. No load evicts them that would fit in the pool by itself, with the bundles pinned for it.
+The reservation ends when the call finishes, or after 256 loads if it never returns. A load of more than the whole pool still evicts them, since keeping both has no bound on the heap; the call then loads them again.
 
-**Test.** `SandboxEvaluatorTest.otherLoadsDoNotEvictTheBundlesOfAWaitingCall`, expected to fail.
+**Cost.** During a reservation, loaded code can take one more pool, and other medium-sized bundles can evict each other.
+
+**Tests.** `SandboxEvaluatorTest.otherLoadsDoNotEvictTheBundlesOfAWaitingCall` failed without the fix. `bundlesOfAFinishedOrAbandonedCallAreEvicted` covers the end of a reservation.

@@ -7,6 +7,7 @@ import static lockstep.sandbox.SandboxFixture.getFailure;
 import static lockstep.sandbox.SandboxFixture.getResult;
 import static lockstep.sandbox.SandboxFixture.loadVar;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clojure.java.api.Clojure;
 import clojure.lang.ExceptionInfo;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SandboxEvaluatorTest {
   private final SandboxFixture sandbox = new SandboxFixture(SandboxFixture.UNTIMED_LIMITS);
@@ -174,10 +175,6 @@ class SandboxEvaluatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a call whose function and validator fill the code pool times out while other functions load",
-      withExceptions = AssertionError.class)
   void otherLoadsDoNotEvictTheBundlesOfAWaitingCall() {
     Object update = compile("(def areas (zipmap (range 20000) (iterate inc 1))) #(areas %)");
     Object validator = compile("#(contains? areas %)");
@@ -188,6 +185,37 @@ class SandboxEvaluatorTest {
             evaluateWithValidator(
                 small, update, validator, () -> small.loadBundle(encodeSwap(other))))
         .isNotInstanceOf(Evaluation.NeedsBundle.class);
+  }
+
+  @Test
+  void bundlesOfAFinishedOrAbandonedCallAreEvicted() {
+    Object update = compile("(def depots (zipmap (range 20000) (iterate inc 1))) #(depots %)");
+    Object validator = compile("#(contains? depots %)");
+    CapturedCall other =
+        encodeSwap(compile("(def fees (zipmap (range 2000) (iterate inc 1))) #(fees %)"));
+    BundleId updateId = encodeSwap(update).call().bundleId();
+    SandboxFixture small =
+        new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
+    assertThat(getResult(evaluateWithValidator(small, update, validator, () -> {}))).isEqualTo(2L);
+    small.loadBundle(other);
+    assertThat(small.evaluator.isBundleLoaded(updateId)).isFalse();
+
+    small.loadBundle(encodeSwap(update));
+    Runnable cancellation =
+        () -> {
+          throw new CancellationException();
+        };
+    assertThatThrownBy(() -> evaluateWithValidator(small, update, validator, cancellation))
+        .isInstanceOf(CancellationException.class);
+    List<CapturedCall> others = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      others.add(encodeSwap(compile("#(fees % " + index + ")")));
+    }
+    for (int count = 0; count <= 256; count++) {
+      assertThat(small.evaluator.isBundleLoaded(updateId)).isTrue();
+      small.loadBundle(others.get(count % 2));
+    }
+    assertThat(small.evaluator.isBundleLoaded(updateId)).isFalse();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package lockstep.sandbox.runtime;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -55,11 +56,22 @@ final class BundleCache {
   /** Within this fraction of the pool, small entries and large ones do not evict each other. */
   private static final int SMALL_SHARE_DIVISOR = 4;
 
+  /** Ends the reservation of a call that never returns. */
+  private static final int MAX_RESERVATION_LOAD_COUNT = 256;
+
   private final int maxEntryCount;
   private final Runnable onRemoval;
   private final Map<BundleId, Entry> entries = new ConcurrentHashMap<>();
   private final Queue<Entry> evictionQueue = new ArrayDeque<>();
   private final MemoryAccount account;
+
+  /**
+   * The bundles of one waiting call, which no load evicts that would fit in the pool without them.
+   * Written under this object's monitor.
+   */
+  private volatile Set<BundleId> reservedIds = Set.of();
+
+  private int reservationLoadCount;
 
   BundleCache(int maxEntryCount, MemoryAccount account, Runnable onRemoval) {
     this.account = account;
@@ -87,7 +99,44 @@ final class BundleCache {
       return false;
     }
     usedEntries.forEach(entry -> entry.awaitedId = missingId);
+    Set<BundleId> ids = collectIds(usedEntries);
+    if (!ids.isEmpty() && ids.containsAll(reservedIds)) {
+      ids.add(missingId);
+      reservedIds = ids;
+      reservationLoadCount = 0;
+    }
     return true;
+  }
+
+  boolean hasReservation() {
+    return !reservedIds.isEmpty();
+  }
+
+  /** Ends the reservation if {@code usedEntries}, those of a finished call, include its bundles. */
+  void releaseReservation(Set<Entry> usedEntries) {
+    Set<BundleId> ids = reservedIds;
+    if (collectIds(usedEntries).containsAll(ids)) {
+      synchronized (this) {
+        if (ids.equals(reservedIds)) {
+          reservedIds = Set.of();
+        }
+      }
+    }
+  }
+
+  private static Set<BundleId> collectIds(Set<Entry> usedEntries) {
+    Set<BundleId> ids = new HashSet<>();
+    usedEntries.forEach(entry -> ids.add(entry.id));
+    return ids;
+  }
+
+  /** Returns whether {@code entry} and those pinned for it may be loaded besides the reserved. */
+  private boolean canKeepReservation(Entry entry) {
+    List<Entry> pinnedEntries =
+        evictionQueue.stream().filter(other -> entry.id.equals(other.awaitedId)).toList();
+    return reservedIds.size() + pinnedEntries.size() < maxEntryCount
+        && entry.heapBytes + pinnedEntries.stream().mapToLong(other -> other.heapBytes).sum()
+            <= account.getPool().getLimitBytes();
   }
 
   /** An entry that exceeds the limit by itself replaces all others that are not pinned for it. */
@@ -103,12 +152,17 @@ final class BundleCache {
             && evictionQueue.stream().filter(isSmall).mapToLong(other -> other.heapBytes).sum()
                 < limitBytes / SMALL_SHARE_DIVISOR;
     boolean evictsNothing = keepsSmallEntries && isSmall.test(entry);
+    if (hasReservation() && ++reservationLoadCount > MAX_RESERVATION_LOAD_COUNT) {
+      reservedIds = Set.of();
+    }
+    boolean keepsReservation = canKeepReservation(entry);
     List<Entry> pinnedEntries =
         evictionQueue.stream()
             .filter(
                 other ->
                     evictsNothing
                         || entry.id.equals(other.awaitedId)
+                        || (keepsReservation && reservedIds.contains(other.id))
                         || (keepsSmallEntries && isSmall.test(other)))
             .toList();
     evictionQueue.removeAll(Set.copyOf(pinnedEntries));
@@ -136,6 +190,9 @@ final class BundleCache {
   synchronized void remove(Entry entry) {
     if (entries.remove(entry.id, entry)) {
       evictionQueue.remove(entry);
+      if (reservedIds.contains(entry.id)) {
+        reservedIds = Set.of();
+      }
       account.addBytes(-entry.heapBytes);
       onRemoval.run();
     }

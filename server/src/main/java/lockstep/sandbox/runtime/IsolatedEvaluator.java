@@ -179,6 +179,11 @@ public final class IsolatedEvaluator implements Evaluator {
     String unrepeatableOperation = meter.getEnvironment().getUnrepeatableOperation();
     boolean hasTimedOut = meter.hasTimedOut();
     thrown = endRun(meter, thrown);
+    if (cache.hasReservation()
+        && !(evaluation instanceof Evaluation.NeedsBundle
+            || evaluation instanceof Evaluation.NeedsKeys)) {
+      cache.releaseReservation(run.listEntries());
+    }
     if (hasTimedOut && thrown != null) {
       run.unloadModifiedBundles();
       return new Evaluation.Expired();
