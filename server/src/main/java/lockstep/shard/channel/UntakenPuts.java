@@ -3,6 +3,7 @@ package lockstep.shard.channel;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.protocol.ObjectName;
@@ -61,6 +62,13 @@ public final class UntakenPuts {
     }
     if (puts.isEmpty()) {
       putsByChannel.remove(channel);
+    }
+  }
+
+  /** Ends every wait. The values stay in their channels. */
+  public void removeAllPuts() {
+    for (ObjectName channel : List.copyOf(putsByChannel.keySet())) {
+      removePutsBelow(channel, Long.MAX_VALUE);
     }
   }
 
