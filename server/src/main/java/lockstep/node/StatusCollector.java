@@ -91,7 +91,7 @@ final class StatusCollector {
             .filter(directory::isAlive)
             .toList(),
         directory.getPeers().stream()
-            .filter(peer -> peer.isAlive() && !peer.reachesThisNode())
+            .filter(Peer::isOneWay)
             .map(Peer::getNodeId)
             .toList(),
         countRebuildingShards(cluster.getServices().routes().getRoutes(), directory),

@@ -35,6 +35,9 @@ public final class FailureDetector {
   private final RaftTimeouts timeouts;
   private long tickCount;
 
+  /** Whether this process started with peers, and none has reached it. Its address may be wrong. */
+  private boolean isAddressUnconfirmed;
+
   public FailureDetector(
       EventLoop loop,
       Network network,
@@ -46,6 +49,7 @@ public final class FailureDetector {
     this.network = network;
     this.directory = directory;
     this.events = events;
+    isAddressUnconfirmed = !directory.getPeers().isEmpty();
   }
 
   public void handleTick() {
@@ -168,7 +172,8 @@ public final class FailureDetector {
 
     @Override
     public void handlePong(ControlLink link, Pong pong) {
-      peer.markAlive(pong, loop.nanoTime());
+      isAddressUnconfirmed &= !pong.isCallerAlive();
+      peer.markAlive(pong, isAddressUnconfirmed ? 0 : timeouts.getElectionNanos(), loop.nanoTime());
       if (!link.equals(active)) {
         activateLink(link);
       }

@@ -16,6 +16,7 @@ public final class Peer {
   private List<Integer> livePeerIds = List.of();
   private volatile ControlMessage.@Nullable Attestation attestation;
   private volatile boolean reachesThisNode;
+  private volatile boolean isOneWay;
   private volatile @Nullable Address resolvedAddress;
   private volatile boolean isDegraded;
   private volatile @Nullable Shortage shortage;
@@ -26,6 +27,9 @@ public final class Peer {
   private @Nullable Long downSinceNanos;
   private long lastPongNanos;
   private long aliveSinceNanos;
+
+  /** While {@code reachesThisNode} is false, the arrival of the first pong that reported it. */
+  private long oneWaySinceNanos;
 
   /** When the last pong arrived, and when its ping was sent, on this node's clock. */
   private @Nullable Long answerNanos;
@@ -63,6 +67,11 @@ public final class Peer {
   /** Returns whether the peer's own connection to this node works. Valid while it is alive. */
   public boolean reachesThisNode() {
     return reachesThisNode;
+  }
+
+  /** Returns whether the peer is alive, and has failed to connect to this node in due time. */
+  public boolean isOneWay() {
+    return isAlive && isOneWay;
   }
 
   public boolean isAlive() {
@@ -188,7 +197,8 @@ public final class Peer {
         && nowNanos - other.aliveSinceNanos < maxSilenceNanos;
   }
 
-  void markAlive(ControlMessage.Pong pong, long nowNanos) {
+  /** {@code connectTimeoutNanos} is the time that the peer has to connect to this node. */
+  void markAlive(ControlMessage.Pong pong, long connectTimeoutNanos, long nowNanos) {
     if (!isAlive || isDegraded) {
       healthySinceNanos = nowNanos;
     }
@@ -204,7 +214,11 @@ public final class Peer {
       lastDegradedNanos = nowNanos;
     }
     shortage = pong.shortage();
+    if (!isAlive || reachesThisNode) {
+      oneWaySinceNanos = nowNanos;
+    }
     reachesThisNode = pong.isCallerAlive();
+    isOneWay = !reachesThisNode && nowNanos - oneWaySinceNanos >= connectTimeoutNanos;
     if (pong.attestation() != null) {
       attestation = pong.attestation();
     }
