@@ -13,4 +13,13 @@ a replica. Counting each such shard on all its non-members was rejected: one sma
 
 **Cost.** While a lost replica fits nowhere, other servers that have none of those shards are unready too.
 
-**Limit.** If a second server loses replicas although the first is still unready, each can be in a shard that the other lost, and both are ready. `status` reports it.
+## Two servers that lost replicas
+
+If a second server lost replicas, each could be in a shard that the other lost, and both were ready. A model found that by reading the fix.
+
+**Fix.** A shard with too few members also counts on its former members. A server knows that from the routes that it has seen, from its tombstone,
+or from the first placement. It forgets it on seeing the shard complete on other nodes. A record in the membership would have changed every log entry that has one.
+
+**Test.** `RebuildCapacityTest.twoServersThatLostDifferentReplicasBothReportThem`, which failed without the fix.
+
+**Cost.** A server that restarts while a shard lacks a member is unready if it ever had that shard, even if the replica had only moved away.

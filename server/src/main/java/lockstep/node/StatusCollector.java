@@ -1,5 +1,7 @@
 package lockstep.node;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +27,7 @@ final class StatusCollector {
   private final Consumer<NodeStatus> onStatus;
   private final List<ReplicaStatus> replicas = new ArrayList<>();
   private final List<ObjectName> stuckKeys = new ArrayList<>();
+  private final Set<Integer> formerShards = new HashSet<>();
   private ActivityCounters.Totals activity = ActivityCounters.Totals.ZERO;
   private int visitedLoopCount;
 
@@ -49,6 +52,9 @@ final class StatusCollector {
       ReplicaStatus replica = host.getStatus();
       if (replica != null) {
         replicas.add(replica);
+      }
+      if (host.mayHaveLostReplica()) {
+        formerShards.add(host.getShard());
       }
       Leadership leadership = host.getLeadership();
       if (leadership != null) {
@@ -107,9 +113,9 @@ final class StatusCollector {
 
   /**
    * Includes the replicas that were removed because they do not fit. No membership records which
-   * node lost them, so they count on each node that is in none of the shards with too few members.
+   * node lost them, so a shard with too few members counts on its former members, and on each node that is in no such shard.
    */
-  private static int countRebuildingShards(List<Route> routes, PeerDirectory directory) {
+  private int countRebuildingShards(List<Route> routes, PeerDirectory directory) {
     List<Route> available =
         routes.stream()
             .filter(route -> route.leader() != null && directory.isAlive(route.leader()))
@@ -119,12 +125,14 @@ final class StatusCollector {
         available.stream()
             .filter(route -> route.membership().members().size() < replicaCount)
             .toList();
-    boolean isAbsentFromAll =
+    List<Integer> missingShards =
         underReplicated.stream()
-            .allMatch(
-                route -> route.membership().findMemberOnNode(directory.getOwnNodeId()) == null);
+            .filter(route -> route.membership().findMemberOnNode(directory.getOwnNodeId()) == null)
+            .map(Route::shard)
+            .toList();
+    boolean isAbsentFromAll = missingShards.size() == underReplicated.size();
     return (int) available.stream().filter(route -> isRebuilding(route, directory)).count()
-        + (isAbsentFromAll ? underReplicated.size() : 0);
+        + (int) missingShards.stream().filter(shard -> isAbsentFromAll || formerShards.contains(shard)).count();
   }
 
   /** A replica that only moves to this node does not count, because its shard has all voters. */

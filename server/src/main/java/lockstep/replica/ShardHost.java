@@ -48,6 +48,7 @@ public final class ShardHost {
   private @Nullable Replica replica;
   private @Nullable Identity identity;
   private long identityPosition;
+  private boolean mayHaveLostReplica;
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
   private boolean hasStaleSnapshot;
@@ -88,6 +89,13 @@ public final class ShardHost {
     return route.equals(followedRoute) && getUsage().isSettled();
   }
 
+  /**
+   * Returns whether the node has been a member, and this process has not since seen the shard with all of its voters on other nodes.
+   */
+  public boolean mayHaveLostReplica() {
+    return mayHaveLostReplica;
+  }
+
   /** Lets a restarted replica continue with a majority, although absent voters may have more. */
   public void skipAbsentVoters(int linkEpoch, long unixSeconds) {
     if (replica != null) {
@@ -99,6 +107,8 @@ public final class ShardHost {
   public void start(RecoveredShard recovered) {
     identity = recovered.identity();
     identityPosition = recovered.identityPosition();
+    mayHaveLostReplica =
+        identity != null || getOrigin().membership().findMemberOnNode(directory.getOwnNodeId()) != null;
     LogPrefix snapshot = recovered.snapshot();
     Member seeded =
         snapshot != null && SeedSnapshot.isSeed(snapshot)
@@ -187,8 +197,14 @@ public final class ShardHost {
 
   /** Reports that this shard's route has changed. */
   public void handleRoute() {
+    Route route = getRoute();
+    if (route.membership().findMemberOnNode(directory.getOwnNodeId()) != null) {
+      mayHaveLostReplica = true;
+    } else if (route.membership().getVoters().size() >= directory.getDescriptor().replicaCount()) {
+      mayHaveLostReplica = false;
+    }
     if (replica != null) {
-      replica.handleRoute(getRoute());
+      replica.handleRoute(route);
     }
   }
 

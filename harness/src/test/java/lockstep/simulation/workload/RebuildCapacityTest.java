@@ -100,10 +100,7 @@ class RebuildCapacityTest {
     ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
     SimulatedServer replaced = nodes.cluster.getServers().get(2);
     fillShardsAndHalveLimit(nodes, replaced);
-    replaced.recordDamage();
-    replaced.getDisk().erase();
-    replaced.endOutage();
-    nodes.scheduler.runFor(20 * SECOND);
+    startWithEmptyDisk(nodes, replaced);
 
     var status = nodes.getStatus(replaced);
     assertThat(status.replicas().size() + status.health().rebuildingShardCount()).isEqualTo(4);
@@ -111,6 +108,41 @@ class RebuildCapacityTest {
     for (SimulatedServer other : nodes.cluster.getServers().subList(0, 2)) {
       assertThat(nodes.getStatus(other).health().rebuildingShardCount()).isZero();
     }
+  }
+
+  @Test
+  void twoServersThatLostDifferentReplicasBothReportThem() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
+    List<SimulatedServer> replaced = nodes.cluster.getServers().subList(1, 3);
+    fillShardsAndHalveLimit(nodes, replaced.get(0));
+    startWithEmptyDisk(nodes, replaced.get(0));
+    replaced.get(1).startOutage(/* isPowerLoss= */ false);
+    replaced.get(1).setHeapBytes(1_000_000);
+    replaced.get(1).endOutage();
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(replaced).allMatch(server -> nodes.getStatus(server).replicas().size() < 4);
+    assertMissingReplicasAreReported(nodes);
+
+    for (SimulatedServer server : replaced) {
+      server.startOutage(/* isPowerLoss= */ false);
+      server.endOutage();
+      nodes.scheduler.runFor(20 * SECOND);
+    }
+    assertMissingReplicasAreReported(nodes);
+  }
+
+  private static void assertMissingReplicasAreReported(ScriptedNodes nodes) {
+    for (SimulatedServer server : nodes.cluster.getServers()) {
+      var status = nodes.getStatus(server);
+      assertThat(status.health().rebuildingShardCount()).isEqualTo(4 - status.replicas().size());
+    }
+  }
+
+  private static void startWithEmptyDisk(ScriptedNodes nodes, SimulatedServer server) {
+    server.recordDamage();
+    server.getDisk().erase();
+    server.endOutage();
+    nodes.scheduler.runFor(20 * SECOND);
   }
 
   @Test
