@@ -19,4 +19,4 @@ not the use of the heap.
 **Second fix.** The array still grew with an explicit `min-wal-size`, a large state or a slow follower. `WalCompactor` now also
 limits the WAL by its number of entries, as it does by the free disk. Forgetting positions while keeping their records was
 rejected, because a restart indexes the whole WAL again. `WalBudgetTest.holdsNoMoreEntriesThanTheHeapCanIndex` failed without
-this. It costs more snapshots when entries are small. An unloaded replica can still pin the WAL (k402).
+this. It costs more snapshots when entries are small.

@@ -8,7 +8,14 @@ to 40 MB, with a `min-wal-size` of 256 KiB.
 **Cause.** An unloaded replica can neither write a snapshot nor copy its entries, so its oldest record stays. With three
 replicas the WAL stayed within the bound.
 
-**Fix.** Open, and not attempted. Copying the entries from the disk would free their records, but a restart keeps all copied
-entries in a heap that is already full. The server warns that the heap must be enlarged.
+**Fix.** The checkpoint of an unloaded replica reads the entries after its snapshot from the WAL, and appends them again as a sequence of copies.
 
-**Test.** `WalBudgetTest.unloadedReplicaDoesNotPinTheWal` is expected to fail.
+- It holds one batch of about 1 MiB at a time, and waits for its sync. The sequence stays incomplete, and so has no effect, if the log changes meanwhile.
+- The originals stay pinned until the last copy is durable.
+- Each batch is followed by the commit index, so a restart does not keep the copies in its heap. That had ruled out this fix at first.
+- A first pass only measures the entries. Their size then counts as that of the state, for the WAL's budget and the check of free space.
+
+**Cost.** The entries are written again after each restart, and whenever the WAL has grown by half its budget. The server keeps disk space free for that, as for a snapshot.
+
+**Tests.** `WalBudgetTest.unloadedReplicaDoesNotPinTheWal` and `WalReplayTest.committedCopiesAreNotCached` failed without the fix.
+`unloadedReplicaKeepsItsWritesThroughPowerLossesDuringCopies` interrupts the copies, and requires that an idle server stops copying.

@@ -80,18 +80,16 @@ final class Replica {
     this.context = context;
     log = saved.log();
 
-    raft =
-        new RaftReplica(
-            saved,
-            new ReplicaIo(host, saved.replicaId(), this, context),
+    ReplicaIo io = new ReplicaIo(host, saved.replicaId(), this, context);
+    raft = new RaftReplica(saved, io,
             context.getServices().timeouts());
     gate = new RecoveryGate(shard, raft, context);
     removalCheck = new RemovalCheck(shard, raft, context);
     lostCommitGuard = new LostCommitGuard(shard, raft, context);
     commitRecorder = new CommitRecorder(host, raft, context);
-    tailCopier = new TailCopier(host, raft, context);
     state = new ReplicaState(shard, log, context, this::handleLoaded);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
+    tailCopier = new TailCopier(host, raft, io, state, checkpointer, commitRecorder, context);
     transferPlanner = new TransferPlanner(host, log, checkpointer::getSnapshotIndex, context);
     state.reloadThrough(snapshotIndex, raft.getCommitIndex());
   }
@@ -219,8 +217,8 @@ final class Replica {
     return log.getCacheBytes();
   }
 
-  long getCopiedBytes() {
-    return tailCopier.getCopiedBytes(raft.getCommitIndex());
+  TailCopier getTailCopier() {
+    return tailCopier;
   }
 
   long countLogEntries() {
@@ -287,10 +285,11 @@ final class Replica {
   }
 
   void handleSynced(long syncedPosition) {
-    if (tailCopier.tryFinishCopy(syncedPosition) && !state.isLoaded()) {
+    if (tailCopier.tryFinishCopy(syncedPosition) && !state.isLoaded() && !state.isSuspended()) {
       // The running load may read positions that are no longer pinned.
       state.reload(checkpointer.getSnapshotIndex());
     }
+    tailCopier.continueReading();
     raft.handleSynced(syncedPosition);
     advance();
   }
@@ -349,18 +348,21 @@ final class Replica {
   }
 
   /**
-   * Starts a snapshot. If the published one is already current, copies the entries after it and
+   * Starts a snapshot. If the published one is already current, or the state is suspended, copies the entries after it and
    * returns false.
    */
   boolean startCheckpoint() {
     closeEntry();
     StateMachine machine = state.acquireMachine();
     if (machine == null) {
+      if (state.isSuspended()) {
+        tailCopier.startCopyFromDisk();
+      }
       return false;
     }
     boolean isNeeded = state.getAppliedIndex() > checkpointer.getSnapshotIndex();
     if (!isNeeded) {
-      tailCopier.startCopy(checkpointer.getSnapshotIndex());
+      tailCopier.startCopy();
     } else if (!checkpointer.isBusy()) {
       checkpointer.startWriting(machine, state.getAppliedIndex());
     }

@@ -1,58 +1,93 @@
 package lockstep.replica;
 
+import org.jspecify.annotations.Nullable;
+import lockstep.raft.RaftHost;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import lockstep.raft.LogEntry;
 import lockstep.raft.RaftLog;
 import lockstep.raft.RaftReplica;
 
 /**
  * Appends the entries after a replica's snapshot to the write-ahead log again. No snapshot can
- * cover an uncommitted entry, so its record would pin the log for as long as it does not commit.
+ * cover an uncommitted entry, or any entry of a suspended state, so their records would pin the log.
  */
 final class TailCopier {
-  private static final long[] NO_POSITIONS = {};
-
   private final ShardHost host;
   private final RaftReplica raft;
+  private final RaftLog log;
+  private final RaftHost io;
+  private final ReplicaState state;
+  private final Checkpointer checkpointer;
+  private final CommitRecorder commitRecorder;
   private final ReplicaContext context;
 
   private long firstIndex;
   private long copiedBytes;
 
   /** The positions of the copies from {@code firstIndex} on, until all of them are durable. */
-  private long[] pendingPositions = NO_POSITIONS;
+  private LongArrayList positions = new LongArrayList();
 
-  TailCopier(ShardHost host, RaftReplica raft, ReplicaContext context) {
+  /** Whether {@code positions} has a complete sequence. */
+  private boolean isAwaitingSync;
+
+  /** The running pass over the entries of a suspended state, which may not fit in the heap. */
+  private @Nullable TailReader reader;
+
+  /** The first pass writes nothing, so that the disk space is checked before a copy. */
+  private @Nullable TailReader measurement;
+
+  TailCopier(ShardHost host, RaftReplica raft, RaftHost io, ReplicaState state, Checkpointer checkpointer, CommitRecorder commitRecorder, ReplicaContext context) {
     this.host = host;
     this.raft = raft;
+    this.io = io;
+    this.state = state;
+    this.checkpointer = checkpointer;
+    this.commitRecorder = commitRecorder;
     this.context = context;
+    log = raft.getLog();
   }
 
-  /**
-   * Returns the size of the last copy, or 0 if it starts at or before {@code commitIndex}: the next
-   * checkpoint then writes a snapshot, and copies nothing.
-   */
-  long getCopiedBytes(long commitIndex) {
-    return firstIndex > commitIndex ? copiedBytes : 0;
+  /** Returns the size of the last copy, or 0 if the next checkpoint writes a snapshot instead. */
+  long getCopiedBytes() {
+    boolean isRepeated = firstIndex > (state.isSuspended() ? checkpointer.getSnapshotIndex() : raft.getCommitIndex());
+    return isRepeated ? copiedBytes : 0;
   }
 
-  /** Copies the entries after {@code snapshotIndex}, which must be cached. */
-  void startCopy(long snapshotIndex) {
-    if (pendingPositions.length > 0) {
-      return;
+  /** Returns the measured size of the entries after the snapshot of a suspended state, or 0. */
+  long getSuspendedBytes() {
+    return measurement == null || !state.isSuspended() ? 0 : measurement.getReadBytes();
+  }
+
+  boolean isBusy() {
+    return reader != null || isAwaitingSync;
+  }
+
+  /** Copies the entries after the snapshot, which must be cached. */
+  void startCopy() {
+    if (!isAwaitingSync) {
+      startSequence(null);
+      for (long index = firstIndex; index <= log.getLastIndex(); index++) {
+        appendCopy(log.getCachedEntry(index));
+      }
     }
-    RaftLog log = raft.getLog();
-    firstIndex = snapshotIndex + 1;
-    copiedBytes = 0;
-    pendingPositions = new long[(int) (log.getLastIndex() - snapshotIndex)];
-    for (int offset = 0; offset < pendingPositions.length; offset++) {
-      long index = firstIndex + offset;
-      LogEntry entry = log.getCachedEntry(index);
-      copiedBytes += entry.getSizeBytes();
-      pendingPositions[offset] =
-          context.save(
-              host,
-              new WalRecord.EntryCopy(
-                  host.getShard(), index, index == firstIndex, index == log.getLastIndex(), entry));
+  }
+
+  /** Measures the entries after the snapshot of a suspended state or, after that, copies them. */
+  void startCopyFromDisk() {
+    long snapshotIndex = checkpointer.getSnapshotIndex();
+    if (!isBusy() && log.getLastIndex() > snapshotIndex && log.getSyncedIndex() == log.getLastIndex()) {
+      startSequence(new TailReader(log, io, snapshotIndex));
+      continueReading();
+    }
+  }
+
+  /** Reads the next batch once the previous one is durable, which bounds the buffered records. */
+  void continueReading() {
+    dropOutdatedReaders();
+    TailReader current = reader;
+    if (current != null && !current.isReading() && isSynced(context.getServices().wal().getSyncedPosition())) {
+      current.readBatch(entries -> handleBatch(current, entries));
     }
   }
 
@@ -60,12 +95,63 @@ final class TailCopier {
    * Moves the log to the copies if all are below {@code syncedPosition}; returns whether it did.
    */
   boolean tryFinishCopy(long syncedPosition) {
-    if (pendingPositions.length == 0
-        || pendingPositions[pendingPositions.length - 1] >= syncedPosition) {
+    if (!isAwaitingSync || !isSynced(syncedPosition)) {
       return false;
     }
-    raft.getLog().advancePositions(firstIndex, pendingPositions);
-    pendingPositions = NO_POSITIONS;
+    log.advancePositions(firstIndex, positions.toLongArray());
+    positions = new LongArrayList();
+    isAwaitingSync = false;
     return true;
+  }
+
+  private boolean isSynced(long syncedPosition) {
+    return positions.isEmpty() || positions.getLong(positions.size() - 1) < syncedPosition;
+  }
+
+  private void startSequence(@Nullable TailReader newReader) {
+    reader = newReader;
+    firstIndex = checkpointer.getSnapshotIndex() + 1;
+    copiedBytes = 0;
+    positions = new LongArrayList();
+  }
+
+  /** A sequence replaces the whole log, so it must stay incomplete if the log has changed. */
+  private void dropOutdatedReaders() {
+    if (!state.isSuspended()) {
+      reader = null;
+      measurement = null;
+    } else if (reader != null && !reader.isCurrent(checkpointer.getSnapshotIndex())) {
+      reader = null;
+    }
+  }
+
+  private void handleBatch(TailReader source, List<LogEntry> entries) {
+    dropOutdatedReaders();
+    if (!source.equals(reader)) {
+      return;
+    }
+    if (measurement != null) {
+      entries.forEach(this::appendCopy);
+      // A replay caches the copies that it does not know to be committed.
+      commitRecorder.saveCommit();
+    }
+    if (isAwaitingSync) {
+      // Includes the framing, which could otherwise make the next copy due on an idle node.
+      copiedBytes = context.getServices().wal().getEndPosition() - positions.getLong(0);
+    }
+    if (source.isFinished()) {
+      measurement = source;
+      reader = null;
+    }
+    continueReading();
+  }
+
+  private void appendCopy(LogEntry entry) {
+    long index = firstIndex + positions.size();
+    boolean isLast = index == log.getLastIndex();
+    copiedBytes += entry.getSizeBytes();
+    positions.add(
+        context.save(host, new WalRecord.EntryCopy(host.getShard(), index, index == firstIndex, isLast, entry)));
+    isAwaitingSync = isLast;
   }
 }

@@ -44,16 +44,16 @@ final class UsageTracker {
         new ShardUsage(
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
-            size.getStateBytes(),
+            size.getStateBytes() + (replica == null ? 0 : replica.getTailCopier().getSuspendedBytes()),
             size.getHeapBytes(),
             size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
             size.getReplayExcessBytes(),
             logBytes,
-            replica == null ? 0 : replica.getCopiedBytes(),
+            replica == null ? 0 : replica.getTailCopier().getCopiedBytes(),
             replica == null ? 0 : replica.countLogEntries(),
             maintenance == null ? null : maintenance.getLoad(),
             identityPosition >= syncedPosition
-                || (replica != null && replica.getCheckpointer().isBusy()),
+                || (replica != null && (replica.getCheckpointer().isBusy() || replica.getTailCopier().isBusy())),
             isServing);
   }
 }

@@ -124,9 +124,13 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
       }
       log.append(entry.entry(), position);
       commitIndex = Math.max(commitIndex, entry.commitIndex());
-      if (entry.index() % EVICTION_INTERVAL_ENTRIES == 0
-          || log.getCacheBytes() > EVICTION_THRESHOLD_BYTES) {
-        log.evict(commitIndex);
+      evictIfDue(log);
+    }
+
+    private void evictIfDue(RaftLog target) {
+      if (target.getLastIndex() % EVICTION_INTERVAL_ENTRIES == 0
+          || target.getCacheBytes() > EVICTION_THRESHOLD_BYTES) {
+        target.evict(Math.min(commitIndex, target.getLastIndex()));
       }
     }
 
@@ -135,6 +139,7 @@ public final class WalReplay implements NodeStorage.ReplayVisitor {
         copiedLog = createLogFrom(copy.index());
       }
       copiedLog.append(copy.entry(), position);
+      evictIfDue(copiedLog);
       if (copy.isLast()) {
         log = copiedLog;
         copiedLog = null;

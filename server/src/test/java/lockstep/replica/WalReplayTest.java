@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.raft.EntryId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -49,6 +50,19 @@ class WalReplayTest {
         .containsExactly(0, 3);
   }
 
+  @Test
+  void committedCopiesAreNotCached() throws IOException {
+    LogEntry large = new LogEntry(1, null, new byte[1 << 20]);
+    RaftLog log =
+        replayLog(
+            new WalRecord.EntryCopy(0, 1, true, false, large),
+            new WalRecord.Commit(0, new EntryId(1, 2)),
+            new WalRecord.EntryCopy(0, 2, false, false, large),
+            new WalRecord.EntryCopy(0, 3, false, true, large));
+
+    assertThat(log.getFirstCachedIndex()).isEqualTo(3);
+  }
+
   private static WalRecord createEntry(long index) {
     return new WalRecord.Entry(0, index, 0, ENTRY);
   }
@@ -59,12 +73,16 @@ class WalReplayTest {
 
   /** Returns, for each entry of the recovered log, its index in {@code records}. */
   private static long[] replayPositions(WalRecord... records) throws IOException {
+    RaftLog log = replayLog(records);
+    return log.getPositions(1, log.getLastIndex() + 1);
+  }
+
+  private static RaftLog replayLog(WalRecord... records) throws IOException {
     WalReplay replay = new WalReplay();
     for (int position = 0; position < records.length; position++) {
       byte[] bytes = WalRecord.CODEC.encode(records[position]);
       replay.visitRecord(position, bytes, 0, bytes.length);
     }
-    RaftLog log = Objects.requireNonNull(replay.finishShard(DESCRIPTOR, null, 0).log());
-    return log.getPositions(1, log.getLastIndex() + 1);
+    return Objects.requireNonNull(replay.finishShard(DESCRIPTOR, null, 0).log());
   }
 }

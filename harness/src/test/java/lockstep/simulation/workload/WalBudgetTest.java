@@ -1,5 +1,7 @@
 package lockstep.simulation.workload;
 
+import lockstep.simulation.cluster.SimulatedCluster;
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,7 +56,6 @@ class WalBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the WAL grows without a bound", withExceptions = AssertionError.class)
   void unloadedReplicaDoesNotPinTheWal() {
     ScriptedNodes nodes = new ScriptedNodes(1, 2);
     ScriptedNodes.Client client = nodes.connectClient();
@@ -73,5 +74,44 @@ class WalBudgetTest {
     nodes.writeIncrements(1, 8000);
 
     assertThat(nodes.getStatus(server).walBytes()).isLessThan(4L * VALUE_BYTES);
+  }
+
+  @Test
+  void unloadedReplicaKeepsItsWritesThroughPowerLossesDuringCopies() {
+    int largeEntryCount = 3;
+    ScriptedNodes nodes = new ScriptedNodes(1, 2);
+    ScriptedNodes.Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0, VALUE_BYTES));
+    nodes.scheduler.runFor(3 * SECOND);
+    SimulatedServer server = nodes.cluster.getServers().get(0);
+    Runnable resumeBackgroundTasks = server.holdBackgroundTasks();
+    for (int count = 0; count < largeEntryCount; count++) {
+      // After a small value, the large one is not logged as a delta.
+      nodes.awaitResult(client.increment(0));
+      nodes.awaitResult(client.increment(0, VALUE_BYTES));
+    }
+    nodes.writeIncrements(1, 16_000);
+    server.startOutage(/* isPowerLoss= */ false);
+    resumeBackgroundTasks.run();
+    nodes.separate(client.host, List.of(server));
+    server.setHeapBytes(3_000_000);
+    server.endOutage();
+
+    for (long uptime = 0; uptime < 400 * MILLISECOND; uptime += 10 * MILLISECOND) {
+      nodes.scheduler.runFor(uptime);
+      server.startOutage(/* isPowerLoss= */ true);
+      server.endOutage();
+    }
+    // The sessions of the writer expire meanwhile.
+    nodes.scheduler.runFor(300 * SECOND);
+    assertThat(nodes.getStatus(server).walBytes()).isBetween((long) largeEntryCount * VALUE_BYTES, 4L * largeEntryCount * VALUE_BYTES);
+    long syncCount = server.getDisk().getLogSyncCount();
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThat(server.getDisk().getLogSyncCount()).as("syncs while idle").isEqualTo(syncCount);
+
+    server.startOutage(/* isPowerLoss= */ true);
+    server.setHeapBytes(SimulatedCluster.DEFAULT_HEAP_BYTES);
+    server.endOutage();
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1 + 2 * largeEntryCount);
   }
 }
