@@ -160,6 +160,11 @@ final class InboundConnection implements ConnectionHandler {
       return;
     }
     accept();
+    if (hello.path() == PeerHello.Path.TRIAL) {
+      session = frame -> {};
+      getConnection().close();
+      return;
+    }
     session =
         lane == ControlMessage.LANE
             ? cluster.openControlSession(getConnection(), hello)

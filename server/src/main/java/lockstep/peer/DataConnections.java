@@ -1,5 +1,8 @@
 package lockstep.peer;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
@@ -42,6 +45,7 @@ public final class DataConnections {
   private final long maxSilentProbeCount;
   private final Int2ObjectMap<DataConnection> connectionsByNode =
       new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<Peer, DataPath> pathsByPeer = new LinkedHashMap<>();
 
   public DataConnections(
       EventLoop loop,
@@ -73,20 +77,25 @@ public final class DataConnections {
 
   /** Closes outdated connections and opens missing ones. */
   public void refresh() {
+    pathsByPeer.values().removeIf(DataPath::closeIfOutdated);
     List.copyOf(connectionsByNode.values()).forEach(DataConnection::refresh);
     for (Peer peer : directory.getPeers()) {
       if (peer.getNodeId() > directory.getOwnNodeId()
           && peer.canExchange()
           && !connectionsByNode.containsKey(peer.getNodeId())) {
         DataConnection opened = new DataConnection(peer);
+        opened.path =
+            pathsByPeer.computeIfAbsent(peer, key -> new DataPath(loop, network, directory, key));
+        opened.relay = opened.path.getRelay();
         opened.outbound =
-            new PeerConnection(directory, peer, peer.getRelay(), opened).open(network, loop, LANE);
+            new PeerConnection(directory, peer, opened.relay, opened).open(network, loop, LANE);
       }
     }
   }
 
   /** Called regularly. Closes the connections that carry nothing, which no ping would notice. */
   public void probe() {
+    pathsByPeer.values().forEach(path -> path.handleProbe(maxSilentProbeCount));
     for (DataConnection open : List.copyOf(connectionsByNode.values())) {
       if (++open.silentProbeCount > maxSilentProbeCount) {
         open.handleClose();
@@ -100,6 +109,8 @@ public final class DataConnections {
     final Peer peer;
     final long epoch;
     @Nullable PeerConnection outbound;
+    @Nullable DataPath path;
+    @Nullable Peer relay;
     @Nullable Connection connection;
     private @Nullable LongConsumer positionObserver;
     private @Nullable Boot peerBoot;
@@ -117,8 +128,8 @@ public final class DataConnections {
     }
 
     void refresh() {
-      if (epoch != peer.getConnectionEpoch()
-          || !peer.equals(directory.findPeer(peer.getNodeId()))
+      if (!directory.isCurrent(peer, epoch)
+          || (path != null && !Objects.equals(relay, path.getRelay()))
           || (connection != null
               && connection.getQueuedBytes() > QueueLimits.MAX_PEER_OUTPUT_BYTES)) {
         handleClose();
@@ -153,7 +164,7 @@ public final class DataConnections {
       if (isClosed) {
         return;
       }
-      silentProbeCount = 0;
+      recordInput();
       if (positionObserver != null) {
         exchange.handleFrame(peer.getNodeId(), frame, positionObserver);
         return;
@@ -167,7 +178,14 @@ public final class DataConnections {
 
     @Override
     public void handlePartialFrame() {
+      recordInput();
+    }
+
+    private void recordInput() {
       silentProbeCount = 0;
+      if (path != null && positionObserver != null) {
+        path.recordInput();
+      }
     }
 
     @Override

@@ -159,14 +159,10 @@ public final class FailureDetector {
     }
 
     private void tryRelay() {
-      List<Peer> relays =
-          directory.getPeers().stream()
-              .filter(other -> other.isAliveDirectly() && other.reachesNode(peer.getNodeId()))
-              .toList();
-      if (!relays.isEmpty()) {
-        // Pairs of nodes start with different relays.
-        int index = directory.getOwnNodeId() + peer.getNodeId() + relayAttemptCount++;
-        relayed = openLink(relays.get(Math.floorMod(index, relays.size())));
+      Peer relay = directory.selectRelay(peer, relayAttemptCount);
+      if (relay != null) {
+        relayAttemptCount++;
+        relayed = openLink(relay);
       }
     }
 

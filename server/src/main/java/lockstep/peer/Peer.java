@@ -13,7 +13,7 @@ public final class Peer {
 
   private volatile boolean isAlive;
   private volatile @Nullable Peer relay;
-  private List<Integer> livePeerIds = List.of();
+  private volatile List<Integer> livePeerIds = List.of();
   private volatile ControlMessage.@Nullable Attestation attestation;
   private volatile boolean reachesThisNode;
   private volatile boolean isOneWay;
@@ -102,7 +102,7 @@ public final class Peer {
   }
 
   /**
-   * Returns whether the peer's last ping listed {@code otherNodeId} as alive. Control loop only.
+   * Returns whether the peer's last ping listed {@code otherNodeId} as alive.
    */
   boolean reachesNode(int otherNodeId) {
     return livePeerIds.contains(otherNodeId);

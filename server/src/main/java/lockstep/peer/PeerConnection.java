@@ -37,12 +37,18 @@ final class PeerConnection implements ConnectionHandler {
 
   /** Connects through {@code relay} unless that is null. */
   PeerConnection(PeerDirectory directory, Peer peer, @Nullable Peer relay, Listener listener) {
-    address = (relay == null ? peer : relay).getAddress();
-    this.listener = listener;
-    this.hello =
+    this(
+        (relay == null ? peer : relay).getAddress(),
         directory
             .createHello(peer.getNodeId())
-            .withPath(relay == null ? PeerHello.Path.DIRECT : PeerHello.Path.TO_RELAY);
+            .withPath(relay == null ? PeerHello.Path.DIRECT : PeerHello.Path.TO_RELAY),
+        listener);
+  }
+
+  PeerConnection(Address address, PeerHello hello, Listener listener) {
+    this.address = address;
+    this.hello = hello;
+    this.listener = listener;
   }
 
   /** Starts connecting, and returns this. */

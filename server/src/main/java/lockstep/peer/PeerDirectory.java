@@ -166,6 +166,22 @@ public final class PeerDirectory {
             peer -> peer.isAlive() || peer.getExchangedPosition() > progress.syncedPosition()));
   }
 
+  /** Returns a node that reaches {@code target}, or null. Successive attempts try all of them. */
+  @Nullable Peer selectRelay(Peer target, int attemptCount) {
+    List<Peer> relays =
+        getPeers().stream()
+            .filter(other -> other.isAliveDirectly() && other.reachesNode(target.getNodeId()))
+            .toList();
+    // Pairs of nodes start with different relays.
+    int index = getOwnNodeId() + target.getNodeId() + attemptCount;
+    return relays.isEmpty() ? null : relays.get(Math.floorMod(index, relays.size()));
+  }
+
+  /** Returns whether {@code peer} is still in the cluster, and still has {@code connectionEpoch}. */
+  boolean isCurrent(Peer peer, long connectionEpoch) {
+    return connectionEpoch == peer.getConnectionEpoch() && peer.equals(findPeer(peer.getNodeId()));
+  }
+
   List<Integer> listPeerIds(Predicate<Peer> filter) {
     return getPeers().stream().filter(filter).map(Peer::getNodeId).toList();
   }

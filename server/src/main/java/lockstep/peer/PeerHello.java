@@ -24,6 +24,8 @@ public record PeerHello(
     DIRECT,
     /** Asks the accepting node for a {@link Tunnel}. */
     TO_RELAY,
-    FROM_RELAY
+    FROM_RELAY,
+    /** A direct connection that ends after the handshake, and replaces no other. */
+    TRIAL
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.simulation.workload;
 
+import lockstep.simulation.environment.Socket;
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
@@ -32,6 +33,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PeerConnectionsTest {
   private final ScriptedNodes nodes = new ScriptedNodes(3, 3);
   private final List<SimulatedServer> servers = nodes.cluster.getServers();
+  private boolean isBlockingEnabled = true;
 
   /** Node 0 opens all of its data connections, and node 2 accepts all of its own. */
   @ParameterizedTest
@@ -55,9 +57,6 @@ class PeerConnectionsTest {
 
   /** {@code /readyz} answers 503 while {@code oneWayNodeIds} is not empty. */
   @Test
-  @ExpectedToFail(
-      value = "a restart of one server makes healthy servers fail /readyz for about 0.1 s",
-      withExceptions = AssertionError.class)
   void restartedServerIsNotReportedAsOneWay() {
     nodes.scheduler.runFor(SECOND);
     // Jitter lets one connection of a pair open more than a round trip before the other.
@@ -78,6 +77,22 @@ class PeerConnectionsTest {
     assertThat(oneWayNodeIds).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 4000", "true, 500"})
+  void serverThatNoPeerReachesIsReportedAsOneWay(boolean isRestarted, long delayMillis) {
+    nodes.scheduler.runFor(SECOND);
+    SimulatedServer blocked = servers.get(2);
+    nodes.getPeers(blocked).forEach(peer -> peer.getHost().dropConnections(/* isOutbound= */ true));
+    blocked.getHost().getSockets().forEach(socket -> socket.reset(/* isPeerNotified= */ true));
+    if (isRestarted) {
+      blocked.startOutage(false);
+      blocked.endOutage();
+    }
+    nodes.scheduler.runFor(delayMillis * MILLISECOND);
+
+    assertThat(nodes.getStatus(blocked).health().oneWayNodeIds()).containsExactly(0, 1);
+  }
+
   @Test
   void dataConnectionThatCarriesNothingIsReplaced() {
     nodes.scheduler.runFor(SECOND);
@@ -89,10 +104,6 @@ class PeerConnectionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "two servers exchange no data while only their control connections work, although a third could relay",
-      withExceptions = SimulationFailure.class)
   void relayIsUsedIfEveryDirectDataConnectionCarriesNothing() {
     nodes.scheduler.runFor(10 * SECOND);
     blockDataConnections(servers.get(0), servers.get(1));
@@ -102,13 +113,38 @@ class PeerConnectionsTest {
     nodes.cluster.compareReplicas(nodes.awaitHealthy());
   }
 
+  @Test
+  void relayedDataConnectionLastsUntilTheDirectPathWorks() {
+    nodes.scheduler.runFor(SECOND);
+    blockDataConnections(servers.get(0), servers.get(1));
+    nodes.scheduler.runFor(10 * SECOND);
+    // One of the two is the relay's own data connection.
+    var relaySockets = listDataSockets(servers.get(2), servers.get(1));
+    assertThat(relaySockets).hasSize(2);
+    nodes.scheduler.runFor(40 * SECOND);
+    assertThat(listDataSockets(servers.get(2), servers.get(1))).isEqualTo(relaySockets);
+
+    isBlockingEnabled = false;
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(listDataSockets(servers.get(2), servers.get(1))).hasSize(1);
+    assertThat(listDataSockets(servers.get(0), servers.get(1))).hasSize(1);
+    nodes.writeIncrements(0, 5);
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
   /** Stops {@code server} reading its present and future data connections to {@code peer}. */
   private void blockDataConnections(SimulatedServer server, SimulatedServer peer) {
-    server.getHost().getSockets().stream()
+    if (isBlockingEnabled) {
+      listDataSockets(server, peer).forEach(socket -> socket.setReadingPaused(true));
+      nodes.scheduler.schedule(100 * MICROSECOND, () -> blockDataConnections(server, peer));
+    }
+  }
+
+  private static List<Socket> listDataSockets(SimulatedServer server, SimulatedServer peer) {
+    return server.getHost().getSockets().stream()
         .filter(socket -> socket.getLane() == DataConnections.LANE)
         .filter(socket -> socket.getPeerHost().equals(peer.getHost()))
-        .forEach(socket -> socket.setReadingPaused(true));
-    nodes.scheduler.schedule(100 * MICROSECOND, () -> blockDataConnections(server, peer));
+        .toList();
   }
 
   /** Connects to node 0 as node 2 with another data directory, and returns the answer. */
