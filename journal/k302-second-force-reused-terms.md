@@ -18,17 +18,26 @@ The ranges repeat every 4,000 s, so 1 pair of commands in 1,000 shares one. A hi
 
 The cost: if the first leader after a `force` fails before any peer has its first entry, and another is elected, it can be listed as diverged on its return.
 
-## Why the shard may stop
+## The earlier history has the higher terms
 
-If the earlier history has the higher terms, its server is elected, the others diverge and keep their data, and the shard stops. That is unchanged.
-Each history has acknowledged writes that the other lacks, and an operator approved each, so to serve either hides writes. No file shows which command was the later:
-the rollback erased the only record that both could have shared, and a term has too few free bits for a time. The stop gives no wrong answer and deletes nothing.
+Its server was then elected, the others diverged, and the shard stopped. No file shows which command was the later, so that was first left open.
+A model that wrote none of the code proposed to send an id of the `force`, and to ignore the terms and logs of another id.
 
-The running majority could be preferred, as it is when its terms are higher. That was not built. The recovery gate would have to ignore the most recent
-reported log, which is its defence against rollbacks, and a paused server returns without passing the gate.
+- **Fix.** The id is the first committed term of the last link epoch (`ForkDetector`). The log already has it, so no file changes. A random id per command was rejected:
+  two commands can both lead to one history, whereas two different ids of this kind prove different commits.
+  Raft messages and gate reports carry the id. A replica drops the messages of another id with the same link epoch. Its gate ignores such reports while its own history has a live majority.
+  A replica whose history is a minority of all voters diverges.
+- **Failed attempt.** Messages were at first dropped only by a live majority. If one of its servers was down at the return, the other voted and diverged, and the shard stayed stopped.
+  Now that replica is listed as diverged only until its majority is back.
+- **Cost.** One more number in each Raft message.
+- **Tests.** `laterOfTwoForcesWithOneEpochKeepsServingWithLowerTerms` failed without the fix, and `majorityWithLowerTermsResumesIfOneOfItWasDownAtTheReturn` with the first attempt.
+  `majorityWithLowerTermsKeepsServingAfterRestarts` covers the gate. `shardWaitsForAnOperatorIfTheLaterForceHasLowerTerms` had required the stop with all servers running.
+  It now requires it, and the documented procedure, while each history has one running voter.
 
-`laterOfTwoForcesWithOneEpochKeepsServingWithLowerTerms` shows the open bug, and is expected to fail.
-`shardWaitsForAnOperatorIfTheLaterForceHasLowerTerms` requires the stop, and that the documented procedure then restores every write of the later history.
+## What remains open
 
-**Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
-send a random id of the `force` in votes, appends and gate reports, and ignore the terms and logs of another id.
+If the returning server was only paused or cut off, it remembers the run that the rollback erased. The rolled-back server then quarantines its files, whichever history has the higher terms.
+Each history is left with one voter, so the shard stops and keeps both. To ignore that witness would need proof that the operator accepted the loss on every shard of the disk, which no file records.
+`laterOfTwoForcesKeepsServingIfAWitnessOfTheRollbackResumes` is expected to fail, and `bothHistoriesAreKeptIfAWitnessOfTheRollbackResumes` requires that nothing is lost.
+
+By the code, the shard can also still stop if the ids cannot differ: both commands elected the same first term, or over 1,024 terms have followed one.

@@ -45,6 +45,7 @@ final class RecoveryGate {
 
   private final int shard;
   private final RaftReplica raft;
+  private final ForkDetector forkDetector;
   private final ReplicaContext context;
   private final PeerDirectory directory;
   private final long startNanos;
@@ -60,9 +61,10 @@ final class RecoveryGate {
   private long nextQueryNanos;
   private long latestLogTerm;
 
-  RecoveryGate(int shard, RaftReplica raft, ReplicaContext context) {
+  RecoveryGate(int shard, RaftReplica raft, ForkDetector forkDetector, ReplicaContext context) {
     this.shard = shard;
     this.raft = raft;
+    this.forkDetector = forkDetector;
     this.context = context;
     directory = context.getServices().directory();
     startNanos = context.nanoTime();
@@ -126,6 +128,7 @@ final class RecoveryGate {
     return new ReplicaSummary(
         raft.getTerm(),
         log.getPrefix(Math.max(index, log.getBaseIndex())),
+        forkDetector.getHistoryId(),
         isVerified,
         raft.getLeader() != null);
   }
@@ -172,7 +175,7 @@ final class RecoveryGate {
     reportsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
     List<ReplicaSummary> summaries = new ArrayList<>(List.of(createSummary()));
     for (LogReport report : reportsByNode.values()) {
-      if (report.summary() != null && !isFromSupersededRecovery(report.summary())) {
+      if (report.summary() != null && !isFromSupersededRecovery(report.summary()) && !isFromMinorityHistory(report.summary())) {
         summaries.add(report.summary());
       }
     }
@@ -215,6 +218,11 @@ final class RecoveryGate {
   private boolean isFromSupersededRecovery(ReplicaSummary summary) {
     return compareRecovery(summary.log().membership().nextReplicaId()) < 0
         && Epochs.getEpoch(summary.log().term()) == Epochs.getEpoch(raft.getReplicaId());
+  }
+
+  /** Such a voter has acknowledged no entry of this replica's history since the two forked. */
+  private boolean isFromMinorityHistory(ReplicaSummary summary) {
+    return forkDetector.isOtherHistory(summary.historyId()) && forkDetector.hasLiveMajority();
   }
 
   private boolean isFromLaterRecovery(LogReport report) {

@@ -50,6 +50,7 @@ final class Replica {
   private final ReplicaState state;
   private final Checkpointer checkpointer;
   private final TransferPlanner transferPlanner;
+  private final ForkDetector forkDetector;
   private final RecoveryGate gate;
   private final RemovalCheck removalCheck;
   private final LostCommitGuard lostCommitGuard;
@@ -63,6 +64,11 @@ final class Replica {
    * Whether the log has committed entries that the leader lacks. The replica then only keeps them.
    */
   private boolean isDiverged;
+
+  /**
+   * Whether another history has a leader or higher terms, while this one lacks a live majority. The replica is listed as diverged for that long.
+   */
+  private boolean isForkUnresolved;
 
   private boolean isStopped;
   private boolean isApplyScheduled;
@@ -83,7 +89,8 @@ final class Replica {
     ReplicaIo io = new ReplicaIo(host, saved.replicaId(), this, context);
     raft = new RaftReplica(saved, io,
             context.getServices().timeouts());
-    gate = new RecoveryGate(shard, raft, context);
+    forkDetector = new ForkDetector(shard, raft, context);
+    gate = new RecoveryGate(shard, raft, forkDetector, context);
     removalCheck = new RemovalCheck(shard, raft, context);
     lostCommitGuard = new LostCommitGuard(shard, raft, context);
     commitRecorder = new CommitRecorder(host, raft, context);
@@ -108,6 +115,10 @@ final class Replica {
 
   TransferPlanner getTransferPlanner() {
     return transferPlanner;
+  }
+
+  ForkDetector getForkDetector() {
+    return forkDetector;
   }
 
   RecoveryGate getGate() {
@@ -259,7 +270,11 @@ final class Replica {
     return index <= log.getLastIndex() ? log.getPosition(index) : Long.MAX_VALUE;
   }
 
-  void handleRaftMessage(ReplicaAddress source, RaftMessage message) {
+  void handleRaftMessage(ReplicaAddress source, long historyId, RaftMessage message) {
+    if (!isDiverged && forkDetector.isOtherHistory(historyId)) {
+      handleOtherHistory(source.nodeId(), historyId, message instanceof RaftMessage.LeaderMessage);
+      return;
+    }
     lostCommitGuard.handleTerm(message.term());
     if (isDiverged || lostCommitGuard.isBlocking() || !gate.admitsMessage(message)) {
       return;
@@ -282,6 +297,16 @@ final class Replica {
     }
     raft.handleMessage(source, message);
     advance();
+  }
+
+  private void handleOtherHistory(int sourceNodeId, long historyId, boolean isFromLeader) {
+    if (isFromLeader && forkDetector.isMinority()) {
+      handleContradiction(sourceNodeId);
+    } else {
+      forkDetector.queryVoters();
+      isForkUnresolved |=
+          !forkDetector.hasLiveMajority() && (isFromLeader || historyId > forkDetector.getHistoryId());
+    }
   }
 
   void handleSynced(long syncedPosition) {
@@ -326,6 +351,7 @@ final class Replica {
       stepDown();
       state.suspend(Math.max(1, host.getUsage().stateHeapBytes()));
     }
+    isForkUnresolved = isForkUnresolved && !forkDetector.hasLiveMajority();
     gate.handleTick();
     lostCommitGuard.handleTick();
     commitRecorder.handleTick();
@@ -401,7 +427,7 @@ final class Replica {
         shard,
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
-        isDiverged ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
+        isDiverged || isForkUnresolved ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()));
@@ -440,7 +466,7 @@ final class Replica {
   }
 
   private ReplicaRole getRole() {
-    if (isDiverged) {
+    if (isDiverged || isForkUnresolved) {
       return ReplicaRole.DIVERGED;
     } else if (lostCommitGuard.isBlocking() || gate.isBehindQuarantine()) {
       return ReplicaRole.OUTDATED;

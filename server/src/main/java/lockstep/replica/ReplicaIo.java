@@ -44,7 +44,7 @@ final class ReplicaIo implements RaftHost {
   @Override
   public void send(ReplicaAddress target, RaftMessage message) {
     context.sendToNode(
-        target.nodeId(), new ReplicaMessage.Raft(shard, replicaId, target.replicaId(), message));
+        target.nodeId(), new ReplicaMessage.Raft(shard, replicaId, target.replicaId(), replica.getForkDetector().getHistoryId(), message));
   }
 
   @Override

@@ -14,9 +14,13 @@ public sealed interface ReplicaMessage {
 
   int shard();
 
-  /** Dropped unless the node hosts replica {@code targetReplicaId}. */
+  /**
+   * Dropped unless the node hosts replica {@code targetReplicaId}.
+   *
+   * @param historyId the sender's {@link ForkDetector#getHistoryId}
+   */
   @Tag(0)
-  record Raft(int shard, long sourceReplicaId, long targetReplicaId, RaftMessage message)
+  record Raft(int shard, long sourceReplicaId, long targetReplicaId, long historyId, RaftMessage message)
       implements ReplicaMessage {}
 
   /** Dropped unless the node leads the shard. */
@@ -69,5 +73,5 @@ public sealed interface ReplicaMessage {
   record CommitLost(int shard, EntryId entry) implements ReplicaMessage {}
 
   /** A replica's term and the end of its log. {@code isVerified}: it has forgotten nothing. */
-  record ReplicaSummary(long term, LogPrefix log, boolean isVerified, boolean isLeader) {}
+  record ReplicaSummary(long term, LogPrefix log, long historyId, boolean isVerified, boolean isLeader) {}
 }

@@ -147,7 +147,7 @@ public final class ShardHost {
     if (message instanceof ReplicaMessage.Raft raft) {
       if (raft.targetReplicaId() == replica.getReplicaId()) {
         replica.handleRaftMessage(
-            new ReplicaAddress(sourceNodeId, raft.sourceReplicaId()), raft.message());
+            new ReplicaAddress(sourceNodeId, raft.sourceReplicaId()), raft.historyId(), raft.message());
       }
     } else if (message instanceof ReplicaMessage.Link link) {
       Leadership leadership = replica.getLeadership();
@@ -159,6 +159,7 @@ public final class ShardHost {
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
       replica.getCheckpointer().handleChunk(chunk);
     } else if (message instanceof ReplicaMessage.LogReport report) {
+      replica.getForkDetector().handleReport(sourceNodeId, report);
       replica.getGate().handleReport(sourceNodeId, report);
     } else if (message instanceof ReplicaMessage.EntryQuery query) {
       replica.getRemovalCheck().handleQuery(sourceNodeId, query);

@@ -345,32 +345,98 @@ class LostWritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a shard can stop when a server returns with the history of an earlier force that a rollback hid",
-      withExceptions = AssertionError.class)
   void laterOfTwoForcesWithOneEpochKeepsServingWithLowerTerms() {
     forceTwiceWithOneEpoch(3996, 4000);
 
-    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1 + WRITE_COUNT);
+    assertLaterHistoryIsServed(1 + WRITE_COUNT);
   }
 
-  /** Both histories have acknowledged writes, and no file shows which command was the later. */
+  @Test
+  void majorityWithLowerTermsKeepsServingAfterRestarts() {
+    forceTwiceWithOneEpoch(3996, 4000);
+    long commitIndex = nodes.getReplicaStatus(servers.get(0), 0).commitIndex();
+    int count = 1 + WRITE_COUNT;
+    for (List<Integer> nodeIds : List.of(List.of(0), List.of(1), List.of(2), List.of(1, 2), List.of(0, 1, 2))) {
+      nodeIds.forEach(nodeId -> servers.get(nodeId).startOutage(false));
+      nodes.cluster.forgetCommittedLogs();
+      for (int nodeId : nodeIds) {
+        startWithOwnHistory(servers.get(nodeId));
+      }
+      nodes.writeIncrements(0, 1);
+      assertLaterHistoryIsServed(++count);
+      assertThat(nodes.getReplicaStatus(servers.get(0), 0).commitIndex()).isEqualTo(commitIndex);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a shard stops when a paused server returns with the history of an earlier force that a rollback hid",
+      withExceptions = AssertionError.class)
+  void laterOfTwoForcesKeepsServingIfAWitnessOfTheRollbackResumes() {
+    forceTwiceWithPausedWitness(1000, 1004);
+
+    assertLaterHistoryIsServed(1 + WRITE_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1004, 0", "3996, 4000, 2"})
+  void bothHistoriesAreKeptIfAWitnessOfTheRollbackResumes(long firstUnixSeconds, long secondUnixSeconds, int listedNodeId) {
+    forceTwiceWithPausedWitness(firstUnixSeconds, secondUnixSeconds);
+
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+    assertThat(nodes.getReplicaStatus(servers.get(listedNodeId), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+    assertThat(nodes.getReplicaStatus(servers.get(0), 0).commitIndex()).isGreaterThan(COMPACTING_WRITE_COUNT);
+    assertThat(nodes.getReplicaStatus(servers.get(2), 0).commitIndex()).isBetween((long) WRITE_COUNT, (long) COMPACTING_WRITE_COUNT);
+  }
+
+  /** Node 0 remembers the run that node 1 has lost, so node 1 quarantines its files. */
+  private void forceTwiceWithPausedWitness(long firstUnixSeconds, long secondUnixSeconds) {
+    createTwoHistories(firstUnixSeconds, secondUnixSeconds, server -> server.getProcess().pause());
+    nodes.scheduler.runFor(SECOND);
+    nodes.cluster.forgetCommittedLogs();
+    servers.get(1).recordDamage();
+    servers.get(0).getProcess().resume();
+    nodes.scheduler.runFor(10 * SECOND);
+  }
+
+  private void assertLaterHistoryIsServed(long expectedCount) {
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(expectedCount);
+    assertThat(nodes.getReplicaStatus(servers.get(0), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+  }
+
+  /** Each history has one running voter, and no file shows which command was the later. */
   @Test
   void shardWaitsForAnOperatorIfTheLaterForceHasLowerTerms() {
     forceTwiceWithOneEpoch(3996, 4000);
+    servers.get(0).startOutage(false);
+    servers.get(2).startOutage(false);
+    startWithOwnHistory(servers.get(0));
     CompletableFuture<Long> read = nodes.connectClient().readCount(0);
     nodes.assertUnanswered(read);
-    assertThat(nodes.getPeers(servers.get(0)))
-        .allMatch(server -> nodes.getReplicaStatus(server, 0).role() == ReplicaRole.DIVERGED);
+    assertThat(nodes.getReplicaStatus(servers.get(1), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
 
-    servers.forEach(server -> server.startOutage(false));
+    servers.subList(0, 2).forEach(server -> server.startOutage(false));
     servers.get(0).recordDamage();
     servers.get(0).getDisk().erase();
     nodes.cluster.forgetCommittedLogs();
     servers.forEach(SimulatedServer::endOutage);
     assertThat(nodes.awaitResult(read)).isEqualTo(1 + WRITE_COUNT);
     nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void majorityWithLowerTermsResumesIfOneOfItWasDownAtTheReturn(int absentNodeId, boolean hasReturnedBefore) {
+    createTwoHistories(3996, 4000, server -> server.startOutage(true));
+    if (hasReturnedBefore) {
+      startWithOwnHistory(servers.get(0));
+      servers.get(0).startOutage(false);
+    }
+    servers.get(absentNodeId).startOutage(false);
+    startWithOwnHistory(servers.get(0));
+    startWithOwnHistory(servers.get(absentNodeId));
+
+    assertLaterHistoryIsServed(1 + WRITE_COUNT);
   }
 
   /** Restores one snapshot and runs one command on two majorities, until both elect one term. */
@@ -451,11 +517,13 @@ class LostWritesTest {
     }
   }
 
-  /**
-   * Forces nodes 0 and 1, rolls node 1 back to before that, forces nodes 1 and 2, and starts node
-   * 0.
-   */
   private void forceTwiceWithOneEpoch(long firstUnixSeconds, long secondUnixSeconds) {
+    createTwoHistories(firstUnixSeconds, secondUnixSeconds, server -> server.startOutage(true));
+    startWithOwnHistory(servers.get(0));
+  }
+
+  /** Forces nodes 0 and 1, rolls node 1 back to before that, and forces nodes 1 and 2. */
+  private void createTwoHistories(long firstUnixSeconds, long secondUnixSeconds, Consumer<SimulatedServer> stopFirstNode) {
     nodes.writeIncrements(0, 1);
     nodes.scheduler.runFor(SECOND);
     SimulatedDisk.Image image = servers.get(1).getDisk().captureImage();
@@ -467,14 +535,14 @@ class LostWritesTest {
     // Each restart can skip terms, so the first history uses more of them than the second.
     skipTermsByRestarts(firstMajority);
     nodes.writeIncrements(0, COMPACTING_WRITE_COUNT);
-    firstMajority.forEach(server -> server.startOutage(true));
+    stopFirstNode.accept(servers.get(0));
+    servers.get(1).startOutage(true);
     servers.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
     nodes.cluster.forgetCommittedLogs();
     nodes.getPeers(servers.get(0)).forEach(SimulatedServer::endOutage);
     nodes.scheduler.runFor(3 * SECOND);
     nodes.cluster.skipAbsentVoters(1, secondUnixSeconds);
     nodes.writeIncrements(0, WRITE_COUNT);
-    startWithOwnHistory(servers.get(0));
   }
 
   /** Starts {@code server} without comparing the log that it loads with those of the others. */
