@@ -22,6 +22,7 @@ A shard whose replicas do not reach that entry stops, and so keeps the quarantin
 If the second holder's disk is empty, and no client or peer that saw the writes still runs, all disks and processes are in the state that
 follows one emptied disk and no rollback. There the shard must resume without an operator, because a majority is sound. So one of two
 promises must fail. `LostWritesTest.shardStopsIfNoDiskHasATraceOfItsWrites` shows it, and a model that did not write this argument checked it.
+This is the first of the README's known issues, and the only case of this bug that is open.
 
 Stopping in both cases was then built: a new incarnation without a quarantined commit counted as absent. That test passed. But
 `verify disk-damage` never healed, 11 of 116 simulator seeds made no progress, and two tests of a single lost disk failed. Every such outage would

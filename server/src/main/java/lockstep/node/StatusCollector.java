@@ -1,10 +1,10 @@
 package lockstep.node;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
@@ -96,10 +96,7 @@ final class StatusCollector {
             .map(ClusterDescriptor.NodeDescriptor::nodeId)
             .filter(directory::isAlive)
             .toList(),
-        directory.getPeers().stream()
-            .filter(Peer::isOneWay)
-            .map(Peer::getNodeId)
-            .toList(),
+        directory.getPeers().stream().filter(Peer::isOneWay).map(Peer::getNodeId).toList(),
         countRebuildingShards(cluster.getServices().routes().getRoutes(), directory),
         directory.findShortages(),
         Math.max(0, resources.getDiskSpace().spareBytes()),
@@ -113,7 +110,8 @@ final class StatusCollector {
 
   /**
    * Includes the replicas that were removed because they do not fit. No membership records which
-   * node lost them, so a shard with too few members counts on its former members, and on each node that is in no such shard.
+   * node lost them, so a shard with too few members counts on its former members, and on each node
+   * that is in no such shard.
    */
   private int countRebuildingShards(List<Route> routes, PeerDirectory directory) {
     List<Route> available =
@@ -132,7 +130,10 @@ final class StatusCollector {
             .toList();
     boolean isAbsentFromAll = missingShards.size() == underReplicated.size();
     return (int) available.stream().filter(route -> isRebuilding(route, directory)).count()
-        + (int) missingShards.stream().filter(shard -> isAbsentFromAll || formerShards.contains(shard)).count();
+        + (int)
+            missingShards.stream()
+                .filter(shard -> isAbsentFromAll || formerShards.contains(shard))
+                .count();
   }
 
   /** A replica that only moves to this node does not count, because its shard has all voters. */

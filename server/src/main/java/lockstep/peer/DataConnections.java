@@ -1,11 +1,11 @@
 package lockstep.peer;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import lockstep.exchange.Exchange;
 import lockstep.memory.QueueLimits;

@@ -1,12 +1,12 @@
 package lockstep.peer;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Selects the path of the data connections that this node opens to one peer, in one connection
@@ -69,7 +69,9 @@ final class DataPath implements PeerConnection.Listener {
     } else if (relay != null && ++probesSinceTrial > TIMEOUTS_PER_TRIAL * maxSilentProbeCount) {
       closeTrial();
       PeerHello hello = directory.createHello(peer.getNodeId()).withPath(PeerHello.Path.TRIAL);
-      trial = new PeerConnection(peer.getAddress(), hello, this).open(network, loop, DataConnections.LANE);
+      trial =
+          new PeerConnection(peer.getAddress(), hello, this)
+              .open(network, loop, DataConnections.LANE);
     }
   }
 

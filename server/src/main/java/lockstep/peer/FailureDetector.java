@@ -2,7 +2,6 @@ package lockstep.peer;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.peer.ControlMessage.Pong;

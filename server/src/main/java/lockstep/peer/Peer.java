@@ -101,9 +101,7 @@ public final class Peer {
     relay = newRelay;
   }
 
-  /**
-   * Returns whether the peer's last ping listed {@code otherNodeId} as alive.
-   */
+  /** Returns whether the peer's last ping listed {@code otherNodeId} as alive. */
   boolean reachesNode(int otherNodeId) {
     return livePeerIds.contains(otherNodeId);
   }

@@ -177,7 +177,9 @@ public final class PeerDirectory {
     return relays.isEmpty() ? null : relays.get(Math.floorMod(index, relays.size()));
   }
 
-  /** Returns whether {@code peer} is still in the cluster, and still has {@code connectionEpoch}. */
+  /**
+   * Returns whether {@code peer} is still in the cluster, and still has {@code connectionEpoch}.
+   */
   boolean isCurrent(Peer peer, long connectionEpoch) {
     return connectionEpoch == peer.getConnectionEpoch() && peer.equals(findPeer(peer.getNodeId()));
   }

@@ -35,7 +35,8 @@ final class ForkDetector {
   }
 
   /**
-   * Returns the first term in the link epoch of the last commit, or 0 if no term of an earlier link epoch is known.
+   * Returns the first term in the link epoch of the last commit, or 0 if no term of an earlier link
+   * epoch is known.
    */
   long getHistoryId() {
     long term = raft.getLog().getTerm(raft.getCommitIndex());

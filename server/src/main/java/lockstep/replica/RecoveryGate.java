@@ -175,7 +175,9 @@ final class RecoveryGate {
     reportsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
     List<ReplicaSummary> summaries = new ArrayList<>(List.of(createSummary()));
     for (LogReport report : reportsByNode.values()) {
-      if (report.summary() != null && !isFromSupersededRecovery(report.summary()) && !isFromMinorityHistory(report.summary())) {
+      if (report.summary() != null
+          && !isFromSupersededRecovery(report.summary())
+          && !isFromMinorityHistory(report.summary())) {
         summaries.add(report.summary());
       }
     }

@@ -66,7 +66,8 @@ final class Replica {
   private boolean isDiverged;
 
   /**
-   * Whether another history has a leader or higher terms, while this one lacks a live majority. The replica is listed as diverged for that long.
+   * Whether another history has a leader or higher terms, while this one lacks a live majority. The
+   * replica is listed as diverged for that long.
    */
   private boolean isForkUnresolved;
 
@@ -87,8 +88,7 @@ final class Replica {
     log = saved.log();
 
     ReplicaIo io = new ReplicaIo(host, saved.replicaId(), this, context);
-    raft = new RaftReplica(saved, io,
-            context.getServices().timeouts());
+    raft = new RaftReplica(saved, io, context.getServices().timeouts());
     forkDetector = new ForkDetector(shard, raft, context);
     gate = new RecoveryGate(shard, raft, forkDetector, context);
     removalCheck = new RemovalCheck(shard, raft, context);
@@ -305,7 +305,8 @@ final class Replica {
     } else {
       forkDetector.queryVoters();
       isForkUnresolved |=
-          !forkDetector.hasLiveMajority() && (isFromLeader || historyId > forkDetector.getHistoryId());
+          !forkDetector.hasLiveMajority()
+              && (isFromLeader || historyId > forkDetector.getHistoryId());
     }
   }
 
@@ -374,8 +375,8 @@ final class Replica {
   }
 
   /**
-   * Starts a snapshot. If the published one is already current, or the state is suspended, copies the entries after it and
-   * returns false.
+   * Starts a snapshot. If the published one is already current, or the state is suspended, copies
+   * the entries after it and returns false.
    */
   boolean startCheckpoint() {
     closeEntry();

@@ -44,7 +44,13 @@ final class ReplicaIo implements RaftHost {
   @Override
   public void send(ReplicaAddress target, RaftMessage message) {
     context.sendToNode(
-        target.nodeId(), new ReplicaMessage.Raft(shard, replicaId, target.replicaId(), replica.getForkDetector().getHistoryId(), message));
+        target.nodeId(),
+        new ReplicaMessage.Raft(
+            shard,
+            replicaId,
+            target.replicaId(),
+            replica.getForkDetector().getHistoryId(),
+            message));
   }
 
   @Override

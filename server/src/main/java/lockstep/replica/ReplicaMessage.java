@@ -20,7 +20,8 @@ public sealed interface ReplicaMessage {
    * @param historyId the sender's {@link ForkDetector#getHistoryId}
    */
   @Tag(0)
-  record Raft(int shard, long sourceReplicaId, long targetReplicaId, long historyId, RaftMessage message)
+  record Raft(
+      int shard, long sourceReplicaId, long targetReplicaId, long historyId, RaftMessage message)
       implements ReplicaMessage {}
 
   /** Dropped unless the node leads the shard. */
@@ -73,5 +74,6 @@ public sealed interface ReplicaMessage {
   record CommitLost(int shard, EntryId entry) implements ReplicaMessage {}
 
   /** A replica's term and the end of its log. {@code isVerified}: it has forgotten nothing. */
-  record ReplicaSummary(long term, LogPrefix log, long historyId, boolean isVerified, boolean isLeader) {}
+  record ReplicaSummary(
+      long term, LogPrefix log, long historyId, boolean isVerified, boolean isLeader) {}
 }

@@ -90,7 +90,8 @@ public final class ShardHost {
   }
 
   /**
-   * Returns whether the node has been a member, and this process has not since seen the shard with all of its voters on other nodes.
+   * Returns whether the node has been a member, and this process has not since seen the shard with
+   * all of its voters on other nodes.
    */
   public boolean mayHaveLostReplica() {
     return mayHaveLostReplica;
@@ -108,7 +109,8 @@ public final class ShardHost {
     identity = recovered.identity();
     identityPosition = recovered.identityPosition();
     mayHaveLostReplica =
-        identity != null || getOrigin().membership().findMemberOnNode(directory.getOwnNodeId()) != null;
+        identity != null
+            || getOrigin().membership().findMemberOnNode(directory.getOwnNodeId()) != null;
     LogPrefix snapshot = recovered.snapshot();
     Member seeded =
         snapshot != null && SeedSnapshot.isSeed(snapshot)
@@ -147,7 +149,9 @@ public final class ShardHost {
     if (message instanceof ReplicaMessage.Raft raft) {
       if (raft.targetReplicaId() == replica.getReplicaId()) {
         replica.handleRaftMessage(
-            new ReplicaAddress(sourceNodeId, raft.sourceReplicaId()), raft.historyId(), raft.message());
+            new ReplicaAddress(sourceNodeId, raft.sourceReplicaId()),
+            raft.historyId(),
+            raft.message());
       }
     } else if (message instanceof ReplicaMessage.Link link) {
       Leadership leadership = replica.getLeadership();

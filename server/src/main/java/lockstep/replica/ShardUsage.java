@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pinnedPosition the lowest write-ahead log position that it needs
  * @param followerPosition the lowest position that its live followers need
- * @param stateBytes estimated size of a checkpoint: a snapshot, or the entries of an unloaded replica
+ * @param stateBytes estimated size of a checkpoint: a snapshot, or the entries of an unloaded
+ *     replica
  * @param stateHeapBytes estimated memory of its state
  * @param heapBytes estimated memory of its state and its cached entries
  * @param replayExcessBytes further memory that loading the state again would need for a while

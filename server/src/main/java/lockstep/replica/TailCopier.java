@@ -1,16 +1,17 @@
 package lockstep.replica;
 
-import org.jspecify.annotations.Nullable;
-import lockstep.raft.RaftHost;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import lockstep.raft.LogEntry;
+import lockstep.raft.RaftHost;
 import lockstep.raft.RaftLog;
 import lockstep.raft.RaftReplica;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the entries after a replica's snapshot to the write-ahead log again. No snapshot can
- * cover an uncommitted entry, or any entry of a suspended state, so their records would pin the log.
+ * cover an uncommitted entry, or any entry of a suspended state, so their records would pin the
+ * log.
  */
 final class TailCopier {
   private final ShardHost host;
@@ -37,7 +38,14 @@ final class TailCopier {
   /** The first pass writes nothing, so that the disk space is checked before a copy. */
   private @Nullable TailReader measurement;
 
-  TailCopier(ShardHost host, RaftReplica raft, RaftHost io, ReplicaState state, Checkpointer checkpointer, CommitRecorder commitRecorder, ReplicaContext context) {
+  TailCopier(
+      ShardHost host,
+      RaftReplica raft,
+      RaftHost io,
+      ReplicaState state,
+      Checkpointer checkpointer,
+      CommitRecorder commitRecorder,
+      ReplicaContext context) {
     this.host = host;
     this.raft = raft;
     this.io = io;
@@ -50,7 +58,9 @@ final class TailCopier {
 
   /** Returns the size of the last copy, or 0 if the next checkpoint writes a snapshot instead. */
   long getCopiedBytes() {
-    boolean isRepeated = firstIndex > (state.isSuspended() ? checkpointer.getSnapshotIndex() : raft.getCommitIndex());
+    boolean isRepeated =
+        firstIndex
+            > (state.isSuspended() ? checkpointer.getSnapshotIndex() : raft.getCommitIndex());
     return isRepeated ? copiedBytes : 0;
   }
 
@@ -76,7 +86,9 @@ final class TailCopier {
   /** Measures the entries after the snapshot of a suspended state or, after that, copies them. */
   void startCopyFromDisk() {
     long snapshotIndex = checkpointer.getSnapshotIndex();
-    if (!isBusy() && log.getLastIndex() > snapshotIndex && log.getSyncedIndex() == log.getLastIndex()) {
+    if (!isBusy()
+        && log.getLastIndex() > snapshotIndex
+        && log.getSyncedIndex() == log.getLastIndex()) {
       startSequence(new TailReader(log, io, snapshotIndex));
       continueReading();
     }
@@ -86,7 +98,9 @@ final class TailCopier {
   void continueReading() {
     dropOutdatedReaders();
     TailReader current = reader;
-    if (current != null && !current.isReading() && isSynced(context.getServices().wal().getSyncedPosition())) {
+    if (current != null
+        && !current.isReading()
+        && isSynced(context.getServices().wal().getSyncedPosition())) {
       current.readBatch(entries -> handleBatch(current, entries));
     }
   }
@@ -151,7 +165,9 @@ final class TailCopier {
     boolean isLast = index == log.getLastIndex();
     copiedBytes += entry.getSizeBytes();
     positions.add(
-        context.save(host, new WalRecord.EntryCopy(host.getShard(), index, index == firstIndex, isLast, entry)));
+        context.save(
+            host,
+            new WalRecord.EntryCopy(host.getShard(), index, index == firstIndex, isLast, entry)));
     isAwaitingSync = isLast;
   }
 }

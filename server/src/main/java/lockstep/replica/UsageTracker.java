@@ -44,7 +44,8 @@ final class UsageTracker {
         new ShardUsage(
             pinnedPosition,
             replica == null ? Long.MAX_VALUE : replica.getFollowerPosition(),
-            size.getStateBytes() + (replica == null ? 0 : replica.getTailCopier().getSuspendedBytes()),
+            size.getStateBytes()
+                + (replica == null ? 0 : replica.getTailCopier().getSuspendedBytes()),
             size.getHeapBytes(),
             size.getHeapBytes() + (replica == null ? 0 : replica.getLogCacheBytes()),
             size.getReplayExcessBytes(),
@@ -53,7 +54,8 @@ final class UsageTracker {
             replica == null ? 0 : replica.countLogEntries(),
             maintenance == null ? null : maintenance.getLoad(),
             identityPosition >= syncedPosition
-                || (replica != null && (replica.getCheckpointer().isBusy() || replica.getTailCopier().isBusy())),
+                || (replica != null
+                    && (replica.getCheckpointer().isBusy() || replica.getTailCopier().isBusy())),
             isServing);
   }
 }

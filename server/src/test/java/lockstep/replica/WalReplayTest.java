@@ -1,12 +1,12 @@
 package lockstep.replica;
 
-import lockstep.raft.EntryId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.raft.EntryId;
 import lockstep.raft.LogEntry;
 import lockstep.raft.RaftLog;
 import org.junit.jupiter.api.Test;

@@ -356,7 +356,8 @@ class LostWritesTest {
     forceTwiceWithOneEpoch(3996, 4000);
     long commitIndex = nodes.getReplicaStatus(servers.get(0), 0).commitIndex();
     int count = 1 + WRITE_COUNT;
-    for (List<Integer> nodeIds : List.of(List.of(0), List.of(1), List.of(2), List.of(1, 2), List.of(0, 1, 2))) {
+    for (List<Integer> nodeIds :
+        List.of(List.of(0), List.of(1), List.of(2), List.of(1, 2), List.of(0, 1, 2))) {
       nodeIds.forEach(nodeId -> servers.get(nodeId).startOutage(false));
       nodes.cluster.forgetCommittedLogs();
       for (int nodeId : nodeIds) {
@@ -370,7 +371,8 @@ class LostWritesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a shard stops when a paused server returns with the history of an earlier force that a rollback hid",
+      value =
+          "a shard stops when a paused server returns with the history of an earlier force that a rollback hid",
       withExceptions = AssertionError.class)
   void laterOfTwoForcesKeepsServingIfAWitnessOfTheRollbackResumes() {
     forceTwiceWithPausedWitness(1000, 1004);
@@ -380,13 +382,17 @@ class LostWritesTest {
 
   @ParameterizedTest
   @CsvSource({"1000, 1004, 0", "3996, 4000, 2"})
-  void bothHistoriesAreKeptIfAWitnessOfTheRollbackResumes(long firstUnixSeconds, long secondUnixSeconds, int listedNodeId) {
+  void bothHistoriesAreKeptIfAWitnessOfTheRollbackResumes(
+      long firstUnixSeconds, long secondUnixSeconds, int listedNodeId) {
     forceTwiceWithPausedWitness(firstUnixSeconds, secondUnixSeconds);
 
     nodes.assertUnanswered(nodes.connectClient().readCount(0));
-    assertThat(nodes.getReplicaStatus(servers.get(listedNodeId), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
-    assertThat(nodes.getReplicaStatus(servers.get(0), 0).commitIndex()).isGreaterThan(COMPACTING_WRITE_COUNT);
-    assertThat(nodes.getReplicaStatus(servers.get(2), 0).commitIndex()).isBetween((long) WRITE_COUNT, (long) COMPACTING_WRITE_COUNT);
+    assertThat(nodes.getReplicaStatus(servers.get(listedNodeId), 0).role())
+        .isEqualTo(ReplicaRole.DIVERGED);
+    assertThat(nodes.getReplicaStatus(servers.get(0), 0).commitIndex())
+        .isGreaterThan(COMPACTING_WRITE_COUNT);
+    assertThat(nodes.getReplicaStatus(servers.get(2), 0).commitIndex())
+        .isBetween((long) WRITE_COUNT, (long) COMPACTING_WRITE_COUNT);
   }
 
   /** Node 0 remembers the run that node 1 has lost, so node 1 quarantines its files. */
@@ -426,7 +432,8 @@ class LostWritesTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "1, true", "2, true"})
-  void majorityWithLowerTermsResumesIfOneOfItWasDownAtTheReturn(int absentNodeId, boolean hasReturnedBefore) {
+  void majorityWithLowerTermsResumesIfOneOfItWasDownAtTheReturn(
+      int absentNodeId, boolean hasReturnedBefore) {
     createTwoHistories(3996, 4000, server -> server.startOutage(true));
     if (hasReturnedBefore) {
       startWithOwnHistory(servers.get(0));
@@ -523,7 +530,8 @@ class LostWritesTest {
   }
 
   /** Forces nodes 0 and 1, rolls node 1 back to before that, and forces nodes 1 and 2. */
-  private void createTwoHistories(long firstUnixSeconds, long secondUnixSeconds, Consumer<SimulatedServer> stopFirstNode) {
+  private void createTwoHistories(
+      long firstUnixSeconds, long secondUnixSeconds, Consumer<SimulatedServer> stopFirstNode) {
     nodes.writeIncrements(0, 1);
     nodes.scheduler.runFor(SECOND);
     SimulatedDisk.Image image = servers.get(1).getDisk().captureImage();

@@ -1,6 +1,5 @@
 package lockstep.simulation.workload;
 
-import lockstep.simulation.environment.Socket;
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
@@ -21,13 +20,12 @@ import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
 import lockstep.simulation.cluster.SimulatedServer;
-import lockstep.simulation.environment.SimulationFailure;
+import lockstep.simulation.environment.Socket;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that affect only some of the connections between two servers. */
 class PeerConnectionsTest {

@@ -1,6 +1,5 @@
 package lockstep.simulation.workload;
 
-import lockstep.simulation.cluster.SimulatedCluster;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import lockstep.node.ResourceLimits;
+import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WalBudgetTest {
   private static final int WAL_PAGE_BYTES = 4096;
@@ -104,7 +103,8 @@ class WalBudgetTest {
     }
     // The sessions of the writer expire meanwhile.
     nodes.scheduler.runFor(300 * SECOND);
-    assertThat(nodes.getStatus(server).walBytes()).isBetween((long) largeEntryCount * VALUE_BYTES, 4L * largeEntryCount * VALUE_BYTES);
+    assertThat(nodes.getStatus(server).walBytes())
+        .isBetween((long) largeEntryCount * VALUE_BYTES, 4L * largeEntryCount * VALUE_BYTES);
     long syncCount = server.getDisk().getLogSyncCount();
     nodes.scheduler.runFor(10 * SECOND);
     assertThat(server.getDisk().getLogSyncCount()).as("syncs while idle").isEqualTo(syncCount);
@@ -112,6 +112,7 @@ class WalBudgetTest {
     server.startOutage(/* isPowerLoss= */ true);
     server.setHeapBytes(SimulatedCluster.DEFAULT_HEAP_BYTES);
     server.endOutage();
-    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1 + 2 * largeEntryCount);
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0)))
+        .isEqualTo(1 + 2 * largeEntryCount);
   }
 }
