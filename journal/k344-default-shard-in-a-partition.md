@@ -14,7 +14,12 @@ A refusal for a stuck key can name an unrelated shard, so a second redirect is a
 
 **Cost.** Only in an outage: one refusal and one read, which can delay a fail-fast error by 2 s.
 
-**Still open.** A transaction is not redirected if it has a predicted name or a delivery, or if the shard answers only after the read has failed.
+**Predicted names.** A transaction that was sent to the shard of an unused, predicted key waited in the same way: 4 of 8 timed out on two partitioned servers.
+Now every `dosync` whose caller waits is redirected, and still only after a logged refusal. `RedirectTest.transactionLeavesTheShardOfAPredictedName` failed without that.
+One that needs both sides is refused twice before it waits.
+
+**Still open.** A fail-fast transaction with a predicted name or a delivery is not redirected, since the read could delay each error of a consumer by 2 s. No test shows this.
+No transaction is redirected if the shard answers only after the read has failed.
 One that was sent to a shard before its loss cannot move (`RefusalTest.sentTransactionLeavesAShardWithAnOutage`, expected to fail).
 The client cannot distinguish a lost request from one that committed there and lost its reply, so a second copy could apply twice.
 Avoiding that needs a run before the choice of every origin, which adds a round trip to every transaction.

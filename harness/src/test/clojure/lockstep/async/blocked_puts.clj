@@ -93,6 +93,22 @@
       (try (ls/dosync (acknowledge! channel task) (lsa/put! channel task))
            (finally (lsa/delete! channel))))))
 
+(defn get-revoked-requeue-error
+  "Returns the error type of a requeue after nack!, behind 15 puts of 1 MB on a full channel."
+  [put-first?]
+  (with-open [cluster (TestCluster/start)
+              ^Closeable client (ls/connect (.getServerList cluster))]
+    (let [channel (doto (lsa/chan client "tasks" 1) (lsa/put! {:id 1}))
+          task (take-value channel)
+          padding (apply str (repeat 1000000 "x"))]
+      (lsa/nack! channel task)
+      (dotimes [_ 15] (a/put! channel padding identity))
+      (try (if put-first?
+             (ls/dosync (lsa/put! channel task) (acknowledge! channel task))
+             (ls/dosync (lsa/ack! channel task) (lsa/put! channel task)))
+           (catch Exception error (:type (ex-data error)))
+           (finally (lsa/delete! channel))))))
+
 (defn- start-call
   "Returns a channel with the result of the alts! that operation names."
   [operation clauses]

@@ -28,6 +28,21 @@ class BlockedPutsTest {
   }
 
   @Test
+  void requeueAfterNackIsRefusedBehindQueuedPuts() {
+    assertThat(runScenario("get-revoked-requeue-error", false))
+        .hasToString(":lockstep/delivery-revoked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a put that precedes the ack! of a revoked delivery waits for room",
+      withExceptions = AssertionError.class)
+  void requeueThatPutsFirstIsRefusedAfterNack() {
+    assertThat(runScenario("get-revoked-requeue-error", true))
+        .hasToString(":lockstep/delivery-revoked");
+  }
+
+  @Test
   void requeuePassesTheQueuedPutsOfItsThread() {
     assertThat(runScenario("requeues-behind-puts?", 15)).isEqualTo(true);
   }

@@ -54,7 +54,7 @@ final class Request extends ClientCommand implements Cancellable {
   /** The unsent put that this transaction follows on each of its {@code fullChannels}. */
   private Map<ObjectName, Request> blockedPuts = Map.of();
 
-  /** Positive while the origin is an arbitrary choice, so that it should refuse and not wait. */
+  /** Positive while the origin may be the wrong shard, so that it should refuse and not wait. */
   private int remainingRedirectCount;
 
   /** The shard that the previous origin could not reach, if it has answered this client since. */
@@ -88,12 +88,14 @@ final class Request extends ClientCommand implements Cancellable {
     this.canUseAnyOrigin =
         operation instanceof Operation.Transact transact
             && (transact.keys().size() != 1 || handler.areKeysPredicted());
+    // A probe delays the error of a fail-fast transaction, which leaves only a default shard.
     this.remainingRedirectCount =
         operation instanceof Operation.Transact transact
                 && handler.areKeysPredicted()
-                && transact.keys().isEmpty()
-                && transact.putChannels().isEmpty()
-                && transact.deliveries().isEmpty()
+                && (!failsFast
+                    || (transact.keys().isEmpty()
+                        && transact.putChannels().isEmpty()
+                        && transact.deliveries().isEmpty()))
             ? MAX_REDIRECT_COUNT
             : 0;
     this.putChannels = handler.getPutChannels();
@@ -128,10 +130,11 @@ final class Request extends ClientCommand implements Cancellable {
     followEarlierPuts(router, 0);
   }
 
-  /** For a predicted {@code channel}. The operation omits it if a run may report a delivery. */
+  /** Only a run shows whether a {@code dosync} acknowledges a value, held or revoked. */
   boolean mayAcknowledge(ObjectName channel) {
     Operation.Transact transact = (Operation.Transact) operation;
-    return !transact.putChannels().contains(channel)
+    return transact.areKeysPredicted()
+        || !transact.putChannels().contains(channel)
         || transact.deliveries().stream().anyMatch(id -> id.channel().equals(channel));
   }
 

@@ -10,6 +10,8 @@ import lockstep.client.core.ScriptedCluster.Server;
 import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The default shard cannot reach the shard that a transaction without a prediction needs. */
+/** The origin of a transaction cannot reach the shard that it needs. */
 class RedirectTest {
   private static final Operation TRANSACTION =
       new Operation.Transact(new Call(null, new byte[1]), List.of(), List.of(), List.of());
@@ -73,6 +75,26 @@ class RedirectTest {
         .as("the last redirect")
         .singleElement()
         .matches(last -> last.shard() == neededShard && last.failsFast() == failsFast);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "delivery", "channel"})
+  void transactionLeavesTheShardOfAPredictedName(String kind) {
+    ObjectName name = ObjectName.of("unused");
+    handler.areKeysPredicted = true;
+    cluster.client.submit(
+        new Operation.Transact(
+            new Call(null, new byte[1]),
+            kind.equals("key") ? List.of(name) : List.of(),
+            kind.equals("delivery") ? List.of(new DeliveryId(name, 1, 1)) : List.of(),
+            kind.equals("channel") ? List.of(name) : List.of()),
+        null,
+        SECONDS.toNanos(30),
+        handler);
+    cluster.advanceMillis(0);
+    refuseRequest(acceptRequest());
+    answerProbe();
+    assertThat(acceptRequest().shard()).isEqualTo(neededShard);
   }
 
   @Test
