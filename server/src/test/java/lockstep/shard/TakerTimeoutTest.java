@@ -150,4 +150,17 @@ class TakerTimeoutTest {
     runShortTerms(500);
     assertThat(fixture.shards.get(0).getStatistics().sessionCount()).isEqualTo(1);
   }
+
+  @Test
+  void measuresNoSilenceWhileTheLeaderCannotCommit() {
+    holdValue(4750, 15_000);
+    TestShard shard = fixture.shards.get(0);
+    shard.maxCommitIndex = shard.getLastIndex();
+    holder.connection.freeze();
+    fixture.advanceTime(Duration.ofSeconds(25));
+    shard.maxCommitIndex = Long.MAX_VALUE;
+    assertThat(successor.deliveries).isEmpty();
+    fixture.advanceTime(Duration.ofSeconds(17));
+    assertThat(successor.getDeliveredValues()).containsExactly("task");
+  }
 }

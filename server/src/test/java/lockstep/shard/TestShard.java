@@ -33,6 +33,9 @@ final class TestShard implements LeaderContext {
   long logBytes;
   long term;
 
+  /** Limits the commit index that the leader sees, while it still gets inputs. */
+  long maxCommitIndex = Long.MAX_VALUE;
+
   /** Whether the shard has no majority: it gets no input and commits nothing. */
   boolean isDown;
 
@@ -158,7 +161,7 @@ final class TestShard implements LeaderContext {
 
   @Override
   public long getCommitIndex() {
-    return lastIndex;
+    return Math.min(lastIndex, maxCommitIndex);
   }
 
   @Override

@@ -64,6 +64,8 @@ final class SessionExpiry {
   private final long failureTimeoutNanos;
   private long graceStartNanos;
   private long nowNanos;
+  private long lastCommitIndex;
+  private long lastProgressNanos;
 
   SessionExpiry(LeaderLog log, SessionGateway gateway, ShardOptions options) {
     this.log = log;
@@ -80,12 +82,26 @@ final class SessionExpiry {
     sessionStepNanos = Math.max(takerTimeoutNanos, sessionTimeoutNanos / SESSION_STEP_DIVISOR);
     nowNanos = log.context.nanoTime();
     graceStartNanos = nowNanos;
+    lastProgressNanos = nowNanos;
+  }
+
+  /**
+   * Clients leave a leader that cannot commit, since it answers nothing. An expiry that it appended
+   * for their silence could still commit in a later term.
+   */
+  private boolean detectCommitStall() {
+    long commitIndex = log.context.getCommitIndex();
+    if (commitIndex != lastCommitIndex || commitIndex == log.context.getLastIndex()) {
+      lastCommitIndex = commitIndex;
+      lastProgressNanos = nowNanos;
+    }
+    return nowNanos - lastProgressNanos > MIN_SILENCE_NANOS;
   }
 
   void handleTick() {
     long lastTickNanos = nowNanos;
     nowNanos = log.context.nanoTime();
-    if (nowNanos - lastTickNanos > maxTickGapNanos) {
+    if (detectCommitStall() || nowNanos - lastTickNanos > maxTickGapNanos) {
       graceStartNanos = nowNanos;
     }
     LongList expiredIds = new LongArrayList();
