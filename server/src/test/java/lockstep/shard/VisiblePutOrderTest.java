@@ -114,6 +114,32 @@ class VisiblePutOrderTest {
   }
 
   @Test
+  void allWaitingTransactionsFollowVisibleTransaction() {
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
+    commitVisibleTransaction();
+    for (int count = 0; count < 20; count++) {
+      writeAndPut(1, "b", true);
+    }
+    assertThat(takeValues()).hasSize(21).startsWith("a");
+  }
+
+  @Test
+  void repeatedProposalFollowsVisibleTransaction() {
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
+    commitVisibleTransaction();
+    List<Envelope> decisions = fixture.takeHeldMessages();
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Propose);
+    writeAndPut(2, "b", true);
+    fixture.settle();
+    assertThat(fixture.takeHeldMessages()).isNotEmpty();
+    fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
+    fixture.advanceTime(SECOND);
+    assertThat(fixture.readValue(getKey(2))).isEmpty();
+    fixture.messagesInFlight.addAll(decisions);
+    assertThat(takeValues()).containsExactly("a", "b");
+  }
+
+  @Test
   void transactionsOfOneCoordinatorShareTheChannel() {
     fixture.holdMessages(VisiblePutOrderTest::isDelayedDecision);
     commitVisibleTransaction();
