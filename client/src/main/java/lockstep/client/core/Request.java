@@ -173,6 +173,9 @@ final class Request extends ClientCommand implements Cancellable {
         ShardClient shard = router.getShard(channel);
         ClientSession putSession = shard.findSession();
         int nextIndex = index + 1;
+        if (putSession != null) {
+          putSession.takers.flushTakes(channel);
+        }
         if (putSession != null
             && (!failsFast || shard.isReachable())
             && putSession.pendingPuts.tryDefer(
@@ -193,6 +196,11 @@ final class Request extends ClientCommand implements Cancellable {
       return;
     }
     ClientSession target = shard.getSession();
+    if (operation.isPut()
+        || operation instanceof Operation.DeleteChannel
+        || (operation instanceof Operation.Reserve && canPark)) {
+      target.takers.flushTakes(getChannel());
+    }
     if (operation instanceof Operation.DeleteChannel
         || operation instanceof Operation.GetStatistics
         || operation instanceof Operation.Peek) {
@@ -200,7 +208,6 @@ final class Request extends ClientCommand implements Cancellable {
       return;
     }
     if (operation.isPut()) {
-      target.takers.startTakesBefore(this);
       target.pendingPuts.addPut(this);
     } else if (operation instanceof Operation.Nack nack && !nack.isFailure()) {
       target.takers.prepareGiveBack(nack.channel());

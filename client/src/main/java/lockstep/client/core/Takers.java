@@ -3,8 +3,10 @@ package lockstep.client.core;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,6 +43,9 @@ final class Takers {
 
   /** Takers whose demand may differ from their count of takes. */
   private final ArrayDeque<Taker> changedTakers = new ArrayDeque<>();
+
+  /** The polls whose results are not settled, oldest first. */
+  final Set<Poll> submittedPolls = new LinkedHashSet<>();
 
   final UnseenValues unseenValues;
   private final List<Runnable> dueActions = new ArrayList<>(0);
@@ -106,11 +111,12 @@ final class Takers {
     }
   }
 
-  /** Lets {@code put} see its thread's earlier takes, or a buffer could drop its value. */
-  void startTakesBefore(Request put) {
-    Taker taker = takers.isEmpty() ? null : takers.get(put.getChannel());
+  /** Lets the next request see the takes on {@code channel}, or a buffer could drop its value. */
+  void flushTakes(ObjectName channel) {
+    Taker taker = takers.isEmpty() ? null : takers.get(channel);
     if (taker != null) {
-      taker.withdrawnTakes.startDeferredTakes(put.threadId);
+      taker.withdrawnTakes.startDeferredTakes();
+      sendDemand();
     }
   }
 
@@ -145,6 +151,20 @@ final class Takers {
     if (taker != null && taker.demand + taker.withdrawnCount > 0) {
       taker.startGivingBack();
     }
+    listPollsAfterExpiredPoll(channel).forEach(poll -> poll.markStale(this));
+  }
+
+  /** Returns the polls that could overtake the value of an expired poll on {@code channel}. */
+  List<Poll> listPollsAfterExpiredPoll(ObjectName channel) {
+    Taker taker = takers.get(channel);
+    if (taker == null || taker.withdrawnTakes.expiredPollCount == 0) {
+      return List.of();
+    }
+    return submittedPolls.stream()
+        .filter(poll -> poll.channel.equals(channel))
+        .dropWhile(poll -> !poll.hasExpired)
+        .skip(1)
+        .toList();
   }
 
   /** Keeps takes in order with later operations whose result depends on them. */

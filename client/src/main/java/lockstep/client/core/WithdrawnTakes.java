@@ -29,7 +29,7 @@ final class WithdrawnTakes {
   /** The deliveries that the withdrawals are known to have come too late for. */
   private int missedCount;
 
-  /** The polls that have timed out, until they are answered and their values are settled. */
+  /** The expired and the stale polls, until they are answered and their values are settled. */
   int expiredPollCount;
 
   void addTake(Take take) {
@@ -47,16 +47,15 @@ final class WithdrawnTakes {
     deferredActions.add(new DeferredAction(command, addedCount, action));
   }
 
-  /** Starts the deferred takes of {@code threadId}, unless an abandoned take delays them. */
-  void startDeferredTakes(long threadId) {
+  /** Starts the deferred takes of all threads, unless an abandoned take delays them. */
+  void startDeferredTakes() {
     if (deferredActions.isEmpty() || hasAbandonedTake()) {
       return;
     }
-    Predicate<DeferredAction> isOwnTake =
-        deferred -> deferred.command instanceof Take && deferred.command.threadId == threadId;
-    List<DeferredAction> ownTakes = deferredActions.stream().filter(isOwnTake).toList();
-    deferredActions.removeIf(isOwnTake);
-    ownTakes.forEach(deferred -> deferred.action.run());
+    Predicate<DeferredAction> isTake = deferred -> deferred.command instanceof Take;
+    List<DeferredAction> deferredTakes = deferredActions.stream().filter(isTake).toList();
+    deferredActions.removeIf(isTake);
+    deferredTakes.forEach(deferred -> deferred.action.run());
   }
 
   private boolean hasAbandonedTake() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import lockstep.protocol.Call;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveredValue;
@@ -22,8 +23,8 @@ import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
@@ -307,10 +308,6 @@ class TakersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "if a poll times out while a later poll of the same client is in flight, the later poll overtakes its value",
-      withExceptions = AssertionError.class)
   void pollInFlightDoesNotOvertakeTheValueOfAPollThatTimedOut() {
     client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), new RecordingHandler());
     client.poll(CHANNEL, NO_TIMEOUT, handler);
@@ -321,6 +318,79 @@ class TakersTest {
     leader.reply(2, new Result.Taken(createValue(5, 1)));
     // The second poll may receive value 4, or give value 5 back and poll again.
     assertThat(handler.events).isSubsetOf("value 4");
+  }
+
+  /** Leaves three polls unanswered. Only request {@code expiredSequence} has timed out. */
+  private void expireOneOfThreePolls(int expiredSequence) {
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      boolean expires = sequence == expiredSequence;
+      client.poll(
+          CHANNEL,
+          TimeUnit.SECONDS.toNanos(expires ? 1 : 2),
+          expires ? new RecordingHandler() : handler);
+    }
+    leader.acceptAttach();
+    cluster.advanceMillis(1500);
+    leader.drain();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollsInFlightStartAgainAfterAllValuesHaveReturned(boolean areRepliesReversed) {
+    expireOneOfThreePolls(1);
+    for (int sequence : areRepliesReversed ? List.of(3, 2, 1) : List.of(1, 2, 3)) {
+      leader.reply(sequence, new Result.Taken(createValue(sequence, 1)));
+    }
+    assertThat(leader.drainOperations())
+        .hasSize(5)
+        .contains(createGiveBack(1), createGiveBack(2), createGiveBack(3))
+        .endsWith(new Operation.Poll(CHANNEL), new Operation.Poll(CHANNEL));
+    leader.reply(7, new Result.Taken(createValue(1, 1)));
+    leader.reply(8, new Result.Taken(createValue(2, 1)));
+    assertThat(handler.events).containsExactly("value 1", "value 2");
+  }
+
+  @Test
+  void pollInFlightDoesNotReportTheEndBeforeALateValue() {
+    expireOneOfThreePolls(1);
+    leader.reply(1, new Result.Taken(createValue(1, 1)));
+    leader.reply(2, new Result.Closed());
+    leader.reply(3, new Result.Closed());
+    leader.reply(5, new Result.Taken(createValue(1, 1)));
+    leader.reply(6, new Result.Closed());
+    assertThat(handler.events).containsExactly("value 1", "drained");
+  }
+
+  @Test
+  void onlyLaterPollsWaitForAnExpiredOneThatGetsNothing() {
+    expireOneOfThreePolls(2);
+    leader.reply(1, new Result.Taken(createValue(1, 1)));
+    leader.reply(3, new Result.Taken(createValue(2, 1)));
+    assertThat(handler.events).containsExactly("value 1");
+    leader.reply(2, new Result.WouldBlock());
+    assertThat(leader.drainOperations()).isEmpty();
+    assertThat(handler.events).containsExactly("value 1", "value 2");
+  }
+
+  @Test
+  void pollThatTimesOutBehindAnExpiredOneGivesItsValueBack() {
+    expireOneOfThreePolls(2);
+    leader.reply(1, new Result.WouldBlock());
+    leader.reply(3, new Result.Taken(createValue(2, 1)));
+    cluster.advanceMillis(600);
+    assertThat(handler.events).containsExactly("empty", UNAVAILABLE);
+    assertThat(leader.drainOperations()).containsExactly(createGiveBack(2));
+  }
+
+  @Test
+  void pollBehindAnExpiredOneDropsTheValueOfAnEndedSession() {
+    expireOneOfThreePolls(2);
+    leader.reply(1, new Result.WouldBlock());
+    leader.reply(3, new Result.Taken(createValue(2, 1)));
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    leader.acceptAttach(SESSION_ID + 1, 1);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.Poll(CHANNEL));
+    assertThat(handler.events).containsExactly("empty");
   }
 
   @Test
@@ -343,9 +413,6 @@ class TakersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a go block's put overtakes its take if it resumes on another thread",
-      withExceptions = AssertionError.class)
   void putOfAnotherThreadDoesNotOvertakeADeferredTake() {
     expirePoll();
     Operation put = new Operation.Put(CHANNEL, new byte[1]);
@@ -356,6 +423,24 @@ class TakersTest {
         .join();
     assertThat(leader.drainOperations())
         .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Put.class);
+  }
+
+  static List<Operation> listOperationsThatSeeTakes() {
+    return List.of(
+        new Operation.DeleteChannel(CHANNEL),
+        new Operation.Reserve(CHANNEL, true),
+        new Operation.Transact(
+            new Call(null, new byte[1]), List.of(), List.of(), List.of(CHANNEL)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOperationsThatSeeTakes")
+  void operationDoesNotOvertakeADeferredTake(Operation operation) {
+    expirePoll();
+    client.take(CHANNEL, handler);
+    client.submit(operation, null, NO_TIMEOUT, new RecordingHandler());
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, operation.getClass());
   }
 
   @Test
