@@ -129,7 +129,7 @@
   (try
     (let [gate (doto (PollGate.) (->> (.set poll-gate)))
           box (a/do-alts (with-meta #(callback (local-clauses/unwrap-result %)) (meta callback))
-                         (mapv #(local-clauses/wrap-clause gate %) clauses)
+                         (with-meta (mapv #(local-clauses/wrap-clause gate %) clauses) {::gated? true})
                          options)]
       [(some-> box deref local-clauses/unwrap-result channels/box) (.get parked-clause)])
     (catch Throwable e

@@ -2,17 +2,18 @@
   "Lets the waiting operations of core.async throw when they fail on a Lockstep channel.
 
   A port can only give core.async a value, and is not told when its caller stops waiting. So this
-  wraps <!!, >!! and alts!!, and the functions behind <!, >! and alts!. Calls without a Lockstep
-  channel go to the original functions."
+  wraps <!!, >!!, alts!! and do-alts, and the functions behind <!, >! and alts!. Calls without a
+  Lockstep channel go to the original functions."
   (:require [clojure.core.async :as a]
             [clojure.core.async.impl.dispatch :as dispatch]
             [clojure.core.async.impl.ioc-macros :as ioc]
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
-            [lockstep.async.callers :refer [resume-go-block throw-in-go-block]])
+            [lockstep.async.callers :refer [find-error-handler resume-go-block throw-in-go-block]])
   (:import [clojure.lang Var]
            [java.util.concurrent CompletableFuture]
-           [lockstep.client.channel ChannelPort RemoteChannel UntakenOfferException]))
+           [lockstep.client.channel ChannelPort RemoteChannel UntakenOfferException]
+           [lockstep.client.runtime UncaughtErrors]))
 
 (set! *warn-on-reflection* true)
 
@@ -121,11 +122,35 @@
       (park-go-block state block #(start-parking-alts state % clauses option-map)))
     (apply original state block clauses options)))
 
+(defn- start-callback-alts
+  "Like do-alts, but starts again if an unbuffered put has ended the clauses without a taker."
+  [callback clauses options]
+  (let [on-error (fn [error]
+                   (try
+                     (when-not (instance? UntakenOfferException error)
+                       (throw error))
+                     (when-let [box (start-callback-alts callback clauses options)]
+                       (callback @box))
+                     (catch Throwable e (UncaughtErrors/reportError e))))]
+    (first (start-alts (with-meta #(callback %) (assoc (meta callback) ::adapter/on-error on-error))
+                       clauses
+                       options))))
+
+(defn- select-with-callback
+  "Passes on the calls of adapter/start-alts, and those of direct-linked callers that wait."
+  [original callback clauses options]
+  (if (and (not (::adapter/gated? (meta clauses)))
+           (any-remote? clauses)
+           (not (find-error-handler callback)))
+    (start-callback-alts callback clauses options)
+    (original callback clauses options)))
+
 (defonce ^:private installation
   (delay
     (alter-var-root #'a/<!! (fn [original] #(take-blocking original %)))
     (alter-var-root #'a/>!! (fn [original] #(put-blocking original %1 %2)))
     (alter-var-root #'a/alts!! #(partial select-blocking %))
+    (alter-var-root #'a/do-alts (fn [original] #(select-with-callback original %1 %2 %3)))
     (alter-var-root #'ioc/take! (fn [original] #(take-parking original %1 %2 %3)))
     (alter-var-root #'ioc/put! (fn [original] #(put-parking original %1 %2 %3 %4)))
     (alter-var-root #'a/ioc-alts! #(partial select-parking %))))

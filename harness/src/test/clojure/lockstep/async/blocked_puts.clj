@@ -109,17 +109,21 @@
            (catch Exception error (:type (ex-data error)))
            (finally (lsa/delete! channel))))))
 
+(defn- start-do-alts [do-alts clauses]
+  (let [result (a/promise-chan)]
+    (future (some->> (do-alts #(a/put! result %) clauses {:priority true})
+                     deref
+                     (a/put! result)))
+    result))
+
 (defn- start-call
   "Returns a channel with the result of the alts! that operation names."
   [operation clauses]
   (case operation
     "alts!!" (a/thread (a/alts!! clauses :priority true))
     "alts!" (a/go (a/alts! clauses :priority true))
-    "do-alts" (let [result (a/promise-chan)]
-                (future (some->> (a/do-alts #(a/put! result %) clauses {:priority true})
-                                 deref
-                                 (a/put! result)))
-                result)))
+    "do-alts" (start-do-alts a/do-alts clauses)
+    "direct-linked" (start-do-alts #(clojure.core.async$do_alts/invokeStatic %1 %2 %3) clauses)))
 
 (defn put-loses-after-an-outage?
   "Returns whether an alts! ends by another clause, after the shard was silent for so long that its

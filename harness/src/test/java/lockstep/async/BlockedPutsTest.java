@@ -60,12 +60,18 @@ class BlockedPutsTest {
     assertThat(runScenario("count-puts-before-transaction", checkCount)).isEqualTo(15);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void putOfDoAltsWithoutATakerLosesAfterAnOutage(boolean isParked) {
+    putWithoutATakerLosesAfterAnOutage("do-alts", isParked);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "an unbuffered put of do-alts wins without a taker if its withdrawal gets no answer",
+      value = "a direct-linked unbuffered put wins without a taker if its withdrawal is unanswered",
       withExceptions = AssertionError.class)
-  void putOfDoAltsWithoutATakerLosesAfterAnOutage() {
-    putWithoutATakerLosesAfterAnOutage("do-alts", true);
+  void directLinkedPutWithoutATakerLosesAfterAnOutage() {
+    putWithoutATakerLosesAfterAnOutage("direct-linked", true);
   }
 
   private static Object runScenario(String functionName, Object argument) {
