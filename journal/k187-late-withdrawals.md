@@ -28,6 +28,17 @@ Two cases reordered a channel without need.
 
 The last release handed the value directly to the next poll. That hides a reordering if another client has taken a later value in between.
 
+## A poll in flight behind one that times out
+
+A second poll of the same client got the next value, or the end of a closed channel, before the first value returned.
+
+**Fix.** Its answer waits until the expired poll is settled. If that gives a value back, all later polls in flight give theirs back too.
+They start again only after the last has done so, or each return would invalidate the next retry. Their timeouts still apply.
+
+**Tests.** `TakersTest.pollInFlightDoesNotOvertakeTheValueOfAPollThatTimedOut` and the five tests after it failed without the fix.
+
+**Cost.** Those polls take another round trip, and their values can return with a higher delivery count.
+
 ## Open: another taker overtakes a call that has ended
 
 `poll!` ends at the client's timeout, and a take of `alts!` after 2 s, so that a timeout clause or another channel can win. A client without an answer cannot tell these runs apart:
@@ -41,9 +52,6 @@ The second run is excluded only if the shard delivers nothing until the last pol
 and lets one frozen client stop every taker for 5 s. It was not built. Waiting without a limit would let one lost shard block every clause of an `alts!`, including its timeout, and break the documented timeout of `poll!`.
 
 The value is not lost. It returns with a higher delivery count, and uses no attempt. `ChannelOrderTest.pollThatTimesOutKeepsTheOrder` is expected to fail.
-
-One client also reorders if its second poll was already in flight when the first timed out. `TakersTest.pollInFlightDoesNotOvertakeTheValueOfAPollThatTimedOut` is expected to fail.
-The client could give the second value back too and poll again. That was not attempted.
 
 **Review.** A model that wrote none of the code does not consider the remainder impossible to fix. Its design, not built:
 deliver nothing to other sessions until a polled value is confirmed, given back or expired.

@@ -7,9 +7,9 @@ Found by a model that wrote none of the code, testing the newest fixes of channe
 **Fix.** A put first starts the deferred takes of its thread. If the poll then turns out to have a value, the client cancels their demand and gives back the values that are under way, so the takes get the late value first.
 Deferring the puts instead was rejected: closes, transactions and cancellations would all have to follow them.
 
-**Tests.** `TakersTest.putDoesNotOvertakeATakeBehindAnUnansweredPoll` and `takeThatAPutHasStartedGivesItsValueBackAfterALateOne`.
+**Tests.** `TakersTest.putDoesNotOvertakeATakeBehindAnUnansweredPoll` and `takeThatAPutHasStartedGivesItsValueBackAfterALateOne`. Both failed with the fix taken out.
 
 **Cost.** One map lookup for each put, while the session has takes.
 
 **Limits, from reading the code.** A new leader can deliver to a started take before it answers the poll again; that is the known issue of a take that overtakes a late value.
-A deletion, or a put of another thread, still passes a deferred take. So does any put while an abandoned take awaits its withdrawal.
+Deletions and the puts of other threads needed [another fix](k450-go-block-put-overtakes-its-take.md).

@@ -7,6 +7,10 @@
 
 **Cause.** A put starts only the deferred takes of its own thread, and a block can resume on another.
 
-**Fix.** Open, and not attempted. Starting the deferred takes of all threads is the next thing to try.
+**Fix.** A put starts the deferred takes of all threads and submits their demand. A deletion, a waiting `alts!` put and a transaction that is predicted to put on the channel had the same fault, and now do so too.
 
-**Test.** `TakersTest.putOfAnotherThreadDoesNotOvertakeADeferredTake` is expected to fail.
+**Tests.** `TakersTest.putOfAnotherThreadDoesNotOvertakeADeferredTake` and `operationDoesNotOvertakeADeferredTake` failed without the fix.
+
+**Cost.** One map lookup for each predicted channel. A client whose transactions put on a channel that it takes from merges less demand. Neither was measured.
+
+**Limits, from reading the code.** A transaction's put that is not predicted still passes a deferred take, as it passes pending puts. So does any put while an abandoned take awaits its withdrawal.
