@@ -100,7 +100,7 @@ final class PlantedBugs {
         new PlantedBug(
             "no server relays across a cut link",
             "peer.FailureDetector",
-            "if (!relays.isEmpty()) {",
+            "if (relay != null) {",
             "if (false) {"),
         new PlantedBug(
             "a retry gets a new sequence number, and so is not deduplicated",
