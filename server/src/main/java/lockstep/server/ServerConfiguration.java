@@ -74,11 +74,11 @@ public record ServerConfiguration(
           "max-state-size is %d MiB, but the maximum heap is %d MiB: remove the setting, or raise -Xmx in LOCKSTEP_JAVA_OPTS"
               .formatted(limits.maxStateBytes() >> 20, limits.heapBytes() >> 20));
     }
-    // Compaction keeps two segments, and a node is short of disk without room for two more.
-    long minDiskBytes = limits.diskReserveBytes() + 4L * nodeOptions.walSegmentBytes();
+    // The current, a spare and a reusable segment stay, and a node is short of disk without room for two more.
+    long minDiskBytes = limits.diskReserveBytes() + 5L * nodeOptions.walSegmentBytes();
     if (diskQuotaBytes != null && diskQuotaBytes <= minDiskBytes) {
       conflicts.add(
-          "disk-quota is %d MiB, but disk-reserve and four WAL segments take %d MiB, so no data can be added once the WAL has grown: raise disk-quota"
+          "disk-quota is %d MiB, but disk-reserve and five WAL segments take %d MiB, so no data can be added once the WAL has grown: raise disk-quota"
               .formatted(diskQuotaBytes >> 20, minDiskBytes >> 20));
     }
     return conflicts;

@@ -135,8 +135,8 @@ class CommandLineTest {
             "server",
             "--check",
             "--config",
-            writeConfiguration("c", 0, address, "disk-quota=700MiB"))
-        .assertFailure(1, "take 768 MiB");
+            writeConfiguration("c", 0, address, "disk-quota=800MiB"))
+        .assertFailure(1, "take 832 MiB");
   }
 
   @Test
