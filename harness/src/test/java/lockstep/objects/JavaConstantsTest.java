@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
@@ -35,6 +36,7 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares lambdas that use static fields, records and enums with their local execution. */
 @SuppressWarnings({"ImmutableEnumChecker", "JdkObsolete", "ReferenceEquality"})
@@ -492,6 +494,33 @@ class JavaConstantsTest {
     assertThatThrownBy(() -> runShipped(waypoints, value -> value))
         .isInstanceOf(LockstepException.class)
         .hasMessageContaining("Waypoint modifies");
+  }
+
+  record ArrayHeaders(Map<String, String[]> values) implements Serializable {
+    ArrayHeaders {
+      Map<String, String[]> copy = new TreeMap<>(String::compareToIgnoreCase);
+      values.forEach((name, array) -> copy.put(name, array.clone()));
+      values = Collections.unmodifiableMap(copy);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the copy has an unsorted map", withExceptions = AssertionError.class)
+  void recordThatClonesArraysKeepsItsComparator() {
+    assertSameResult(
+        new ArrayHeaders(Map.of("Accept", new String[] {"text"})),
+        value -> ((ArrayHeaders) value).values().containsKey("ACCEPT"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "it is stored as a plain map", withExceptions = AssertionError.class)
+  void viewOfAnIdentityMapIsRefused() {
+    IdentityHashMap<Object, Object> map = new IdentityHashMap<>();
+    map.put(new UUID(0, 1), 1L);
+    map.put(new UUID(0, 1), 2L);
+    Map<Object, Object> view = Collections.unmodifiableMap(map);
+    assertThatThrownBy(() -> runShipped(view, value -> ((Map<?, ?>) value).size()))
+        .isInstanceOf(LockstepException.class);
   }
 
   @Test
