@@ -74,7 +74,8 @@ public record ServerConfiguration(
           "max-state-size is %d MiB, but the maximum heap is %d MiB: remove the setting, or raise -Xmx in LOCKSTEP_JAVA_OPTS"
               .formatted(limits.maxStateBytes() >> 20, limits.heapBytes() >> 20));
     }
-    // The current, a spare and a reusable segment stay, and a node is short of disk without room for two more.
+    // The current, a spare and a reusable segment stay, and a node is short of disk without room
+    // for two more.
     long minDiskBytes = limits.diskReserveBytes() + 5L * nodeOptions.walSegmentBytes();
     if (diskQuotaBytes != null && diskQuotaBytes <= minDiskBytes) {
       conflicts.add(
