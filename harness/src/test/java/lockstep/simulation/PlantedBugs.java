@@ -190,10 +190,10 @@ final class PlantedBugs {
             "attempt.findLowestPosition()",
             "attempt.getRank()"),
         new PlantedBug(
-            "a put does not wait for claims with lower positions",
+            "held puts are appended from the highest position to the lowest",
             "shard.transaction.HeldPuts",
-            "&& order.putsByPosition.firstKey() <= limit",
-            ""),
+            "pollFirstEntry()",
+            "pollLastEntry()"),
         new PlantedBug(
             "a conflict aborts the attempt",
             "shard.leader.CoordinatorLeader",
