@@ -27,3 +27,8 @@ On three servers with pauses of 100 ms, 6 of 17,532 values preceded the put that
 
 **Cost.** Transactions that may put on one channel conflict like those on one ref. A change of coordinator takes two commits and a round trip, and one shard runs
 the calls of a busy channel. With 64 threads on 1, 16 or 200 channels, one run of each version on a loaded machine showed no loss of throughput. The transactions of the dispatch job do not put.
+
+**A planted bug became harmless.** `HeldPuts` makes a put wait for claims with lower positions, and a planted bug removed that wait. The decisions of one coordinator arrive in
+the order of their positions, so the simulator no longer found it, and its search outlasted the timeout of CI. A log of format 2 still needs the wait: `HeldPutsTest` replays
+the claims of two coordinators, and fails without it. The planted bug now reverses the held puts, which seed 6 shows.
+Removing `PutKey` is no planted bug, as 200 s of simulation did not show it.

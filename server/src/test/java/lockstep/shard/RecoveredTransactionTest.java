@@ -54,8 +54,7 @@ class RecoveredTransactionTest {
     return state;
   }
 
-  private static void startLeader(ShardFixture target, ShardState state, long term)
-      throws IOException {
+  static void startLeader(ShardFixture target, ShardState state, long term) throws IOException {
     TestShard shard = target.shards.get(state.shard);
     shard.replaceState(
         target.factory.restore(
