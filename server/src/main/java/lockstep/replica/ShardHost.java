@@ -90,8 +90,8 @@ public final class ShardHost {
   }
 
   /**
-   * Returns whether the node has been a member, and this process has not since seen the shard with
-   * all of its voters on other nodes.
+   * Returns whether the node has been a member, or cannot know because it started empty, and this
+   * process has not since seen the shard with all of its voters on other nodes.
    */
   public boolean mayHaveLostReplica() {
     return mayHaveLostReplica;
@@ -110,6 +110,7 @@ public final class ShardHost {
     identityPosition = recovered.identityPosition();
     mayHaveLostReplica =
         identity != null
+            || directory.isFirstBoot()
             || getOrigin().membership().findMemberOnNode(directory.getOwnNodeId()) != null;
     LogPrefix snapshot = recovered.snapshot();
     Member seeded =

@@ -14,6 +14,7 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
+import lockstep.admin.Survivor;
 import lockstep.checker.SequencingChecker;
 import lockstep.checker.SnapshotReplayChecker;
 import lockstep.checker.ViolationException;
@@ -205,6 +206,24 @@ public final class SimulatedCluster {
   /** Allows the shards to commit other entries than they have so far, after a loss of data. */
   public void forgetCommittedLogs() {
     comparator.forgetCommittedLogs();
+  }
+
+  /** Makes {@code survivor} the only voter of the shards that it has, as {@code force} does. */
+  public void forceShards(SimulatedServer survivor) {
+    Address address = survivor.getOptions().listenAddress();
+    int epoch = ++lastEpoch;
+    admin.sendRequest(
+        address,
+        new AdminRequest.Recover(new RecoveryRequest.FindSurvivors()),
+        reply -> {
+          for (Survivor source : ((AdminReply.Survivors) reply).survivors()) {
+            sendUntilDone(
+                address,
+                new AdminRequest.Recover(
+                    new RecoveryRequest.Force(
+                        source.shard(), epoch, source, /* unixSeconds= */ 1)));
+          }
+        });
   }
 
   /** Makes the running servers stop waiting for absent voters, as {@code force} does. */

@@ -26,6 +26,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.ShardOptions;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
@@ -71,6 +72,25 @@ final class ScriptedNodes {
       Duration replacementDelay,
       long heapBytes,
       ShardOptions shardOptions) {
+    this(
+        nodeCount,
+        replicaCount,
+        shardCount,
+        replacementDelay,
+        heapBytes,
+        shardOptions,
+        /* isChecked= */ true);
+  }
+
+  /** Only unchecked replicas allow a forced epoch, which changes their state without an entry. */
+  ScriptedNodes(
+      int nodeCount,
+      int replicaCount,
+      int shardCount,
+      Duration replacementDelay,
+      long heapBytes,
+      ShardOptions shardOptions,
+      boolean isChecked) {
     ClusterProfile profile =
         new ClusterProfile(
             nodeCount,
@@ -87,7 +107,14 @@ final class ScriptedNodes {
             /* socketBufferBytes= */ 256 << 10,
             /* maxSyncLatency= */ MILLISECOND,
             /* maxWakeUpDelay= */ 20 * MICROSECOND);
-    cluster = new SimulatedCluster(scheduler, network, profile, TIMEOUT, null, heapBytes);
+    SimulatedCluster.CustomMachines machines =
+        isChecked
+            ? null
+            : new SimulatedCluster.CustomMachines(
+                new ShardStateMachineFactory(
+                    shardOptions, new ProgramEvaluator(scheduler, Runnable::run)),
+                /* isChecked= */ false);
+    cluster = new SimulatedCluster(scheduler, network, profile, TIMEOUT, machines, heapBytes);
     cluster.createCluster();
   }
 
