@@ -7,6 +7,7 @@ tests:
       - {series: 'up{job="lockstep"}', values: 1+0x60}
       - {series: 'lockstep_ready{job="lockstep"}', values: 1+0x60}
       - {series: 'lockstep_shards_without_leader{job="lockstep"}', values: 0+0x60}
+      - {series: 'lockstep_shards_stalled{job="lockstep"}', values: 0+0x60}
       - {series: 'lockstep_shards_under_replicated{job="lockstep"}', values: 0+0x60}
       - {series: 'lockstep_stuck_keys{job="lockstep"}', values: 0+0x60}
       - {series: 'lockstep_shortage{job="lockstep",resource="disk"}', values: 0+0x60}
@@ -31,6 +32,7 @@ tests:
       - {series: 'up{job="lockstep"}', values: 0+0x60}
       - {series: 'lockstep_ready{job="lockstep"}', values: 0+0x60}
       - {series: 'lockstep_shards_without_leader{job="lockstep"}', values: 2+0x60}
+      - {series: 'lockstep_shards_stalled{job="lockstep"}', values: 2+0x60}
       - {series: 'lockstep_shards_under_replicated{job="lockstep"}', values: 2+0x60}
       - {series: 'lockstep_stuck_keys{job="lockstep"}', values: 2+0x60}
       - {series: 'lockstep_shortage{job="lockstep",resource="disk"}', values: 1+0x60}
@@ -52,6 +54,7 @@ tests:
           - {labels: '{alertname="LockstepClusterDown"}', value: 1}
           - {labels: '{alertname="LockstepNotReady"}', value: 1}
           - {labels: '{alertname="LockstepShardWithoutLeader"}', value: 1}
+          - {labels: '{alertname="LockstepShardStalled"}', value: 1}
           - {labels: '{alertname="LockstepUnderReplicated"}', value: 1}
           - {labels: '{alertname="LockstepStuckKeys"}', value: 1}
           - {labels: '{alertname="LockstepRefusingWrites"}', value: 1}

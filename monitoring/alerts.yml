@@ -30,12 +30,19 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no leader."
           runbook: docs/operations.md#lost-majority-and-backup
+      - alert: LockstepShardStalled
+        expr: sum by (job) (lockstep_shards_stalled) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards commit no writes, because disks have stalled."
+          runbook: docs/operations.md#first-checks
       - alert: LockstepUnderReplicated
         expr: sum by (job) (lockstep_shards_under_replicated) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards have too few live replicas."
+          summary: "{{ $value }} shards have too few working replicas."
           runbook: docs/operations.md#replace-a-node
       - alert: LockstepStuckKeys
         expr: sum by (job) (lockstep_stuck_keys) > 0

@@ -1,6 +1,9 @@
 package lockstep.admin;
 
 import java.util.List;
+import lockstep.admin.AdminReply.MemberStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.cluster.Shortage;
 import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ObjectName;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     stopping
  * @param isWitnessed whether its peers know that its disk is current, and so can vouch for it
  * @param liveNodeIds this node and the peers that answer it
+ * @param degradedNodeIds those of {@code liveNodeIds} that are degraded
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it
  * @param rebuildingShardCount the shards that have a leader, and lack a voter until its replica is
  *     rebuilt, here or on another node
@@ -26,6 +30,7 @@ public record NodeHealth(
     boolean isDegraded,
     boolean isWitnessed,
     List<Integer> liveNodeIds,
+    List<Integer> degradedNodeIds,
     List<Integer> oneWayNodeIds,
     int rebuildingShardCount,
     List<Shortage> shortages,
@@ -37,6 +42,26 @@ public record NodeHealth(
     List<ObjectName> stuckKeys,
     ActivityCounters.Totals activity) {
   public static final int MAX_STUCK_KEYS_PER_SHARD = 100;
+
+  /** Counts the voters that can acknowledge a write of {@code leader}, a replica of this node. */
+  public long countWorkingVoters(ReplicaStatus leader) {
+    return leader.members().stream()
+        .filter(member -> member.isVoter() && member.isCaughtUp())
+        .filter(member -> !degradedNodeIds.contains(member.nodeId()))
+        .count();
+  }
+
+  /**
+   * Returns whether {@code replica} leads a shard that has no majority without its degraded voters.
+   * Those answer heartbeats, so the leader stays although it cannot commit.
+   */
+  public boolean isShardStalled(ReplicaStatus replica) {
+    List<Integer> voterIds =
+        replica.members().stream().filter(MemberStatus::isVoter).map(MemberStatus::nodeId).toList();
+    return replica.role() == ReplicaRole.LEADER
+        && voterIds.stream().anyMatch(degradedNodeIds::contains)
+        && 2 * countWorkingVoters(replica) <= voterIds.size();
+  }
 
   public @Nullable Shortage findShortage(int nodeId) {
     return shortages.stream()

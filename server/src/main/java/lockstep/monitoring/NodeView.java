@@ -47,15 +47,13 @@ record NodeView(
   /** Counts among the shards that this node leads. */
   long countUnderReplicatedShards() {
     return findLedShards().stream()
-        .filter(
-            replica ->
-                replica.members().stream()
-                        .filter(
-                            member ->
-                                member.isVoter() && health.liveNodeIds().contains(member.nodeId()))
-                        .count()
-                    < descriptor.replicaCount())
+        .filter(replica -> health.countWorkingVoters(replica) < descriptor.replicaCount())
         .count();
+  }
+
+  /** Counts among the shards that this node leads. */
+  long countStalledShards() {
+    return status.replicas().stream().filter(health::isShardStalled).count();
   }
 
   /**

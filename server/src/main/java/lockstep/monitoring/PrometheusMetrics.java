@@ -98,8 +98,12 @@ final class PrometheusMetrics {
         view.countShardsWithoutLeader());
     addGauge(
         "shards_under_replicated",
-        "Shards led here that have too few live voters.",
+        "Shards led here that have too few working voters.",
         view.countUnderReplicatedShards());
+    addGauge(
+        "shards_stalled",
+        "Shards led here that have no majority without the nodes that are stopping or whose disk has stalled.",
+        view.countStalledShards());
     addGauges(
         "replicas",
         "Replicas on this node.",

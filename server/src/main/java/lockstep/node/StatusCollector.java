@@ -89,13 +89,16 @@ final class StatusCollector {
   private NodeHealth createHealth(ClusterNode cluster) {
     PeerDirectory directory = cluster.getServices().directory();
     ResourceGuard resources = cluster.getControl().getResources();
-    return new NodeHealth(
-        directory.isDegraded(),
-        cluster.getNetworkLoop().hasReportedVerification(),
+    List<Integer> liveNodeIds =
         directory.getDescriptor().getCurrentNodes().stream()
             .map(ClusterDescriptor.NodeDescriptor::nodeId)
             .filter(directory::isAlive)
-            .toList(),
+            .toList();
+    return new NodeHealth(
+        directory.isDegraded(),
+        cluster.getNetworkLoop().hasReportedVerification(),
+        liveNodeIds,
+        liveNodeIds.stream().filter(directory::isDegraded).toList(),
         directory.getPeers().stream().filter(Peer::isOneWay).map(Peer::getNodeId).toList(),
         countRebuildingShards(cluster.getServices().routes().getRoutes(), directory),
         directory.findShortages(),
@@ -110,8 +113,8 @@ final class StatusCollector {
 
   /**
    * Includes the replicas that were removed because they do not fit. No membership records which
-   * node lost them, so a shard with too few members counts on its former members, and on each node
-   * that is in no such shard.
+   * node lost them, so a shard with too few members counts on its former members, on each node that
+   * is in no such shard, and on each node that it needs.
    */
   private int countRebuildingShards(List<Route> routes, PeerDirectory directory) {
     List<Route> available =
@@ -129,10 +132,17 @@ final class StatusCollector {
             .map(Route::shard)
             .toList();
     boolean isAbsentFromAll = missingShards.size() == underReplicated.size();
+    List<Integer> activeNodeIds =
+        directory.getDescriptor().nodes().stream()
+            .filter(descriptor -> descriptor.state() == ClusterDescriptor.NodeState.ACTIVE)
+            .map(ClusterDescriptor.NodeDescriptor::nodeId)
+            .toList();
+    boolean isNeededByAll =
+        activeNodeIds.size() <= replicaCount && activeNodeIds.contains(directory.getOwnNodeId());
     return (int) available.stream().filter(route -> isRebuilding(route, directory)).count()
         + (int)
             missingShards.stream()
-                .filter(shard -> isAbsentFromAll || formerShards.contains(shard))
+                .filter(shard -> isAbsentFromAll || isNeededByAll || formerShards.contains(shard))
                 .count();
   }
 

@@ -74,6 +74,11 @@ public final class Peer {
     return isAlive && isOneWay;
   }
 
+  /** Returns whether the peer is alive, and says that its disk has stalled or it is stopping. */
+  public boolean isDegraded() {
+    return isAlive && isDegraded;
+  }
+
   public boolean isAlive() {
     return isAlive;
   }

@@ -117,6 +117,12 @@ public final class PeerDirectory {
     return isDegraded || isStopping;
   }
 
+  /** As {@link #isDegraded()}, for this node or a live peer. */
+  public boolean isDegraded(int nodeId) {
+    Peer peer = findPeer(nodeId);
+    return peer == null ? nodeId == getOwnNodeId() && isDegraded() : peer.isDegraded();
+  }
+
   /** Returns whether this node is so much slower than most that it should serve no client. */
   public boolean isSlow() {
     return isSlow;

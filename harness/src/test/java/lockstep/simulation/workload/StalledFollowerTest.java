@@ -1,9 +1,16 @@
 package lockstep.simulation.workload;
 
+import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lockstep.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StalledFollowerTest {
   private static final int SHARD_COUNT = 16;
@@ -19,5 +26,48 @@ class StalledFollowerTest {
         assertThat(nodes.awaitResult(client.increment(shard, count % 2 * 50_000))).isEqualTo(count);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, 0", "2, false, 4", "3, false, 4", "1, true, 4"})
+  void shardsAreReportedAsStalledWhileTheirWritesWait(
+      int stalledDiskCount, boolean isPeerDown, int expectedShardCount) {
+    ScriptedNodes nodes = new ScriptedNodes(3, 4);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    if (isPeerDown) {
+      servers.get(2).startOutage(/* isPowerLoss= */ false);
+    }
+    ScriptedNodes.Client client = nodes.connectClient();
+    for (int shard = 0; shard < 4; shard++) {
+      nodes.awaitResult(client.increment(shard));
+    }
+    assertThat(countStalledShards(nodes)).isZero();
+
+    for (SimulatedServer server : servers.subList(0, stalledDiskCount)) {
+      server.getDisk().setExtraDelay(Duration.ofDays(30).toNanos());
+    }
+    List<CompletableFuture<Long>> writes =
+        IntStream.range(0, 4).mapToObj(client::increment).toList();
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThat(writes).filteredOn(write -> !write.isDone()).hasSize(expectedShardCount);
+    assertThat(countStalledShards(nodes)).isEqualTo(expectedShardCount);
+
+    for (SimulatedServer server : servers.subList(0, stalledDiskCount)) {
+      server.startOutage(/* isPowerLoss= */ false);
+      server.getDisk().setExtraDelay(0);
+      server.endOutage();
+    }
+    if (isPeerDown) {
+      servers.get(2).endOutage();
+    }
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(writes).allMatch(CompletableFuture::isDone);
+    assertThat(countStalledShards(nodes)).isZero();
+  }
+
+  private static long countStalledShards(ScriptedNodes nodes) {
+    return nodes.cluster.waitForStatus("any status", any -> true).nodes().stream()
+        .flatMap(node -> node.replicas().stream().filter(node.health()::isShardStalled))
+        .count();
   }
 }

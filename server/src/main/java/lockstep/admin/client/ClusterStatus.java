@@ -234,6 +234,26 @@ public record ClusterStatus(
     return answer != null && answer.health() != null && answer.health().isDegraded();
   }
 
+  /** Counts the shards in which {@code nodeId} is a degraded voter, and that cannot commit. */
+  long countStalledShards(int nodeId) {
+    long count = 0;
+    for (NodeStatus answer : nodeStatuses.values()) {
+      NodeHealth health = answer.health();
+      if (health != null && health.degradedNodeIds().contains(nodeId)) {
+        count +=
+            answer.replicas().stream()
+                .filter(
+                    replica ->
+                        Objects.equals(shards.get(replica.shard()).leader(), answer.nodeId()))
+                .filter(health::isShardStalled)
+                .flatMap(replica -> replica.members().stream())
+                .filter(member -> member.isVoter() && member.nodeId() == nodeId)
+                .count();
+      }
+    }
+    return count;
+  }
+
   List<Integer> findPeersThatReach(int nodeId) {
     return nodeStatuses.values().stream()
         .filter(

@@ -107,7 +107,16 @@ final class ProblemFinder {
             "Check the network path to it, and its log.");
       }
     }
-    if (status.isNodeDegraded(nodeId)) {
+    long stalledShardCount = status.countStalledShards(nodeId);
+    if (stalledShardCount > 0) {
+      problems.add(
+          new Problem(
+              true,
+              "Node %d is stopping, or its disk has stalled. %d of its shards have no working majority, and commit no writes."
+                  .formatted(nodeId, stalledShardCount),
+              "Check the storage of their servers, and start those that are down.",
+              null));
+    } else if (status.isNodeDegraded(nodeId)) {
       addWarning(
           "Node " + nodeId + " is stopping, or its disk has stalled.",
           "Stop no further server until it has recovered or been replaced.");

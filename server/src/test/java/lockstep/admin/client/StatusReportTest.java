@@ -103,6 +103,7 @@ class StatusReportTest {
             isDegraded,
             true,
             NODE_IDS,
+            isDegraded ? NODE_IDS : List.of(),
             List.of(),
             0,
             List.of(),
@@ -122,6 +123,13 @@ class StatusReportTest {
     StatusReport report = createCaughtUpReport(true, List.of());
     assertThat(report.healthy()).isFalse();
     assertThat(report.problems().get(0).description()).contains("Node 0", "stalled");
+  }
+
+  @Test
+  void stalledDisksOfAMajorityAreAnOutage() {
+    assertThat(createCaughtUpReport(true, List.of()).problems())
+        .hasSize(3)
+        .allMatch(Problem::isOutage);
   }
 
   @Test
