@@ -8,7 +8,7 @@
 the end of the value. The set had hashed the modified list.
 
 **Fix.** Each constructor has its own count, so one that modifies its arguments early is always checked. A write that is
-found only at the end refuses the value.
+found only at the end refused the value, until k483.
 
 **Test.** `JavaConstantsTest.largeArgumentOfAnotherRecordDoesNotDelayTheUndoOfAWrite` and
 `lateWriteToALargeSharedArgumentIsRefused` failed without the fix.

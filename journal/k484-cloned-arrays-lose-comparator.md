@@ -1,9 +1,13 @@
 # A record that clones arrays into a sorted map loses its comparator
 
-Found by a model that wrote none of the code, testing clients. Open.
+Found by a model that wrote none of the code, testing clients.
 
 Its copies look keys up by `equals`. 0.2.0 is right.
 
 **Cause.** `JavaRecordFactory.restoresComparator` lets the writer omit the comparator, but `isCopy` compares the maps by `equals`, and rejects the constructor's map for its cloned arrays.
 
-No fix was tried.
+**Fix.** `isCopy` compares the entries of maps and sets of different classes. `restoresComparator` requires `isCopy` too.
+
+**Cost.** A record is refused if its constructor both changes the entries and sorts them with a comparator that cannot be stored. Its copies had lost the comparator.
+
+**Tests.** In `JavaConstantsTest`, `recordThatClonesArraysKeepsItsComparator` and `recordIsRefusedIfItsConstructorSortsOnlyAChangedMap` failed without the fix.

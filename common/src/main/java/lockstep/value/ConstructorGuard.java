@@ -22,10 +22,11 @@ final class ConstructorGuard {
   private final List<MutableSnapshot> snapshots = new ArrayList<>();
   private Set<Object> visitedObjects = createIdentitySet();
   private long checkedElementCount;
-  private boolean hasFoundModification;
+  private boolean checksEveryCall;
 
-  ConstructorGuard(Constructor<?> constructor) {
+  ConstructorGuard(Constructor<?> constructor, boolean checksEveryCall) {
     this.constructor = constructor;
+    this.checksEveryCall = checksEveryCall;
   }
 
   Object invokeConstructor(@Nullable Object[] arguments) throws ReflectiveOperationException {
@@ -36,9 +37,9 @@ final class ConstructorGuard {
     } finally {
       List<MutableSnapshot> newSnapshots = snapshots.subList(firstIndex, snapshots.size());
       for (MutableSnapshot snapshot : newSnapshots) {
-        hasFoundModification |= snapshot.restoreContent();
+        checksEveryCall |= snapshot.restoreContent();
       }
-      if (hasFoundModification || checkedElementCount <= MAX_REPEATED_ELEMENT_COUNT) {
+      if (checksEveryCall || checkedElementCount <= MAX_REPEATED_ELEMENT_COUNT) {
         newSnapshots.clear();
         checkSharedArguments();
       }
@@ -51,7 +52,7 @@ final class ConstructorGuard {
    * @throws ValueLimitException if one was modified, since it may have been hashed or copied since
    */
   void checkSharedArguments() {
-    if (snapshots.stream().anyMatch(MutableSnapshot::isModified)) {
+    if (hasLateWrite()) {
       throw new ValueLimitException(
           "The constructor of "
               + constructor.getDeclaringClass().getName()
@@ -61,6 +62,11 @@ final class ConstructorGuard {
     if (!visitedObjects.isEmpty()) {
       visitedObjects = createIdentitySet();
     }
+  }
+
+  /** Returns whether an argument was modified by a call after which it was not checked. */
+  boolean hasLateWrite() {
+    return snapshots.stream().anyMatch(MutableSnapshot::isModified);
   }
 
   private void addSnapshots(@Nullable Object[] values) {

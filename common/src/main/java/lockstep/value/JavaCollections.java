@@ -1,6 +1,10 @@
 package lockstep.value;
 
+import clojure.lang.Keyword;
+import clojure.lang.PersistentTreeMap;
+import clojure.lang.PersistentTreeSet;
 import clojure.lang.RT;
+import clojure.lang.Sorted;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.ArrayDeque;
@@ -62,6 +66,9 @@ public final class JavaCollections {
 
   private static final Kind[] KINDS = Kind.values();
   private static final JdkField ACCESS_ORDER = JdkField.of(LinkedHashMap.class, "accessOrder");
+  private static final Class<?> SET_FROM_MAP =
+      Collections.newSetFromMap(new TreeMap<>()).getClass();
+  private static final Class<?> IDENTITY_KEY_SET = new IdentityHashMap<>().keySet().getClass();
   private static final JdkField ENUM_MAP_TYPE = JdkField.of(EnumMap.class, "keyType");
 
   /** The field of a wrapper of {@link Collections} that holds the wrapped collection. */
@@ -92,15 +99,49 @@ public final class JavaCollections {
    * wrapper hides.
    */
   static Object findBackingCollection(Object collection) {
-    Object wrapped =
-        WRAPPED_FIELDS
-            .get(collection.getClass())
-            .map(field -> field.getValue(collection))
-            .orElse(null);
+    Object wrapped = findWrappedCollection(collection);
     if (wrapped == null || !isSupported(wrapped.getClass())) {
       return collection;
     }
     return hasDefaults(wrapped) ? collection : findBackingCollection(wrapped);
+  }
+
+  private static @Nullable Object findWrappedCollection(Object collection) {
+    return WRAPPED_FIELDS
+        .get(collection.getClass())
+        .map(field -> field.getValue(collection))
+        .orElse(null);
+  }
+
+  /** Returns the collection that looks up the keys of {@code collection}, even if unsupported. */
+  private static Object findLookupCollection(Object collection) {
+    Object wrapped =
+        SET_FROM_MAP.isInstance(collection)
+            ? CollectionViews.findSource(collection)
+            : findWrappedCollection(collection);
+    return wrapped == null ? collection : findLookupCollection(wrapped);
+  }
+
+  /**
+   * Refuses a view of an {@link IdentityHashMap}, whose copy would compare keys by {@code equals},
+   * unless no key can be added and each is equal only to itself.
+   */
+  private static void requireLookupByEquals(Object collection, Object lookupCollection) {
+    if (!(lookupCollection instanceof IdentityHashMap
+        || IDENTITY_KEY_SET.isInstance(lookupCollection))) {
+      return;
+    }
+    boolean canAddKeys = hasIdentity(collection) && !IDENTITY_KEY_SET.isInstance(lookupCollection);
+    Collection<?> keys =
+        collection instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) collection;
+    if (canAddKeys
+        || !keys.stream()
+            .allMatch(
+                key -> key instanceof Enum || key instanceof Keyword || key instanceof Class)) {
+      throw new UnencodableValueException(
+          "cannot encode a view of a java.util.IdentityHashMap; copy it into a collection that"
+              + " compares keys by equals");
+    }
   }
 
   /**
@@ -108,7 +149,7 @@ public final class JavaCollections {
    */
   static @Nullable Comparator<?> findHiddenComparator(@Nullable Object value) {
     return (value instanceof Map || value instanceof Set) && findComparator(value) == null
-        ? findComparator(findBackingCollection(value))
+        ? findComparator(findLookupCollection(value))
         : null;
   }
 
@@ -138,6 +179,10 @@ public final class JavaCollections {
   private static @Nullable Comparator<?> findComparator(Object collection) {
     if (collection instanceof SortedMap<?, ?> map) {
       return map.comparator();
+    } else if (collection instanceof PersistentTreeMap || collection instanceof PersistentTreeSet) {
+      // Another Sorted, such as a priority map, need not order its keys.
+      Comparator<?> comparator = ((Sorted) collection).comparator();
+      return RT.DEFAULT_COMPARATOR.equals(comparator) ? null : comparator;
     }
     return collection instanceof SortedSet<?> set ? set.comparator() : null;
   }
@@ -150,7 +195,7 @@ public final class JavaCollections {
         && type != IdentityHashMap.class
         && type != WeakHashMap.class
         && type != Hashtable.class
-        && !type.getName().equals("java.util.Collections$SetFromMap")
+        && type != SET_FROM_MAP
         && Stream.of(List.class, Set.class, Map.class, ArrayDeque.class)
             .anyMatch(supported -> supported.isAssignableFrom(type));
   }
@@ -173,10 +218,15 @@ public final class JavaCollections {
     }
     Object backing =
         collection == writer.rebuiltWrapper ? collection : findBackingCollection(collection);
-    Kind kind = getKind(backing);
+    Object lookupCollection =
+        collection == writer.rebuiltWrapper ? collection : findLookupCollection(backing);
+    requireLookupByEquals(collection, lookupCollection);
+    Comparator<?> comparator = findComparator(lookupCollection);
+    Kind sortedKind = collection instanceof Map ? Kind.SORTED_MAP : Kind.SORTED_SET;
+    Kind kind = comparator != null ? sortedKind : getKind(backing);
     writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
     if (kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET) {
-      writer.writeComparator(findComparator(backing), backing);
+      writer.writeComparator(comparator, backing);
     } else if (kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
       writer.writeValue(findEnumConstant(backing));
     } else if (hasDefaults(backing)) {

@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import clojure.lang.RT;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -7,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -132,7 +134,8 @@ final class JavaRecordFactory {
 
   /**
    * Returns whether the constructor sorts an unsorted copy of the field at {@code index} as in
-   * {@code record}. That field must hold a wrapper of a map or a set with a comparator.
+   * {@code record}, and keeps its content. That field must hold a wrapper of a map or a set with a
+   * comparator.
    */
   boolean restoresComparator(Object record, int index) {
     @Nullable Object[] values = getFieldValues(record);
@@ -143,9 +146,12 @@ final class JavaRecordFactory {
             ? new LinkedHashMap<>(map)
             : new LinkedHashSet<>((Set<?>) wrapper);
     @Nullable Object[] copies =
-        tryConstructFields(new ConstructorGuard(canonicalConstructor), values);
+        tryConstructFields(
+            new ConstructorGuard(canonicalConstructor, /* checksEveryCall= */ true), values);
     return copies != null
-        && comparator.getClass().isInstance(JavaCollections.findHiddenComparator(copies[index]));
+        && comparator.getClass().isInstance(JavaCollections.findHiddenComparator(copies[index]))
+        && RT.count(copies[index]) == RT.count(wrapper)
+        && isCopy(copies[index], values[index]);
   }
 
   /** Returns the fields of a record of {@code values}, or null if the constructor throws. */
@@ -225,9 +231,31 @@ final class JavaRecordFactory {
     boolean hasSameOrder =
         copy.getClass() == original.getClass()
             || (copy instanceof List && original instanceof List);
-    return (hasSameOrder && (copy instanceof Collection || copy instanceof Map))
-        ? isCopy(MutableSnapshot.copyContent(copy), MutableSnapshot.copyContent(original))
-        : Objects.deepEquals(copy, original);
+    if (hasSameOrder && (copy instanceof Collection || copy instanceof Map)) {
+      return hasCopiesInOrder(copy, original);
+    } else if (Objects.deepEquals(copy, original)) {
+      return true;
+    } else if (copy instanceof Map<?, ?> copies && original instanceof Map<?, ?> originals) {
+      return hasCopiedEntries(copies, originals);
+    }
+    return copy instanceof Set && original instanceof Set && hasCopiesInOrder(copy, original);
+  }
+
+  private static boolean hasCopiesInOrder(Object copies, Object originals) {
+    return isCopy(MutableSnapshot.copyContent(copies), MutableSnapshot.copyContent(originals));
+  }
+
+  /** Pairs the entries by position if the keys are in the same order, and otherwise by key. */
+  private static boolean hasCopiedEntries(Map<?, ?> copies, Map<?, ?> originals) {
+    if (hasCopiesInOrder(copies.keySet(), originals.keySet())) {
+      return hasCopiesInOrder(copies.values(), originals.values());
+    }
+    // A lookup in copies itself could call its comparator or change its access order.
+    Map<?, ?> copiesByKey = new HashMap<>(copies);
+    return copies.size() == originals.size()
+        && copiesByKey.keySet().equals(originals.keySet())
+        && originals.entrySet().stream()
+            .allMatch(entry -> isCopy(copiesByKey.get(entry.getKey()), entry.getValue()));
   }
 
   private Object restoreRecord(ValueReader reader, @Nullable Object[] values)

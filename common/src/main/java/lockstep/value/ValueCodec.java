@@ -33,9 +33,10 @@ public final class ValueCodec {
 
   /** As {@link #decode}. */
   public MeasuredValue decodeAndMeasure(byte[] bytes) {
-    MeasuringReader reader = new MeasuringReader(bytes, handleResolver, codeResolver);
-    Object value = reader.readLastValue();
-    return new MeasuredValue(value, Math.max(bytes.length, reader.heapBytes));
+    return ValueReader.decodeWithRetry(
+        () -> new MeasuringReader(bytes, handleResolver, codeResolver),
+        reader ->
+            new MeasuredValue(reader.readLastValue(), Math.max(bytes.length, reader.heapBytes)));
   }
 
   /** As {@link #encode}, and applies {@link HandleResolver#requireResolvable} to each handle. */
@@ -134,6 +135,16 @@ public final class ValueCodec {
       List<Object> passedObjects,
       ValueCodec source,
       Map<String, RecordLayout> genericLayouts) {
+    return ValueReader.<ValueReader, @Nullable Object>decodeWithRetry(
+        () -> createConvertingReader(bytes, passedObjects, source, genericLayouts),
+        ValueReader::readLastValue);
+  }
+
+  private ValueReader createConvertingReader(
+      byte[] bytes,
+      List<Object> passedObjects,
+      ValueCodec source,
+      Map<String, RecordLayout> genericLayouts) {
     return new ValueReader(bytes, handleResolver, codeResolver) {
       @Override
       protected Object readExtension(int tag) {
@@ -171,18 +182,18 @@ public final class ValueCodec {
 
       @Override
       protected void requestClass(String name) {}
-    }.readLastValue();
+    };
   }
 
   /** As {@link #decode}. */
   public CodedValue decodeAndClassify(byte[] bytes) {
-    ValueReader reader = new ValueReader(bytes, handleResolver, codeResolver);
-    Object value = reader.readLastValue();
-    return new CodedValue(value, bytes, reader.isPlain, List.of());
+    return ValueReader.decodeWithRetry(
+        () -> new ValueReader(bytes, handleResolver, codeResolver),
+        reader -> new CodedValue(reader.readLastValue(), bytes, reader.isPlain, List.of()));
   }
 
   /** Decodes the result of {@link #encode}, or throws {@link MalformedDataException}. */
   public @Nullable Object decode(byte[] bytes) {
-    return new ValueReader(bytes, handleResolver, codeResolver).readLastValue();
+    return decodeAndClassify(bytes).value();
   }
 }

@@ -60,6 +60,9 @@ public class ValueReader {
   /** Whether the current value is part of a key that a custom comparator orders. */
   boolean isInSortedKey;
 
+  /** Whether each {@link ConstructorGuard} checks shared arguments after every call. */
+  boolean checksEveryConstructorCall;
+
   private Map<String, RecordLayout> genericLayouts = Map.of();
   private @Nullable IdentityHashMap<Object, Supplier<GenericRecord>> storedVersions;
   private @Nullable IdentityHashMap<Object, SnapshotGraph> fieldSnapshots;
@@ -94,6 +97,30 @@ public class ValueReader {
     this.remainingElementCount = bytes.length;
   }
 
+  /**
+   * Applies {@code decoder} to a reader from {@code readerFactory}. After a record constructor's
+   * write that {@link ConstructorGuard} found too late, a second reader decodes the input again,
+   * and undoes each write at once.
+   */
+  public static <R extends ValueReader, T extends @Nullable Object> T decodeWithRetry(
+      Supplier<R> readerFactory, Function<R, T> decoder) {
+    R reader = readerFactory.get();
+    try {
+      return decoder.apply(reader);
+    } catch (RuntimeException e) {
+      if (!reader.hasLateWrite()) {
+        throw e;
+      }
+    }
+    reader = readerFactory.get();
+    reader.checksEveryConstructorCall = true;
+    return decoder.apply(reader);
+  }
+
+  final boolean hasLateWrite() {
+    return constructorGuards.values().stream().anyMatch(ConstructorGuard::hasLateWrite);
+  }
+
   /** Reads a value that spans the rest of the input. */
   public final @Nullable Object readLastValue() {
     Object value = readValue();
@@ -118,7 +145,8 @@ public class ValueReader {
 
   final ConstructorGuard getConstructorGuard(Constructor<?> constructor) {
     constructorGuards = constructorGuards.isEmpty() ? new HashMap<>() : constructorGuards;
-    return constructorGuards.computeIfAbsent(constructor, ConstructorGuard::new);
+    return constructorGuards.computeIfAbsent(
+        constructor, key -> new ConstructorGuard(key, checksEveryConstructorCall));
   }
 
   /** Returns the snapshots that {@link StoredVersion} has taken of each field value. */

@@ -3,8 +3,10 @@ package lockstep.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clojure.lang.PersistentTreeMap;
 import java.io.Serializable;
 import java.text.Collator;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import lockstep.client.LockstepClient;
@@ -36,7 +39,6 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares lambdas that use static fields, records and enums with their local execution. */
 @SuppressWarnings({"ImmutableEnumChecker", "JdkObsolete", "ReferenceEquality"})
@@ -484,16 +486,66 @@ class JavaConstantsTest {
         });
   }
 
-  @Test
-  void lateWriteToALargeSharedArgumentIsRefused() {
+  private static List<Waypoint> createWaypointsWithSharedVisits() {
     List<Integer> visits = new ArrayList<>(Collections.nCopies(Waypoint.LAST_ID, 0));
-    List<Waypoint> waypoints =
-        IntStream.rangeClosed(1, Waypoint.LAST_ID)
-            .mapToObj(id -> new Waypoint(id, visits))
-            .toList();
-    assertThatThrownBy(() -> runShipped(waypoints, value -> value))
+    return IntStream.rangeClosed(1, Waypoint.LAST_ID)
+        .mapToObj(id -> new Waypoint(id, visits))
+        .toList();
+  }
+
+  static final class Timetable {
+    static final List<Waypoint> WAYPOINTS = createWaypointsWithSharedVisits();
+
+    private Timetable() {}
+  }
+
+  @Test
+  void lateWriteToALargeSharedArgumentOfACallIsUndone() {
+    List<Waypoint> waypoints = createWaypointsWithSharedVisits();
+    assertSameResult(0L, unused -> waypoints.get(0).visits().size());
+  }
+
+  @Test
+  void lateWriteToALargeSharedArgumentOfAConstantIsRefused() {
+    assertThatThrownBy(() -> runShipped(0L, unused -> Timetable.WAYPOINTS.size()))
         .isInstanceOf(LockstepException.class)
         .hasMessageContaining("Waypoint modifies");
+  }
+
+  @Test
+  void lateWriteToALargeSharedArgumentOfAStoredValueIsUndone() {
+    List<Waypoint> waypoints = createWaypointsWithSharedVisits();
+    Set<Waypoint> hashedAfterWrite = Set.of(waypoints.get(0));
+    List<Object> value = List.of(waypoints, hashedAfterWrite);
+    UpdateFunction<Object> inspect =
+        stored -> {
+          Waypoint first = (Waypoint) ((List<?>) ((List<?>) stored).get(0)).get(0);
+          return List.of(
+              first.visits().size(), ((Set<?>) ((List<?>) stored).get(1)).contains(first));
+        };
+    assertSameResult(value, inspect);
+    assertThat(inspect.apply(runShipped(value, stored -> stored))).isEqualTo(inspect.apply(value));
+  }
+
+  record Parcel(int id, Set<Integer> pendingIds) {
+    Parcel {
+      pendingIds.add(id);
+    }
+  }
+
+  @Test
+  void updateThatCausesALateWriteLeavesAReadableValue() {
+    Set<Integer> pendingIds = new HashSet<>();
+    AtomHandle<List<Parcel>> atom = client.atom(UUID.randomUUID().toString());
+    atom.create(IntStream.range(0, 600).mapToObj(id -> new Parcel(id, pendingIds)).toList());
+    for (int removedId : List.of(599, 598)) {
+      atom.update(
+          parcels -> {
+            parcels.get(0).pendingIds().remove(removedId);
+            return parcels;
+          });
+      assertThat(atom.getValue().get(0).pendingIds()).hasSize(removedId).doesNotContain(removedId);
+    }
   }
 
   record ArrayHeaders(Map<String, String[]> values) implements Serializable {
@@ -505,15 +557,140 @@ class JavaConstantsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the copy has an unsorted map", withExceptions = AssertionError.class)
   void recordThatClonesArraysKeepsItsComparator() {
     assertSameResult(
         new ArrayHeaders(Map.of("Accept", new String[] {"text"})),
         value -> ((ArrayHeaders) value).values().containsKey("ACCEPT"));
   }
 
+  record DeepCopies(Map<String, Object> values, Set<byte[]> digests) {
+    DeepCopies {
+      Map<String, Object> valueCopies = new TreeMap<>(String::compareToIgnoreCase);
+      values.forEach((name, value) -> valueCopies.put(name, copyValue(value)));
+      values = Collections.unmodifiableMap(valueCopies);
+      Set<byte[]> digestCopies = new TreeSet<>((left, right) -> left[0] - right[0]);
+      digests.forEach(digest -> digestCopies.add(digest.clone()));
+      digests = Collections.unmodifiableSet(digestCopies);
+    }
+
+    private static Object copyValue(Object value) {
+      if (value instanceof Map<?, ?> map) {
+        Map<Object, Object> copy = new HashMap<>();
+        map.forEach((key, element) -> copy.put(key, copyValue(element)));
+        return Collections.unmodifiableMap(copy);
+      }
+      return value instanceof byte[] bytes
+          ? bytes.clone()
+          : new ArrayDeque<>((Collection<?>) value);
+    }
+
+    List<Boolean> findKeys() {
+      return List.of(values.containsKey("NORTH"), digests.contains(new byte[] {1}));
+    }
+  }
+
   @Test
-  @ExpectedToFail(value = "it is stored as a plain map", withExceptions = AssertionError.class)
+  void recordThatCopiesElementsWithoutEqualsKeepsItsComparators() {
+    for (Object element :
+        List.of(new byte[] {2}, List.of(1L), Map.of("a", new byte[] {2}, "b", new byte[] {3}))) {
+      DeepCopies record = new DeepCopies(Map.of("north", element), Set.of(new byte[] {1}));
+      assertSameResult(record, stored -> ((DeepCopies) stored).findKeys());
+      assertSameResult(0L, unused -> record.findKeys());
+      assertThat(((DeepCopies) runShipped(record, stored -> stored)).findKeys()).containsOnly(true);
+    }
+    ArrayHeaders captured = new ArrayHeaders(Map.of("Accept", new String[] {"text"}));
+    assertThatThrownBy(() -> runShipped("ACCEPT", name -> captured.values().get(name)[0] = "xml"))
+        .isInstanceOf(LockstepException.class);
+  }
+
+  record ReversedDigests(Map<String, byte[]> digests) {
+    ReversedDigests {
+      Map<String, byte[]> original = digests;
+      List<String> names = new ArrayList<>(original.keySet());
+      Collections.reverse(names);
+      Map<String, byte[]> copy = new LinkedHashMap<>();
+      names.forEach(name -> copy.put(name, original.get(name).clone()));
+      digests = Collections.unmodifiableMap(copy);
+    }
+  }
+
+  @Test
+  void storedRecordKeepsAnUnmodifiableCopyOfArraysInAnotherOrder() {
+    AtomHandle<ReversedDigests> atom = client.atom(UUID.randomUUID().toString());
+    atom.create(new ReversedDigests(Map.of("a", new byte[] {1}, "b", new byte[] {2})));
+    Map<String, byte[]> digests = atom.getValue().digests();
+    assertThat(digests.get("b")).containsExactly(2);
+    assertThatThrownBy(digests::clear).isInstanceOf(UnsupportedOperationException.class);
+  }
+
+  record DoubledRates(Map<String, Long> rates) {
+    DoubledRates {
+      Map<String, Long> copy = new TreeMap<>(String::compareToIgnoreCase);
+      rates.forEach((zone, rate) -> copy.put(zone, 2 * rate));
+      rates = Collections.unmodifiableMap(copy);
+    }
+  }
+
+  @Test
+  void recordIsRefusedIfItsConstructorSortsOnlyAChangedMap() {
+    assertThatThrownBy(() -> runShipped(new DoubledRates(Map.of("north", 1L)), stored -> stored))
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContaining("the comparator of a sorted collection");
+  }
+
+  @Test
+  void everyViewThatComparesKeysByIdentityIsRefused() {
+    IdentityHashMap<Object, Boolean> map = new IdentityHashMap<>();
+    Set<Object> set = Collections.newSetFromMap(map);
+    Collections.addAll(set, new UUID(0, 1), new UUID(0, 1));
+    for (Object view :
+        List.of(
+            map.keySet(),
+            List.of(map.keySet(), Collections.synchronizedSet(map.keySet())),
+            Collections.unmodifiableMap(map).keySet(),
+            Collections.unmodifiableMap(Collections.synchronizedMap(map)),
+            Collections.unmodifiableSet(set),
+            Collections.checkedSet(set, Object.class),
+            Collections.synchronizedMap(new IdentityHashMap<>()))) {
+      assertThatThrownBy(() -> runShipped(view, stored -> stored))
+          .isInstanceOf(LockstepException.class)
+          .hasMessageContaining("IdentityHashMap");
+      assertThatThrownBy(() -> runShipped(0L, unused -> view.toString()))
+          .isInstanceOf(LockstepException.class)
+          .hasMessageContaining("IdentityHashMap");
+    }
+  }
+
+  @Test
+  @SuppressWarnings("IdentityHashMapUsage")
+  void unmodifiableIdentityMapOfEnumConstantsIsCopied() {
+    Map<State, Long> costs =
+        Collections.unmodifiableMap(new IdentityHashMap<>(Map.of(State.ON_VAN, 1L)));
+    assertSameResult(State.ON_VAN, state -> costs.get(state));
+    assertSameResult(costs.keySet(), states -> ((Set<?>) states).contains(State.ON_VAN));
+  }
+
+  @Test
+  void wrapperKeepsTheComparatorOfACollectionWithoutAnEncoding() {
+    Map<String, Boolean> map = new ConcurrentSkipListMap<>(String.CASE_INSENSITIVE_ORDER);
+    map.put("north", true);
+    Map<String, Boolean> wrapper = Collections.unmodifiableMap(map);
+    assertSameResult(wrapper, stored -> ((Map<?, ?>) stored).containsKey("NORTH"));
+    assertSameResult("NORTH", zone -> wrapper.containsKey(zone));
+    Map<?, ?> persistentMap =
+        new PersistentTreeMap(null, String.CASE_INSENSITIVE_ORDER).assoc("north", 1L);
+    assertSameResult(
+        Collections.unmodifiableMap(persistentMap),
+        stored -> ((Map<?, ?>) stored).containsKey("NORTH"));
+    Set<String> set = Collections.newSetFromMap(new TreeMap<>(String.CASE_INSENSITIVE_ORDER));
+    set.add("north");
+    for (Set<String> zones : List.of(wrapper.keySet(), Collections.unmodifiableSet(set))) {
+      assertSameResult(zones, stored -> ((Set<?>) stored).contains("NORTH"));
+      assertSameResult("NORTH", zone -> zones.contains(zone));
+    }
+  }
+
+  @Test
   void viewOfAnIdentityMapIsRefused() {
     IdentityHashMap<Object, Object> map = new IdentityHashMap<>();
     map.put(new UUID(0, 1), 1L);
