@@ -3,8 +3,10 @@ package lockstep.client;
 import clojure.lang.Util;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -136,6 +138,7 @@ final class TransactionClaims {
       checkedUses.add(checks.subList(offset, offset + Procedure.REPORTED_USE_LENGTH));
     }
     Set<List<?>> exhaustedUses = new HashSet<>();
+    Map<List<?>, Long> remainingClaimCounts = new HashMap<>();
     boolean isComplete = true;
     for (int offset = 0; offset < uses.size(); offset += Procedure.REPORTED_USE_LENGTH) {
       List<?> use = uses.subList(offset, offset + Procedure.REPORTED_USE_LENGTH);
@@ -152,7 +155,12 @@ final class TransactionClaims {
       if (value != null
           && claimedUses.contains(use)
           && checkedUses.contains(use)
+          && !remainingClaimCounts.containsKey(use)
           && heldDeliveries.hasClaimedAllOwnDeliveries(channel, value, caller, claimedDeliveries)) {
+        remainingClaimCounts.put(use, countUnclaimedOccurrences(call, channel, value));
+      }
+      if (remainingClaimCounts.containsKey(use)
+          && remainingClaimCounts.merge(use, -1L, Long::sum) < 0) {
         // The run guessed that its checks are true. The next reports what it still acknowledges.
         exhaustedUses.add(use);
         continue;
@@ -174,6 +182,19 @@ final class TransactionClaims {
       }
     }
     return isComplete || !checks.isEmpty();
+  }
+
+  /**
+   * Returns how often {@code call} captures the shared object {@code value}, less its claims. A
+   * batch has one occurrence for each delivery, also for those that other takers passed on.
+   */
+  private long countUnclaimedOccurrences(
+      CapturedCall call, RemoteChannel<?> channel, Object value) {
+    return call.payloadObjects().stream().filter(other -> Util.identical(other, value)).count()
+        - deliveries.stream()
+            .filter(delivery -> delivery.getId().channel().equals(channel.getName()))
+            .filter(delivery -> Util.identical(delivery.getValue(), value))
+            .count();
   }
 
   /**

@@ -341,6 +341,7 @@ public final class CallEncoder {
     boolean marksDeliveredValues;
     private final List<Object> markedValues = new ArrayList<>();
     private @Nullable IdentityHashMap<Object, Integer> markedIndexes;
+    private final List<Object> payloadObjects = new ArrayList<>();
 
     /** The bundle of the call that this writer extends. */
     private @Nullable CapturedBundle earlierBundle;
@@ -461,6 +462,7 @@ public final class CallEncoder {
           unlistedHandles,
           stores,
           markedValues,
+          payloadObjects,
           bundle == null ? List.of() : bundle.deliveredValues(),
           settableVars,
           inclusion,
@@ -483,6 +485,7 @@ public final class CallEncoder {
       unlistedHandles.addAll(call.unlistedHandles());
       stores.addAll(call.stores());
       markedValues.addAll(call.markedValues());
+      payloadObjects.addAll(call.payloadObjects());
       return finishCall(true, classRequests.updateInclusion(call.requestedClasses()), call.call());
     }
 
@@ -513,6 +516,13 @@ public final class CallEncoder {
     @Override
     Object convertDeliveredValue(Object value) {
       return marksDeliveredValues ? new MarkedValue(value) : value;
+    }
+
+    @Override
+    void onValue(@Nullable Object value) {
+      if (marksDeliveredValues && value != null && !(value instanceof Number)) {
+        payloadObjects.add(value);
+      }
     }
 
     private void writeMarkedValue(Object value) {

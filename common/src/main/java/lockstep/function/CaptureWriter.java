@@ -51,8 +51,12 @@ abstract class CaptureWriter extends FunctionWriter {
   /** Receives one of the {@link DeliveredValues}, and returns what to write for it. */
   abstract Object convertDeliveredValue(Object value);
 
+  /** Receives each occurrence of a value. */
+  void onValue(@Nullable Object value) {}
+
   @Override
   public final void writeValue(@Nullable Object value) {
+    onValue(value);
     super.writeValue(
         value == null || value instanceof Keyword || DeliveredValues.findOrigin(value) == null
             ? value

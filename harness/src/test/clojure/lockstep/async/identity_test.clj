@@ -367,6 +367,24 @@
       (ls/dosync (run! (fn [task] (lsa/held? channel task) (lsa/ack! channel task)) batch))
       (is (zero? (:held (lsa/get-stats channel)))))))
 
+(deftest batch-that-the-caller-took-in-part-is-finished
+  (doseq [taker [:go-block :thread]
+          task [:tick true []]
+          batch-size [2 10 100]]
+    (testing [taker task batch-size]
+      (let [channel (apply open-channel (repeat (+ 3 batch-size) task))
+            counter (ls/atom *client* (create-name) 0)
+            take-remainder #(a/into [%] (a/take (dec batch-size) channel))
+            finish-batch (fn [batch]
+                           (ls/dosync
+                            (doseq [value batch]
+                              (when (lsa/held? channel value) (swap! counter inc) (lsa/ack! channel value)))))]
+        (take-value (a/go (dotimes [_ 3] (a/<! channel))))
+        (take-value (case taker
+                      :go-block (a/go (finish-batch (a/<! (take-remainder (a/<! channel)))))
+                      :thread (a/thread (finish-batch (a/<!! (take-remainder (a/<!! channel)))))))
+        (is (= [batch-size 3] [@counter (:held (lsa/get-stats channel))]))))))
+
 (deftest check-after-an-acknowledgement-ignores-another-go-block
   (doseq [taker [:go-block :thread]
           taken-count [1 2]]
