@@ -16,6 +16,7 @@ A caller with no delivery of its own still gets the oldest equal ones, as it doe
 
 **Cost.** Such a loop runs its body 2,049 times without effect, and takes three submissions. A caller that took or handles some equal keywords and was passed others
 now sees `held?` false for the others, as it already did for a predicted keyword. That batch makes the same calls as the repeated check.
+See `k560-mixed-batch-of-keywords.md` and `k561-sibling-go-blocks-share-deliveries.md` for the regressions of this fix.
 
 **Tests.** `OpenDeliveryIssuesTest.transactionCanAcknowledgeAKeywordWhileItIsHeld`, `repeatedCheckOfAKeywordIgnoresAnotherTaker` and
 `loop-of-checks-finishes-only-the-callers-deliveries` failed without the fix. `batch-of-unpredicted-keywords-is-finished` covers the batches that must keep working.

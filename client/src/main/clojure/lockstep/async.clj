@@ -14,7 +14,7 @@
            [java.util.function Consumer Function]
            [lockstep.client LockstepClient]
            [lockstep.client.channel CallerContext ChannelConsumer ConsumerOptions DeliveryHandler
-            FailureListener RemoteChannel]
+            FailureListener RemoteChannel TakenDeliveries]
            [lockstep.handle ChannelHandle PutOptions Store]
            [lockstep.protocol ChannelStatistics ObjectName]))
 
@@ -176,7 +176,7 @@
       (handle [_ delivery]
         (Var/resetThreadBindingFrame frame)
         (let [result (with-bindings* {CallerContext/CONVEYED_DELIVERY delivery
-                                      CallerContext/TAKEN_DELIVERIES []}
+                                      CallerContext/TAKEN_DELIVERIES TakenDeliveries/EMPTY}
                        f (.getValue delivery))]
           (handler-results/await-result delivery result))))))
 

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     handles in such collections
  * @param markedValues the {@link DeliveredValues} in the payload of a transaction, at any depth
  * @param payloadObjects each occurrence of an object but a number in the payload of a transaction
- * @param bundledDeliveredValues the {@link DeliveredValues} that the call reaches through Vars and static fields
+ * @param bundledDeliveredValues the {@link DeliveredValues} that the call reaches through Vars and
+ *     static fields
  * @param settableVars as in {@link DecodedCall}
  * @param requestedClasses see {@link CallEncoder#acceptClassRequest}
  */

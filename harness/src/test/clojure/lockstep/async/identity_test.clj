@@ -353,6 +353,17 @@
                       :thread (a/thread (dotimes [_ taken-count] (a/<!! channel)) (finish-tasks))))
         (is (= [taken-count 20] [(:buffered (lsa/get-stats results)) (:held (lsa/get-stats channel))]))))))
 
+(deftest loop-of-checks-ignores-the-batch-of-a-sibling-go-block
+  (doseq [taken-count [1 100]]
+    (let [channel (apply open-channel (repeat (+ 100 taken-count) :tick))
+          commands (open-channel :start)
+          results (open-channel)
+          finish-tasks (fn [] (ls/dosync (finish-while-held! channel results :tick)) true)]
+      (take-value (a/go (a/<! commands)
+                        (a/<! (a/go (dotimes [_ 100] (a/<! channel))))
+                        (a/<! (a/go (dotimes [_ taken-count] (a/<! channel)) (finish-tasks)))))
+      (is (= [taken-count 100] [(:buffered (lsa/get-stats results)) (:held (lsa/get-stats channel))])))))
+
 (deftest batch-of-unpredicted-keywords-is-finished
   (doseq [taker [:go-block :thread]]
     (let [channel (apply open-channel (repeat 40 :tick))

@@ -185,4 +185,45 @@ class OpenDeliveryIssuesTest {
         "(dotimes [_ 2] (when (lockstep.async/held? tasks task) (lockstep.async/ack! tasks task)))");
     assertThat(channel.getStatistics().heldCount()).isOne();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "held? is false for the keywords of a Var's batch that the caller did not take",
+      withExceptions = AssertionError.class)
+  void batchOfKeywordsInAVarIsFinished() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "batch-in-var");
+    channel.put(Keyword.intern("tick"));
+    channel.takeAsync().join();
+    channel.put(Keyword.intern("tick"));
+    Clojure.var("clojure.core/intern")
+        .invoke(Clojure.read("user"), Clojure.read("tick-batch"), Clojure.read("[:tick :tick]"));
+    runWithUnpredictedTask(
+        channel,
+        "(doseq [tick user/tick-batch]"
+            + " (when (lockstep.async/held? tasks tick) (lockstep.async/ack! tasks tick)))");
+    assertThat(channel.getStatistics().heldCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each captured occurrence of a keyword counts as a delivery of the caller's batch",
+      withExceptions = AssertionError.class)
+  void repeatedCheckOfAKeywordThatIsCapturedTwiceIgnoresAnotherTaker() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "captured-twice");
+    channel.put(Keyword.intern("tick"));
+    channel.takeAsync().join();
+    channel.put(Keyword.intern("tick"));
+    String program =
+        """
+        (require 'lockstep.core 'lockstep.async)
+        (fn [tasks task]
+          (let [job {:task task :kind task}]
+            (lockstep.core/dosync
+              (doseq [value (repeat 2 (:task job))]
+                (when (lockstep.async/held? tasks value) (lockstep.async/ack! tasks value))))))
+        """;
+    ((IFn) Clojure.var("clojure.core/load-string").invoke(program))
+        .invoke(channel, Objects.requireNonNull(channel.take()).getValue());
+    assertThat(channel.getStatistics().heldCount()).isOne();
+  }
 }

@@ -3,7 +3,6 @@ package lockstep.client.channel;
 import clojure.lang.Var;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +13,8 @@ public final class CallerContext {
   /** The delivery of a Clojure handler. Futures, go blocks and bound functions convey it. */
   public static final Var CONVEYED_DELIVERY = Var.create(null).setDynamic();
 
-  /** The latest deliveries of shared objects to a go block or a callback, newest first. */
-  public static final Var TAKEN_DELIVERIES = Var.create(List.of()).setDynamic();
-
-  private static final int MAX_TAKEN_COUNT = 16;
+  /** The {@link TakenDeliveries} of a go block or a callback. */
+  public static final Var TAKEN_DELIVERIES = Var.create(TakenDeliveries.EMPTY).setDynamic();
 
   private static final ThreadLocal<ThreadState> THREAD_STATE =
       ThreadLocal.withInitial(ThreadState::new);
@@ -36,7 +33,8 @@ public final class CallerContext {
 
   final ThreadState thread;
   final @Nullable Delivery<?> handledDelivery;
-  final List<Delivery<?>> takenDeliveries = getTakenDeliveries();
+  private final TakenDeliveries taken = getTakenDeliveries();
+  final List<Delivery<?>> takenDeliveries = taken.latest;
 
   private CallerContext(ThreadState thread, @Nullable Delivery<?> handledDelivery) {
     this.thread = thread;
@@ -51,9 +49,8 @@ public final class CallerContext {
         thread, handled != null ? handled : (Delivery<?>) CONVEYED_DELIVERY.deref());
   }
 
-  @SuppressWarnings("unchecked")
-  private static List<Delivery<?>> getTakenDeliveries() {
-    return (List<Delivery<?>>) TAKEN_DELIVERIES.deref();
+  private static TakenDeliveries getTakenDeliveries() {
+    return (TakenDeliveries) TAKEN_DELIVERIES.deref();
   }
 
   /** Returns whether {@code delivery} is of a shared object, and this caller took or handles it. */
@@ -71,9 +68,7 @@ public final class CallerContext {
 
   /** Returns whether this caller took {@code delivery} before its {@link #takenDeliveries}. */
   boolean hasEvicted(Delivery<?> delivery) {
-    return delivery.isEvicted
-        && !takenDeliveries.isEmpty()
-        && delivery.takenListToken == takenDeliveries.get(0).takenListToken;
+    return taken.evicted.contains(delivery);
   }
 
   /** Returns whether {@code result} is a delivery that only its taker's context identifies. */
@@ -85,17 +80,8 @@ public final class CallerContext {
   }
 
   /** Returns the value of {@link #TAKEN_DELIVERIES} after the caller has taken {@code delivery}. */
-  public static List<Delivery<?>> prependTakenDelivery(Delivery<?> delivery) {
-    List<Delivery<?>> previous = getTakenDeliveries();
-    delivery.takenListToken = previous.isEmpty() ? new Object() : previous.get(0).takenListToken;
-    List<Delivery<?>> deliveries =
-        Stream.concat(Stream.of(delivery), previous.stream().filter(taken -> !taken.isFinished))
-            .toList();
-    if (deliveries.size() <= MAX_TAKEN_COUNT) {
-      return deliveries;
-    }
-    deliveries.get(MAX_TAKEN_COUNT).isEvicted = true;
-    return List.copyOf(deliveries.subList(0, MAX_TAKEN_COUNT));
+  public static TakenDeliveries prependTakenDelivery(Delivery<?> delivery) {
+    return getTakenDeliveries().prependDelivery(delivery);
   }
 
   /** Records that the handler of {@code delivery} has returned, and only its result is pending. */

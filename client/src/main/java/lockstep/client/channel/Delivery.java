@@ -90,12 +90,6 @@ public final class Delivery<T> {
   /** The thread that called {@code take!}, if a callback has received a shared object. */
   volatile RevokedSharedValues.@Nullable Requester requester;
 
-  /** Identifies the {@link CallerContext#TAKEN_DELIVERIES} that it joined, and their successors. */
-  volatile @Nullable Object takenListToken;
-
-  /** Whether later deliveries have evicted it from such a list. */
-  volatile boolean isEvicted;
-
   /** Whether its handler has not ended, even if timed out; guarded like {@link #claimCount}. */
   boolean isHandlerRunning;
 
