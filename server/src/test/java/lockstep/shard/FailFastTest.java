@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
@@ -72,6 +74,78 @@ class FailFastTest {
     fixture.releaseMessages();
     endOutage();
     assertThat(fixture.readValue(first)).isEmpty();
+  }
+
+  private ObjectName createFullChannel(int shard) {
+    ObjectName channel = fixture.createName("tasks", shard);
+    TestClient producer = fixture.connect(shard);
+    producer.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    producer.put(channel, "first");
+    return channel;
+  }
+
+  /** Starts a transaction that predicts {@link #first}, appends to {@code key}, and then puts. */
+  private long appendAndPut(ObjectName key, ObjectName channel) {
+    long sequence =
+        secondClient.transact(
+            List.of(second, first),
+            List.of(),
+            List.of(channel),
+            run -> run.append(key, "a") + run.put(channel, "second"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(secondClient.results).isEmpty();
+    return sequence;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void refusesATransactionThatWasWaitingForRoom(int channelShard) {
+    ObjectName channel = createFullChannel(channelShard);
+    ObjectName key = channelShard == 0 ? second : first;
+    long sequence = appendAndPut(key, channel);
+    fixture.shards.get(0).isDown = true;
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(secondClient.results).containsEntry(sequence, REFUSAL);
+    endOutage();
+    TestClient consumer = fixture.connect(channelShard);
+    consumer.demand(channel, 2);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(consumer.getDeliveredValues()).containsExactly("first");
+    assertThat(fixture.readValue(key)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesATransactionThatWasWaitingForRoomIfItsKeyIsStuck(int shard) {
+    ObjectName key = shard == 1 ? second : third;
+    long sequence = appendAndPut(key, createFullChannel(shard));
+    loseCoordinatorOf(key);
+    assertThat(secondClient.results).containsEntry(sequence, REFUSAL);
+    endOutage();
+    assertThat(fixture.readValue(key)).isEqualTo("t");
+  }
+
+  private void loseCoordinatorOf(ObjectName key) {
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    fixture.connect(0).append("t", first, key);
+    fixture.settle();
+    fixture.takeHeldMessages();
+    fixture.shards.get(0).isDown = true;
+    fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void transactionThatOnlyPredictsTheLostShardKeepsWaitingForRoom(int channelShard) {
+    ObjectName channel = createFullChannel(channelShard);
+    long sequence = appendAndPut(second, channel);
+    loseCoordinatorOf(third);
+    assertThat(secondClient.results).isEmpty();
+    fixture.connect(channelShard).demand(channel, 2);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(secondClient.getReturned(sequence)).isEqualTo("atrue");
+    endOutage();
   }
 
   @Test

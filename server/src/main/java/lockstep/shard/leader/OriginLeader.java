@@ -354,7 +354,8 @@ final class OriginLeader {
     } else if (fullChannel != null && transaction.operation.fullChannels().contains(fullChannel)) {
       rejectRequest(transaction.request, new Result.ChannelFull(fullChannel));
       return;
-    } else if (tryFailFast(transaction)) {
+    } else if (fullChannel == null && tryFailFast(transaction)) {
+      // With a fullChannel the footprint can have unneeded names, which the next tick drops first.
       return;
     }
     transaction.isRetry = true;
@@ -374,7 +375,7 @@ final class OriginLeader {
 
   /** Refuses a fail-fast {@code transaction} that needs an unreachable shard or a stuck name. */
   private boolean tryFailFast(RunningTransaction transaction, boolean isStuckRemotely) {
-    if (!transaction.failsFast || transaction.fullChannel != null) {
+    if (!transaction.failsFast) {
       return false;
     }
     Int2ObjectMap<Footprint> parts = transaction.footprint.splitByShard(state.shardCount);
@@ -391,7 +392,9 @@ final class OriginLeader {
 
   void handleStuckProbe(int source, LinkMessage.ProbeStuck reply) {
     RunningTransaction transaction = parked.findStuckTransaction(source, reply);
-    if (transaction != null) {
+    if (transaction != null
+        && StuckKeys.hasOutage(log)
+        && !parked.tryReduceFootprint(transaction)) {
       tryFailFast(transaction, /* isStuckRemotely= */ true);
     }
   }

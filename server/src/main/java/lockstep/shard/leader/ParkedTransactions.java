@@ -113,19 +113,22 @@ final class ParkedTransactions {
         break;
       }
       RunningTransaction transaction = transactions.getAndMoveToLast(id);
-      if (hasOutage && dropUnneededNames(transaction)) {
-        parkTransaction(transaction, transaction.fullChannel);
-        sendProbes(transaction);
-      } else if (!tryRefuse.test(transaction)) {
+      if (!(hasOutage && tryReduceFootprint(transaction)) && !tryRefuse.test(transaction)) {
         sendProbes(transaction);
       }
     }
     areAllProbesDue = false;
   }
 
-  private boolean dropUnneededNames(RunningTransaction transaction) {
+  /** Probes again without the unneeded names of {@code transaction}, if it has any. */
+  boolean tryReduceFootprint(RunningTransaction transaction) {
     boolean hasDroppedDelivery = transaction.dropUnreachableDeliveries(log);
-    return transaction.dropUnneededNames() || hasDroppedDelivery;
+    if (!transaction.dropUnneededNames() && !hasDroppedDelivery) {
+      return false;
+    }
+    parkTransaction(transaction, transaction.fullChannel);
+    sendProbes(transaction);
+    return true;
   }
 
   /** Returns the transaction of {@code reply}, unless it has resumed or changed its footprint. */
