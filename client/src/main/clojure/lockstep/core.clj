@@ -150,7 +150,8 @@
   whose value `validator` refuses keeps its own. Returns a map of `:replaced-count`,
   `:rejected-count` and `:rejections`, which has the exceptions of the first 100 rejected handles.
 
-  If this throws, some validators may have been replaced. Repeating the call is safe."
+  If some validators may have been replaced before an error, this throws `:lockstep/outcome-unknown`
+  with that error as the cause, and `resolve-outcome` throws it again. Repeating the call is safe."
   [^LockstepClient client prefix validator]
   (check-client-and-prefix client prefix)
   (check-argument (or (nil? validator) (ifn? validator)) "a function or nil as the validator" validator)

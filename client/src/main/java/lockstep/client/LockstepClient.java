@@ -175,7 +175,8 @@ public final class LockstepClient implements ClusterStore, Closeable {
    * Replaces the validator of each object that a {@link #scan} of {@code prefix} finds. Null
    * removes it. An object whose value {@code validator} refuses keeps its own, and is reported.
    *
-   * @throws LockstepException with some validators replaced; repeating the call is safe
+   * @throws LockstepException whose outcome is unknown, and cannot be resolved, if some validators
+   *     may have been replaced; repeating the call is safe
    */
   public <T extends @Nullable Object> ValidatorReplacement replaceValidators(
       String prefix, @Nullable Validator<T> validator) {

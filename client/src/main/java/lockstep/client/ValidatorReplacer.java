@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import lockstep.client.runtime.OutcomeUnknownException;
 import lockstep.client.runtime.PendingResult;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
@@ -22,6 +23,7 @@ final class ValidatorReplacer {
   private final Map<ReferenceHandle<?>, Throwable> rejections = new LinkedHashMap<>();
   private long replacedCount;
   private long rejectedCount;
+  private long unknownCount;
 
   /** {@code submitter} starts the replacement on one of {@code targets}. */
   ValidatorReplacement replaceAll(
@@ -33,13 +35,37 @@ final class ValidatorReplacer {
         awaitCalls(MAX_PENDING_CALLS - 1);
       }
       awaitCalls(0);
+    } catch (LockstepException e) {
+      drainCalls();
+      throw replacedCount + unknownCount == 0 ? e : createPartialFailure(e);
     } finally {
-      // A call that is still in flight could overwrite a validator that the caller sets next.
-      pendingCalls.forEach(
-          call -> call.result().toFuture().handle((result, failure) -> true).join());
+      drainCalls();
     }
     return new ValidatorReplacement(
         replacedCount, rejectedCount, Collections.unmodifiableMap(rejections));
+  }
+
+  /** A call that is still in flight could overwrite a validator that the caller sets next. */
+  private void drainCalls() {
+    while (!pendingCalls.isEmpty()) {
+      Throwable failure =
+          pendingCalls.removeFirst().result().toFuture().handle((result, error) -> error).join();
+      replacedCount += failure == null ? 1 : 0;
+      unknownCount += failure instanceof OutcomeUnknownException ? 1 : 0;
+    }
+  }
+
+  /** The type and the resolution of {@code cause} describe only one object or one page. */
+  private OutcomeUnknownException createPartialFailure(LockstepException cause) {
+    return new OutcomeUnknownException(
+        "the replacement of validators ended early, with "
+            + replacedCount
+            + " replaced and "
+            + unknownCount
+            + " of unknown outcome; repeat the call, which is safe, since resolve-outcome cannot"
+            + " answer for it. Its cause has the type "
+            + cause.getType().getKeyword(),
+        cause);
   }
 
   private void awaitCalls(int maxPendingCount) {
@@ -50,6 +76,7 @@ final class ValidatorReplacer {
         replacedCount++;
       } catch (LockstepException e) {
         if (e.getType() != ErrorType.NOT_FOUND) {
+          unknownCount += e instanceof OutcomeUnknownException ? 1 : 0;
           throw e;
         } else if (!Handles.isNotFound(e, call.target())) {
           recordRejection(call.target(), e);

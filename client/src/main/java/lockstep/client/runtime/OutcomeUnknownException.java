@@ -19,7 +19,10 @@ public final class OutcomeUnknownException extends LockstepException {
 
   private final String subject;
   private final long timeoutNanos;
-  private final transient CompletableFuture<Result> resolution;
+
+  /** Null if the operation may have been applied in part. */
+  private final transient @Nullable CompletableFuture<Result> resolution;
+
   private final transient Function<Result, ? extends @Nullable Object> decoder;
 
   OutcomeUnknownException(
@@ -40,6 +43,15 @@ public final class OutcomeUnknownException extends LockstepException {
     this.decoder = decoder;
   }
 
+  /** For a call of many operations that {@code cause} ended. No {@link Outcome} describes it. */
+  public OutcomeUnknownException(String message, LockstepException cause) {
+    super(ErrorType.OUTCOME_UNKNOWN, message, cause);
+    this.subject = message;
+    this.timeoutNanos = 0;
+    this.resolution = null;
+    this.decoder = result -> result;
+  }
+
   /**
    * Whether an operation was applied.
    *
@@ -51,9 +63,13 @@ public final class OutcomeUnknownException extends LockstepException {
    * Waits up to the client's timeout for the shard's answer. An operation that is reported as not
    * applied never will be. If the operation failed on the server, this throws its exception.
    *
-   * @throws OutcomeUnknownException if the shard is still unreachable or the session has expired
+   * @throws OutcomeUnknownException if the shard has not answered, the session has expired, or the
+   *     operation may have been applied in part
    */
   public Outcome resolveOutcome() {
+    if (resolution == null) {
+      throw this;
+    }
     Result result;
     try {
       result = resolution.copy().orTimeout(timeoutNanos, NANOSECONDS).join();
