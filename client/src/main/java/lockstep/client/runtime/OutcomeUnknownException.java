@@ -77,7 +77,8 @@ public final class OutcomeUnknownException extends LockstepException {
       String cause =
           resolution.isCompletedExceptionally()
               ? "its session ended before the shard answered, so only the data can tell"
-              : "its shard is still unreachable";
+              : "its shard is still unreachable, or it is a transaction whose put on an"
+                  + " unbuffered channel has no taker yet";
       throw new OutcomeUnknownException(subject, cause, timeoutNanos, resolution, decoder);
     }
     return result instanceof Result.NotApplied

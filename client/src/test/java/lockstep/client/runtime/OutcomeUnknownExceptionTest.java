@@ -27,6 +27,12 @@ class OutcomeUnknownExceptionTest {
   }
 
   @Test
+  void missingAnswerMayBeAWaitForATaker() {
+    assertThatThrownBy(createException(new CompletableFuture<>())::resolveOutcome)
+        .hasMessageContaining("unbuffered channel has no taker");
+  }
+
+  @Test
   void reportsTheEndOfTheSession() {
     CompletableFuture<Result> resolution = CompletableFuture.failedFuture(new Exception("expired"));
     assertThatThrownBy(createException(resolution)::resolveOutcome)
