@@ -18,7 +18,7 @@ A refusal for a stuck key can name an unrelated shard, so a second redirect is a
 Now every `dosync` whose caller waits is redirected, and still only after a logged refusal. `RedirectTest.transactionLeavesTheShardOfAPredictedName` failed without that.
 One that needs both sides is refused twice before it waits.
 
-**Still open.** A fail-fast transaction with a predicted name or a delivery is not redirected, since the read could delay each error of a consumer by 2 s. No test shows this.
+**Still open.** A fail-fast transaction with a predicted name or a delivery is not redirected, since the read could delay each error of a consumer by 2 s (`RedirectTest.failFastTransactionLeavesTheShardOfAPredictedName`, expected to fail).
 No transaction is redirected if the shard answers only after the read has failed.
 One that was sent to a shard before its loss cannot move (`RefusalTest.sentTransactionLeavesAShardWithAnOutage`, expected to fail).
 The client cannot distinguish a lost request from one that committed there and lost its reply, so a second copy could apply twice.

@@ -13,4 +13,7 @@
 
 **Cost.** One map lookup for each predicted channel. A client whose transactions put on a channel that it takes from merges less demand. Neither was measured.
 
-**Limits, from reading the code.** A transaction's put that is not predicted still passes a deferred take, as it passes pending puts. So does any put while an abandoned take awaits its withdrawal.
+**Still open.** `TakersTest` has a case that is expected to fail for each. Neither was shown on real processes, and no fix was tried.
+
+- A transaction's put that is not predicted still passes a deferred take, as it passes pending puts. Every transaction would have to start the deferred takes of all channels, which would end their wait for a late value.
+- So does any put while an abandoned take awaits its withdrawal. Starting the take early could let it overtake the abandoned take's value, and deferring the put would have to defer every later write of the client too.

@@ -18,6 +18,7 @@ import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The origin of a transaction cannot reach the shard that it needs. */
 class RedirectTest {
@@ -80,6 +81,19 @@ class RedirectTest {
   @ParameterizedTest
   @ValueSource(strings = {"key", "delivery", "channel"})
   void transactionLeavesTheShardOfAPredictedName(String kind) {
+    checkRedirectOfPrediction(kind);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fail-fast transaction with a predicted name is refused, not redirected",
+      withExceptions = AssertionError.class)
+  void failFastTransactionLeavesTheShardOfAPredictedName() {
+    handler.failsFast = true;
+    checkRedirectOfPrediction("key");
+  }
+
+  private void checkRedirectOfPrediction(String kind) {
     ObjectName name = ObjectName.of("unused");
     handler.areKeysPredicted = true;
     cluster.client.submit(

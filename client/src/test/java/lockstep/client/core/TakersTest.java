@@ -5,6 +5,7 @@ import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
@@ -441,6 +443,38 @@ class TakersTest {
     client.submit(operation, null, NO_TIMEOUT, new RecordingHandler());
     assertThat(leader.drainOperations())
         .hasExactlyElementsOfTypes(Operation.AddDemand.class, operation.getClass());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction starts the deferred takes only of its predicted channels",
+      withExceptions = AssertionError.class)
+  void transactionWithAnUnpredictedPutDoesNotOvertakeADeferredTake() {
+    expirePoll();
+    client.take(CHANNEL, handler);
+    Operation transaction =
+        new Operation.Transact(new Call(null, new byte[1]), List.of(), List.of(), List.of());
+    client.submit(transaction, null, NO_TIMEOUT, new RecordingHandler());
+    List<Operation> operations = new ArrayList<>(leader.drainOperations());
+    leader.reply(1, new Result.WouldBlock());
+    operations.addAll(leader.drainOperations());
+    assertThat(operations)
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Transact.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a put cannot start a take that waits for the withdrawal of an abandoned one",
+      withExceptions = AssertionError.class)
+  void putDoesNotOvertakeATakeBehindAnAbandonedTake() {
+    startWithdrawal(Withdrawable.Mode.ABANDON);
+    client.take(CHANNEL, handler);
+    client.submit(new Operation.Put(CHANNEL, new byte[1]), null, NO_TIMEOUT, handler);
+    List<Operation> operations = new ArrayList<>(leader.drainOperations());
+    leader.reply(2, new Result.DemandReduced(1));
+    operations.addAll(leader.drainOperations());
+    assertThat(operations)
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Put.class);
   }
 
   @Test
