@@ -52,23 +52,37 @@ final class ParkedRequest implements PendingRequest {
     table.sessions.completeRequest(session, sequence, result);
   }
 
+  /** Admits accumulated outputs even without room: they may contain acknowledged inputs. */
   @Override
   public void cancel() {
-    findContinuations().forEach(request -> request.complete(new Result.NotApplied()));
-    leaveChannel();
+    List<ParkedRequest> continuations = findContinuations();
+    if (isAdmittedAtSessionEnd()) {
+      table.matcher.applyParkedWrite(channel, this);
+    } else {
+      leaveQueue();
+    }
+    for (ParkedRequest continuation : continuations) {
+      if (continuation.isAdmittedAtSessionEnd()) {
+        table.matcher.applyParkedWrite(channel, continuation);
+      } else {
+        continuation.complete(new Result.NotApplied());
+      }
+    }
+    table.matcher.settleChannel(channel);
+  }
+
+  private boolean isAdmittedAtSessionEnd() {
+    return table.getLogFormatVersion() > 2
+        && operation instanceof Operation.BatchPut put
+        && put.isAccumulated();
   }
 
   /** The continuations of a plain put, such as a transducer's final outputs, only follow it. */
   @Override
   public void cancelInOpenSession() {
     if (operation instanceof Operation.BatchPut) {
-      cancel();
-    } else {
-      leaveChannel();
+      findContinuations().forEach(request -> request.complete(new Result.NotApplied()));
     }
-  }
-
-  private void leaveChannel() {
     leaveQueue();
     table.matcher.settleChannel(channel);
   }
