@@ -74,6 +74,7 @@ final class BundleBuilder implements Reachability.Listener {
   private final List<Handle> handles = new ArrayList<>();
   private final List<Handle> unlistedHandles = new ArrayList<>();
   private final List<StoreMarker> stores = new ArrayList<>();
+  private final Map<Var, List<StoreMarker>> dynamicRootStores = new LinkedHashMap<>();
   private @Nullable List<Class<?>> recordClasses;
   private long dataBytes;
   private final Set<String> keywordNamespaces = new HashSet<>();
@@ -145,7 +146,8 @@ final class BundleBuilder implements Reachability.Listener {
         deliveredValues,
         handles,
         unlistedHandles,
-        stores);
+        stores,
+        reachability.readsVarRoots ? Map.of() : dynamicRootStores);
   }
 
   /**
@@ -296,7 +298,15 @@ final class BundleBuilder implements Reachability.Listener {
         var.isDynamic(),
         root instanceof Var.Unbound
             ? null
-            : encodeData(addDefinition(var), writer -> writer.writeValue(shippedRoot)));
+            : encodeData(addDefinition(var), writer -> writeRoot(writer, var, shippedRoot)));
+  }
+
+  private void writeRoot(DataWriter writer, Var var, @Nullable Object root) {
+    writer.writeValue(root);
+    // Other data can refer to an object with identity, and so reach its clients despite a binding.
+    if (var.isDynamic() && !writer.stores.isEmpty() && writer.getInstanceNumbers().isEmpty()) {
+      dynamicRootStores.put(var, writer.stores);
+    }
   }
 
   /** Makes each Var of {@code earlier} keep the root that it has there. */

@@ -451,7 +451,8 @@ public final class CallEncoder {
       if (bundle != null) {
         handles.addAll(bundle.handles());
         unlistedHandles.addAll(bundle.unlistedHandles());
-        stores.addAll(bundle.stores());
+        // Unless the payload has a client, the root of a bound Var may have to provide one.
+        stores.addAll(stores.isEmpty() ? bundle.stores() : bundle.listReachableStores(boundVars));
       }
       return new CapturedCall(
           new Call(

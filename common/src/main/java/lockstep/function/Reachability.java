@@ -84,6 +84,9 @@ final class Reachability {
   /** The instance methods of reached types that no reachable code calls yet, by name. */
   private final Map<String, List<Runnable>> uncalledMethods = new HashMap<>();
 
+  /** Whether interop may call {@code Var.getRawRoot}, which ignores the bindings of a Var. */
+  boolean readsVarRoots;
+
   Reachability(WorkQueue queue, Listener listener) {
     this.queue = queue;
     this.listener = listener;
@@ -256,6 +259,9 @@ final class Reachability {
       }
       if (instruction instanceof MethodInsnNode call) {
         usesReflection |= call.owner.equals("clojure/lang/Reflector");
+        // Clojure reads each Var that is not dynamic with this call, directly on a constant field.
+        readsVarRoots |=
+            call.name.equals("getRawRoot") && !(call.getPrevious() instanceof FieldInsnNode);
         reachCall(
             model, call.getOpcode() == Opcodes.INVOKESTATIC, call.owner, call.name, call.desc);
       } else if (instruction instanceof FieldInsnNode access) {
@@ -295,6 +301,7 @@ final class Reachability {
         names.add("<init>");
       }
     }
+    readsVarRoots |= names.contains("getRawRoot");
     names.forEach(this::reachCalledName);
     for (Class<?> record : listener.listRecordClasses()) {
       if (Arrays.stream(record.getFields()).map(Field::getName).anyMatch(names::contains)

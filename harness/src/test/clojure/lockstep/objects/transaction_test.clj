@@ -134,6 +134,33 @@
       (increment-last! [first-client second-client])
       (is (= [0 1] [@local @foreign])))))
 
+(def ^:private ^:dynamic *region-client* nil)
+(def ^:private ^:dynamic *region* nil)
+
+(deftest binding-replaces-the-client-of-a-root
+  (with-open [other-cluster (TestCluster/start)
+              other-client (ls/connect (.getServerList other-cluster))]
+    (with-redefs [*region-client* client
+                  *region* {:client client}]
+      (let [ref-name (generate-name)
+            refs (mapv #(ls/ref % ref-name 0) [client other-client])
+            increment! #(ls/dosync (alter (ls/ref *region-client* ref-name) inc))]
+        (increment!)
+        (binding [*region-client* other-client]
+          (increment!)
+          @(ls/dosync-async (alter (ls/ref *region-client* ref-name) inc))
+          (testing "the client of the root is reached in another way"
+            (is (= :lockstep/function-rejected
+                   (catch-error-type (ls/dosync [*region-client* (alter (ls/ref client ref-name) inc)]))))
+            (is (= :lockstep/function-rejected
+                   (catch-error-type (ls/dosync [*region-client* (alter (ls/ref (:client *region*) ref-name) inc)]))))
+            (is (= :lockstep/function-rejected
+                   (catch-error-type (ls/dosync (alter (ls/ref (.getRawRoot #'*region-client*) ref-name) inc)))))))
+        (binding [*region* {:client other-client}]
+          (ls/dosync (alter (ls/ref (:client *region*) ref-name) inc)))
+        (increment!)
+        (is (= [2 3] (map deref refs)))))))
+
 (deftest handles-are-equal-only-within-a-cluster
   (with-open [other-cluster (TestCluster/start)
               first-client (ls/connect (.getServerList other-cluster))
