@@ -84,7 +84,8 @@
 
 (defn nack!
   "Gives back the delivery that ack! would finish, and raises its delivery count. The value returns
-  to its position in the channel. Not available inside ls/dosync.
+  to its position in the channel. Not available inside ls/dosync. In a handler's last attempt of
+  :max-attempts, the value goes to :dead-letter, or is discarded if there is none.
 
   With the option :delay-ms, no taker gets the value for at least that long, while later values are
   delivered. The cluster keeps the delay, so it outlasts this client. The limit is 365 days."

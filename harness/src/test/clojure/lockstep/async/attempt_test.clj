@@ -101,6 +101,39 @@
       (is (= [1 nil] [(a/poll! dead-letters) (a/poll! dead-letters)]))
       (is (= max-attempts (:attempts (lsa/get-failure dead-letters 1)))))))
 
+(deftest nack-in-the-last-attempt-discards-the-value
+  (doseq [value [{:id 1} :task]
+          nack! [lsa/nack! #(lsa/nack! %1 %2 {:delay-ms 1}) #(future (lsa/nack! %1 %2))]]
+    (let [channel (open-closed-channel value)
+          run-count (atom 0)
+          messages (atom [])]
+      (await-value
+       (.getCompletion
+        (lsa/consume channel
+                     #(when (< (swap! run-count inc) 10) (nack! channel %))
+                     {:max-attempts 3 :on-error #(swap! messages conj (ex-message %))})))
+      (is (= 3 @run-count))
+      (is (= ["discarded"] (map #(re-find #"discarded" %) @messages)))
+      (is (= [0 0 0] ((juxt :buffered :delayed :held) (lsa/get-stats channel)))))))
+
+(deftest nack-in-the-last-attempt-keeps-a-dead-letter
+  (let [channel (open-closed-channel :task)
+        dead-letters (a/chan 1)]
+    (consume-all channel #(lsa/nack! channel %) {:max-attempts 1 :dead-letter dead-letters})
+    (is (= :task (a/poll! dead-letters)))))
+
+(deftest value-is-not-discarded-before-a-handler-has-run
+  (let [channel (open-closed-channel :task)
+        runs (atom [])
+        errors (atom [])]
+    (dotimes [_ 3] (lsa/nack! channel (take-value channel)))
+    (await-value
+     (.getCompletion
+      (lsa/consume channel
+                   (fn [value] (swap! runs conj value) (lsa/ack! channel value))
+                   {:max-attempts 1 :on-error #(swap! errors conj %)})))
+    (is (= [[:task] []] [@runs @errors]))))
+
 (deftest attempt-numbers-omit-deliveries-without-a-run
   (doseq [max-attempts [2 nil]]
     (let [channel-name (create-name)

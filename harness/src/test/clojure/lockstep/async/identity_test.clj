@@ -6,7 +6,8 @@
             [lockstep.async.fixtures
              :refer [*client* *other-client* await-value catch-type create-name run-with-cluster
                      take-value wait-until]]
-            [lockstep.core :as ls])
+            [lockstep.core :as ls]
+            [lockstep.testing :refer [servers with-cluster]])
   (:import [java.io Closeable]
            [java.util.concurrent CompletableFuture]))
 
@@ -195,6 +196,40 @@
         [task other-task] (map take-value [channel other-channel])]
     (is (= :lockstep/function-rejected
            (catch-type (ls/dosync [(lsa/held? channel task) (lsa/held? other-channel other-task)]))))))
+
+(defn- count-task-if-held! [counter-client counter-name queue-client channel-name task]
+  (ls/dosync
+    (let [counter (ls/ref counter-client counter-name)]
+      (when (lsa/held? (lsa/chan queue-client channel-name) task)
+        (alter counter inc)))))
+
+(deftest handler-that-builds-its-handles-with-two-clients-holds-its-value
+  (doseq [value [{:id 1} :tick]]
+    (let [[counter-name channel-name] (repeatedly create-name)
+          [counter-client queue-client] [*other-client* *client*]
+          counter (ls/ref counter-client counter-name 0)
+          channel (doto (lsa/chan queue-client channel-name 1) (lsa/put! value) a/close!)]
+      (await-value
+       (.getCompletion
+        (lsa/consume channel #(count-task-if-held! counter-client counter-name queue-client channel-name %))))
+      (is (= 1 @counter)))))
+
+(deftest handler-that-builds-its-handles-in-two-clusters-is-refused
+  (with-cluster [other-cluster {:nodes 1 :shards 1}]
+    (with-open [counter-client (ls/connect (servers other-cluster))]
+      (let [[counter-name channel-name] (repeatedly create-name)
+            queue-client *client*
+            counters (mapv #(ls/ref % counter-name 0) [counter-client queue-client])
+            channel (doto (lsa/chan queue-client channel-name 1) (lsa/put! {:id 1}) a/close!)
+            dead-letters (a/chan 1)
+            errors (atom [])]
+        (await-value
+         (.getCompletion
+          (lsa/consume channel
+                       #(count-task-if-held! counter-client counter-name queue-client channel-name %)
+                       {:max-attempts 1 :dead-letter dead-letters :on-error #(swap! errors conj %)})))
+        (is (= [:lockstep/function-rejected] (map (comp :type ex-data) @errors)))
+        (is (= [{:id 1} 0 0] (cons (a/poll! dead-letters) (map deref counters))))))))
 
 (defn- acknowledge! [channel task]
   (lsa/ack! channel task))

@@ -153,6 +153,37 @@ class OpenDeliveryIssuesTest {
     assertThatThrownBy(() -> channel.acknowledge(revoked)).isInstanceOf(LockstepException.class);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "without a dead-letter target, a failure of the worker does not end the last attempt",
+      withExceptions = AssertionError.class)
+  void valueThatStopsItsWorkerIsDiscardedAfterTheLastAttempt() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "fatal");
+    channel.put("halt");
+    channel.close();
+    ClojureProcess.runMain(
+        ClojureProcess.TEST_CLASS_PATH,
+        "-e",
+        """
+        (require '[lockstep.core :as ls] '[lockstep.async :as lsa])
+        @(.getCompletion (lsa/consume (lsa/chan (ls/connect "%s") "fatal")
+                                      (fn [_] (.halt (Runtime/getRuntime) 0))
+                                      {:max-attempts 1}))
+        """
+            .formatted(cluster.getServerList()));
+    CompletableFuture<Boolean> run = new CompletableFuture<>();
+    channel
+        .consume(
+            delivery -> {
+              run.complete(true);
+              return null;
+            },
+            ConsumerOptions.DEFAULTS.withMaxAttempts(1))
+        .getCompletion()
+        .get(60, TimeUnit.SECONDS);
+    assertThat(run).isNotDone();
+  }
+
   /** Runs {@code body} in a transaction, in which the macro cannot predict {@code task}. */
   private static void runWithUnpredictedTask(RemoteChannel<Object> channel, String body)
       throws Exception {
@@ -163,6 +194,20 @@ class OpenDeliveryIssuesTest {
         """;
     ((IFn) Clojure.var("clojure.core/load-string").invoke(program.formatted(body)))
         .invoke(channel, Tuple.create(Objects.requireNonNull(channel.take()).getValue()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ack! of a promise channel's value throws in a transaction",
+      withExceptions = LockstepException.class)
+  void transactionCanAcknowledgeAPromisedValue() throws Exception {
+    RemoteChannel<Object> channel =
+        client
+            .getChannels()
+            .openChannel("promise", new ChannelBuffer(ChannelBuffer.Kind.PROMISE, 1));
+    channel.put("ready");
+    runWithUnpredictedTask(channel, "(lockstep.async/ack! tasks task)");
+    assertThat(channel.take()).isNotNull();
   }
 
   @Test

@@ -52,6 +52,12 @@ public final class Delivery<T> {
   /** Whether the shard has applied the application's ack or nack. */
   volatile boolean isSettledByCaller;
 
+  /** Whether its handler runs in the last attempt of a consumer that has no dead-letter target. */
+  volatile boolean discardsOnNack;
+
+  /** Whether the shard has applied an ack that was sent in place of its handler's nack. */
+  volatile boolean isDiscarded;
+
   /** Whether it was settled by its caller, or its handler has succeeded. */
   volatile boolean isFinished;
 
@@ -224,7 +230,10 @@ public final class Delivery<T> {
     return claimAndSettle(new Operation.Ack(id)).toFuture();
   }
 
-  /** Returns the value to its position in the channel. Throws as {@link #ack} does. */
+  /**
+   * Returns the value to its position in the channel. Throws as {@link #ack} does. In the last
+   * attempt of a consumer without a dead-letter target, every form of nack discards the value.
+   */
   public void nack() {
     claimAndSettle(new Operation.Nack(id, true)).await();
   }
@@ -259,6 +268,12 @@ public final class Delivery<T> {
 
   /** Submits an ack or a nack of this delivery, and ends the caller's claim with its outcome. */
   PendingResult<@Nullable Void> settle(Operation operation) {
+    // A caller that has guessed this delivery may hold an equal one with attempts left.
+    boolean isDiscard =
+        !(operation instanceof Operation.Ack)
+            && discardsOnNack
+            && runningProcessor != null
+            && !isGuessed;
     ClientRuntime runtime = channel.channels.runtime;
     PendingResult<@Nullable Void> pending = runtime.createPendingResult();
     ResultHandler handler =
@@ -266,13 +281,13 @@ public final class Delivery<T> {
           @Override
           public void handleResult(Result result) {
             Result answer = convertNotFound(result);
-            endClaim(answer);
+            endClaim(answer, isDiscard);
             pending.complete(() -> ignoreResult(runtime.requireSuccess(answer)));
           }
 
           @Override
           public void handleFailure(RequestFailure failure) {
-            RequestFailure reported = endClaimAfterFailure(failure);
+            RequestFailure reported = endClaimAfterFailure(failure, isDiscard);
             String subject = "settling a delivery of " + channel;
             pending.complete(
                 () -> {
@@ -280,7 +295,8 @@ public final class Delivery<T> {
                 });
           }
         };
-    runtime.getCore().submit(operation, null, runtime.getTimeoutNanos(), handler);
+    Operation submitted = isDiscard ? new Operation.Ack(id) : operation;
+    runtime.getCore().submit(submitted, null, runtime.getTimeoutNanos(), handler);
     return pending;
   }
 
@@ -293,9 +309,9 @@ public final class Delivery<T> {
   }
 
   /** Returns {@code failure}, with a resolution that completes only after the claim has ended. */
-  private RequestFailure endClaimAfterFailure(RequestFailure failure) {
+  private RequestFailure endClaimAfterFailure(RequestFailure failure, boolean isDiscard) {
     if (failure.resolution() == null) {
-      endClaim(null);
+      endClaim(null, isDiscard);
       return failure;
     }
     HeldDeliveries.markOutcomeUnknown(this);
@@ -303,13 +319,14 @@ public final class Delivery<T> {
         resolution ->
             resolution
                 .thenApply(this::convertNotFound)
-                .whenComplete((result, error) -> endClaim(result)));
+                .whenComplete((result, error) -> endClaim(result, isDiscard)));
   }
 
   /** {@code result} is null if the shard will never answer. */
-  private void endClaim(@Nullable Result result) {
+  private void endClaim(@Nullable Result result, boolean isDiscard) {
     HeldDeliveries held = channel.channels.getHeldDeliveries();
     if (result instanceof Result.Done) {
+      isDiscarded = isDiscard;
       held.markAcknowledged(this);
     } else if (result instanceof Result.Failed failed
         && failed.kind() == FailureKind.DELIVERY_REVOKED) {

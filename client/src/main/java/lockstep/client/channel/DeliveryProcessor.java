@@ -92,7 +92,8 @@ final class DeliveryProcessor<T> {
         progress.finish(Verdict.SETTLED, null);
         return;
       } else if (attemptNumber > options.maxAttempts() && options.deadLetter() != null) {
-        // Earlier attempts ended with their takers, which this value may have brought down.
+        // Earlier attempts ended with their takers, which this value may have brought down. A
+        // handler may never have run in them, so without a dead-letter target it runs now.
         giveUp(null);
         return;
       }
@@ -100,6 +101,10 @@ final class DeliveryProcessor<T> {
       if (delivery == null) {
         return;
       }
+      delivery.discardsOnNack =
+          attemptNumber >= options.maxAttempts()
+              && options.deadLetter() == null
+              && !delivery.getId().isPromised();
       if (timer == null) {
         run(handler, delivery, executor, error -> endHandler(delivery, error));
       } else {
@@ -189,6 +194,12 @@ final class DeliveryProcessor<T> {
       CompletableFuture<@Nullable Throwable> laterOutcome = held.endAttempt(delivery, error);
       if (laterOutcome != null) {
         continueAfter(laterOutcome, laterError -> decide(delivery, laterError, onFailure));
+      } else if (delivery.isDiscarded) {
+        executor.execute(
+            () -> {
+              reportDiscard();
+              progress.finish(Verdict.SETTLED, null);
+            });
       } else if (delivery.isSettledByCaller || delivery.isKnownRevoked) {
         progress.finish(Verdict.SETTLED, null);
       } else if (error == null) {
@@ -212,14 +223,7 @@ final class DeliveryProcessor<T> {
     private void giveUp(@Nullable Throwable error) {
       DeliveryHandler<Object> deadLetter = options.deadLetter();
       if (deadLetter == null) {
-        reportError(
-            new IllegalStateException(
-                "value "
-                    + taken.delivered().id().valueId()
-                    + " of "
-                    + channel
-                    + " has used up max-attempts, so the value is discarded; set a dead-letter"
-                    + " channel to keep such values"));
+        reportDiscard();
         progress.finish(Verdict.ACKNOWLEDGE, null);
         return;
       }
@@ -246,6 +250,17 @@ final class DeliveryProcessor<T> {
       } else {
         moveToHandler(deadLetter, failure, move, onFailure);
       }
+    }
+
+    private void reportDiscard() {
+      reportError(
+          new IllegalStateException(
+              "value "
+                  + taken.delivered().id().valueId()
+                  + " of "
+                  + channel
+                  + " has used up max-attempts, so the value is discarded; set a dead-letter"
+                  + " channel to keep such values"));
     }
 
     private void moveToChannel(
