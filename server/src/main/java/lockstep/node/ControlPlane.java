@@ -43,6 +43,7 @@ final class ControlPlane implements PeerEvents {
   private final FailureDetector failureDetector;
 
   private final ResourceGuard resources;
+  private final CatchUpLimit catchUpLimit;
   private final StallGuard stallGuard;
   private final WalCompactor compactor;
   private final Balancer balancer;
@@ -77,6 +78,7 @@ final class ControlPlane implements PeerEvents {
         new FailureDetector(loop, environment.network(), directory, this, services.timeouts());
 
     resources = new ResourceGuard(options, environment, node, services);
+    catchUpLimit = new CatchUpLimit(options, environment.fileSystemFreeBytes().getAsLong());
     stallGuard =
         new StallGuard(
             environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);
@@ -99,6 +101,7 @@ final class ControlPlane implements PeerEvents {
       node.getNetworkLoop().reportProgress(getProgress().isVerified());
       refreshReachability(tick);
       resources.handleTick();
+      catchUpLimit.handleTick(resources.getDiskSpace().fileSystemFreeBytes());
       stallGuard.handleTick(loop.nanoTime());
       if (stallGuard.checkLongCall()) {
         directory.recordLongCall(directory.getOwnNodeId(), loop.nanoTime());
@@ -126,6 +129,10 @@ final class ControlPlane implements PeerEvents {
 
   SyncDelayMeter getSyncDelay() {
     return syncDelay;
+  }
+
+  CatchUpLimit getCatchUpLimit() {
+    return catchUpLimit;
   }
 
   ResourceGuard getResources() {
@@ -286,7 +293,26 @@ final class ControlPlane implements PeerEvents {
     directory.setDegraded(isStalled);
   }
 
+  /**
+   * Returns whether the shard has replaced the quarantined replica, and its other live voters are a
+   * majority of a complete group. A quorum without it has committed that change, and so has every
+   * earlier entry.
+   */
+  private boolean hasMajorityElsewhere(Route route) {
+    Member own = route.membership().findMemberOnNode(directory.getOwnNodeId());
+    return own != null
+        && own.incarnation() == directory.getOwnIncarnation()
+        && route.membership().getVoters().stream().filter(this::isOnLivePeer).count()
+            > directory.getDescriptor().replicaCount() / 2;
+  }
+
+  private boolean isOnLivePeer(Member member) {
+    Peer peer = directory.findPeer(member.nodeId());
+    return peer != null && peer.isAlive() && peer.getIncarnation() == member.incarnation();
+  }
+
   private void deleteQuarantineIfHealed() {
+    boolean isSpaceNeeded = catchUpLimit.takeRefusal();
     // A shard without a leader may need the quarantined files for a forced recovery.
     if (hasQuarantine
         && services.routes().getRoutes().stream()
@@ -294,9 +320,14 @@ final class ControlPlane implements PeerEvents {
                 route ->
                     route.leader() != null
                         && directory.isAlive(route.leader())
-                        && node.getHost(route.shard()).isSettledFor(route))) {
+                        && (node.getHost(route.shard()).isSettledFor(route)
+                            || (isSpaceNeeded && hasMajorityElsewhere(route))))) {
       hasQuarantine = false;
-      LOGGER.info("every replica has been rebuilt; deleting the quarantined files");
+      LOGGER.info(
+          "{}; deleting the quarantined files",
+          isSpaceNeeded
+              ? "the rebuild lacks disk space, and every shard has a majority"
+              : "every replica has been rebuilt");
       backgroundExecutor.execute(
           () -> {
             try {

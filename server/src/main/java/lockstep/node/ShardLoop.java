@@ -309,6 +309,11 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
+  public boolean tryReserveCatchUpBytes(long bytes) {
+    return node.getControl().getCatchUpLimit().tryReserveBytes(bytes);
+  }
+
+  @Override
   public boolean isLogStalled() {
     return node.getControl().getResources().isLogStalled();
   }

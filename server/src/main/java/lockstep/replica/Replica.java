@@ -10,6 +10,7 @@ import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
+import lockstep.raft.LogEntry;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
 import lockstep.raft.RaftMessage;
@@ -291,12 +292,19 @@ final class Replica {
       closeEntry();
     } else if (message instanceof RaftMessage.Append append
         && !append.entries().isEmpty()
-        && (context.isLogStalled() || state.isSuspended())) {
-      // The leader sends them again. Here they would fill the heap, and cause a shortage.
+        && (context.isLogStalled() || state.isSuspended() || !tryReserveDisk(append))) {
+      // The leader sends them again. Here they would fill the heap or the disk.
       return;
     }
     raft.handleMessage(source, message);
     advance();
+  }
+
+  /** Uncommitted entries always pass: they may free space, and their leader limits their rate. */
+  private boolean tryReserveDisk(RaftMessage.Append append) {
+    return append.commitIndex() <= append.previousIndex()
+        || context.tryReserveCatchUpBytes(
+            append.entries().stream().mapToLong(LogEntry::getSizeBytes).sum());
   }
 
   private void handleOtherHistory(int sourceNodeId, long historyId, boolean isFromLeader) {

@@ -112,6 +112,9 @@ public interface ReplicaContext {
   /** Returns whether the disk has stopped syncing, with as many records waiting as it may have. */
   boolean isLogStalled();
 
+  /** Returns whether the file system has room for {@code bytes} of a replica that catches up. */
+  boolean tryReserveCatchUpBytes(long bytes);
+
   ActivityCounters getActivity();
 
   /** Returns the time that the loop has spent on {@code shard}, up to the last tick. */

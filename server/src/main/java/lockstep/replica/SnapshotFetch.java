@@ -66,6 +66,10 @@ final class SnapshotFetch {
       abort();
       return;
     }
+    if (chunk.data().length > 0 && !context.tryReserveCatchUpBytes(chunk.data().length)) {
+      // The copy times out, which deletes its file and delays the next attempt.
+      return;
+    }
     offset += chunk.data().length;
     hasLastChunk = chunk.data().length == 0;
     unwrittenChunks.add(chunk.data());

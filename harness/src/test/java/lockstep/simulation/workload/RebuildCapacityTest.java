@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.node.ResourceLimits;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
@@ -59,6 +61,94 @@ class RebuildCapacityTest {
       assertThat(nodes.awaitResult(client.increment(shard, 0))).isEqualTo(2);
     }
     nodes.awaitHealthy();
+  }
+
+  /** The larger count makes the leader send a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 400})
+  void returningServerCatchesUpOnlyIfItsDiskHasRoom(int writeCount) {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    SimulatedServer returning = nodes.cluster.getServers().get(2);
+    nodes.scheduler.runFor(SECOND);
+    long lastIndex = nodes.getReplicaStatus(returning, 0).lastIndex();
+    returning.startOutage(/* isPowerLoss= */ false);
+    nodes.writeIncrements(0, writeCount);
+    returning.setFreeDiskBytes(0);
+    returning.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThat(nodes.getReplicaStatus(returning, 0).lastIndex()).isEqualTo(lastIndex);
+
+    returning.setFreeDiskBytes(1L << 40);
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @Test
+  void quarantineIsDeletedIfTheRebuildLacksSpace() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 2);
+    SimulatedServer damaged = nodes.cluster.getServers().get(2);
+    nodes.writeIncrements(0, 400);
+    restartOnFullCopyOfDisk(damaged);
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(nodes.getReplicaStatus(damaged, 0).lastIndex()).isZero();
+    assertThat(hasQuarantine(damaged)).isFalse();
+
+    damaged.setFreeDiskBytes(1L << 40);
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(400);
+  }
+
+  /** The shards that lack the absent node can rebuild, and so ask for space. */
+  @Test
+  void quarantineIsKeptOnAFullDiskWhileAShardHasNoMajorityElsewhere() {
+    ScriptedNodes nodes = new ScriptedNodes(4, 3, 4, Duration.ofHours(1));
+    SimulatedServer damaged = nodes.cluster.getServers().get(2);
+    SimulatedServer absent = nodes.cluster.getServers().get(1);
+    for (int shard = 0; shard < 4; shard++) {
+      nodes.writeIncrements(shard, 5);
+    }
+    absent.startOutage(/* isPowerLoss= */ false);
+    restartOnFullCopyOfDisk(damaged);
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(hasQuarantine(damaged)).isTrue();
+
+    absent.endOutage();
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(hasQuarantine(damaged)).isFalse();
+  }
+
+  /** Two damaged servers become learners, so two of the three other voters can commit. */
+  @Test
+  void quarantineIsKeptOnAFullDiskIfOnlyAReducedMembershipHasAMajority() {
+    ScriptedNodes nodes = new ScriptedNodes(5, 1);
+    List<SimulatedServer> servers = nodes.getPeers(nodes.getLeader(0));
+    nodes.writeIncrements(0, 400);
+    servers.get(0).startOutage(/* isPowerLoss= */ false);
+    servers.get(0).setFreeDiskBytes(0);
+    servers.get(0).recordDamage();
+    servers.get(0).getDisk().erase();
+    servers.get(0).endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+    servers.get(1).startOutage(/* isPowerLoss= */ false);
+    restartOnFullCopyOfDisk(servers.get(2));
+    nodes.scheduler.runFor(20 * SECOND);
+
+    ReplicaStatus replica = nodes.getReplicaStatus(servers.get(2), 0);
+    assertThat(replica.role()).isEqualTo(ReplicaRole.LEARNER);
+    assertThat(replica.lastIndex()).isZero();
+    assertThat(hasQuarantine(servers.get(2))).isTrue();
+  }
+
+  private static void restartOnFullCopyOfDisk(SimulatedServer server) {
+    server.startOutage(/* isPowerLoss= */ false);
+    server.recordDamage();
+    server.getDisk().restoreImage(server.getDisk().captureImage(), /* isInPlace= */ false);
+    server.setFreeDiskBytes(0);
+    server.endOutage();
+  }
+
+  private static boolean hasQuarantine(SimulatedServer server) {
+    return server.getDisk().listFileNames().stream()
+        .anyMatch(name -> name.startsWith("quarantine-"));
   }
 
   /** Leaves {@code server} stopped. */
