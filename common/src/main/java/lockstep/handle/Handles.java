@@ -27,9 +27,13 @@ public final class Handles {
 
   /** A store that is not a client's belongs to shipped code, which uses only one cluster. */
   public static boolean isSameCluster(Store first, Store second) {
-    return !(first instanceof ClusterStore firstClient
-            && second instanceof ClusterStore secondClient)
-        || firstClient.getClusterId() == secondClient.getClusterId();
+    return compareClusters(first, second) == 0;
+  }
+
+  static int compareClusters(Store first, Store second) {
+    return first instanceof ClusterStore firstClient && second instanceof ClusterStore secondClient
+        ? Long.compare(firstClient.getClusterId(), secondClient.getClusterId())
+        : 0;
   }
 
   /** Returns the error for an object of which {@code actualKind} is absent or another kind. */

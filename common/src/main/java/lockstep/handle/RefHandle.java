@@ -112,12 +112,14 @@ public final class RefHandle<T extends @Nullable Object> extends Ref implements 
     return ReferenceHandle.super.resetMeta(metadata);
   }
 
-  /** Orders handles by name, so that the order is the same in every process. */
+  /** Orders handles by name and then cluster, so that the order is the same in every process. */
   @Override
   public int compareTo(Ref other) {
-    return other instanceof RefHandle<?> handle
-        ? name.compareTo(handle.name)
-        : super.compareTo(other);
+    if (!(other instanceof RefHandle<?> handle)) {
+      return super.compareTo(other);
+    }
+    int order = name.compareTo(handle.name);
+    return order != 0 ? order : Handles.compareClusters(store, handle.store);
   }
 
   @Override

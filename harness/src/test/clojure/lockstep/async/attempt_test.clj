@@ -33,6 +33,32 @@
                  {:max-attempts 1 :dead-letter dead-letters})
     (is (= [1 2] (a/poll! dead-letters)))))
 
+(deftest dead-letter-takes-no-handle-to-another-cluster
+  (testing/with-cluster [other-cluster {:nodes 1 :shards 1}]
+    (with-open [foreign-client (ls/connect (testing/servers other-cluster))]
+      (let [stock (ls/ref *client* (create-name) 0)
+            channel (open-closed-channel {:stock stock} :plain)
+            dead-letters (lsa/chan foreign-client (create-name) 10)
+            error-types (atom #{})]
+        (with-open [_ (lsa/consume channel
+                                   (fn [_] (throw (ex-info "failed" {:stock stock})))
+                                   {:max-attempts 1 :dead-letter dead-letters
+                                    :on-error #(swap! error-types conj (:type (ex-data %)))})]
+          (let [letter (take-value dead-letters)]
+            (is (= :plain letter))
+            (is (nil? (ex-data (:error (lsa/get-failure dead-letters letter)))))))
+        (is (contains? @error-types :lockstep/function-rejected))
+        (is (= {:stock stock} (take-value channel)))))))
+
+(deftest dead-letter-keeps-its-handle-with-another-client-of-the-cluster
+  (let [stock (ls/ref *client* (create-name) 0)
+        dead-letters (lsa/chan *other-client* (create-name) 1)]
+    (consume-all (open-closed-channel {:stock stock})
+                 (fn [task] (throw (ex-info "failed" task)))
+                 {:max-attempts 1 :dead-letter dead-letters})
+    (let [letter (take-value dead-letters)]
+      (is (= {:stock stock} letter (ex-data (:error (lsa/get-failure dead-letters letter))))))))
+
 (defrecord UnshippableTask [path]
   Runnable
   (run [_] (slurp path)))

@@ -161,6 +161,13 @@
         (increment!)
         (is (= [2 3] (map deref refs)))))))
 
+(deftest refs-compare-as-equal-only-within-a-cluster
+  (with-open [other-cluster (TestCluster/start)
+              first-client (ls/connect (.getServerList other-cluster))
+              second-client (ls/connect (.getServerList other-cluster))]
+    (let [ref-name (generate-name)]
+      (is (= 2 (count (into (sorted-set) (map #(ls/ref % ref-name)) [client first-client second-client])))))))
+
 (deftest handles-are-equal-only-within-a-cluster
   (with-open [other-cluster (TestCluster/start)
               first-client (ls/connect (.getServerList other-cluster))

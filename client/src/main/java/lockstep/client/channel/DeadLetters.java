@@ -6,6 +6,7 @@ import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
+import lockstep.handle.Handles;
 import lockstep.handle.Procedure;
 import lockstep.protocol.Call;
 import lockstep.protocol.CallResult;
@@ -15,9 +16,22 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
-/** Moves values between channels as their stored bytes, which nothing decodes on the way. */
+/** Moves values between channels as their stored bytes. */
 final class DeadLetters {
   private DeadLetters() {}
+
+  /**
+   * Throws if {@code target} is in another cluster, and the value has a handle, whose name would
+   * resolve to another object there, or cannot be decoded to find one.
+   */
+  static void requireMovable(
+      RemoteChannel<?> source, DeliveredValue delivered, RemoteChannel<?> target) {
+    if (!Handles.isSameCluster(source.getStore(), target.getStore())) {
+      Object value = source.channels.runtime.decodeValue(Envelope.unwrapValue(delivered.value()));
+      var unused =
+          target.channels.runtime.encodeValue(value, () -> "the move to dead-letter " + target);
+    }
+  }
 
   /**
    * Puts {@code delivered} on {@code target} with {@code failure}, or throws.
@@ -27,7 +41,13 @@ final class DeadLetters {
    */
   static boolean move(
       RemoteChannel<?> source, DeliveredValue delivered, RemoteChannel<?> target, byte[] failure) {
-    byte[] letter = Envelope.replaceFailure(Envelope.unwrapValue(delivered.value()), failure);
+    // Another cluster gets a summary of an exception whose data has a handle.
+    byte[] targetFailure =
+        Handles.isSameCluster(source.getStore(), target.getStore())
+            ? failure
+            : DeliveryFailure.decode(failure, source.channels.runtime)
+                .encode(target.channels.runtime);
+    byte[] letter = Envelope.replaceFailure(Envelope.unwrapValue(delivered.value()), targetFailure);
     boolean isAtomic = target.channels.equals(source.channels);
     if (!(isAtomic
         ? moveInTransaction(source, delivered, target, letter)

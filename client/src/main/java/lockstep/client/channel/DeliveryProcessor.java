@@ -230,6 +230,12 @@ final class DeliveryProcessor<T> {
       byte[] storedFailure = error == null ? findStoredFailure() : null;
       byte[] failure = storedFailure != null ? storedFailure : encodeFailure(error);
       byte[] newFailure = storedFailure != null ? null : failure;
+      RemoteChannel<?> target = options.findDeadLetterChannel();
+      // This precedes the gate, which would take a refusal for a fault of the target.
+      if (target != null && !checkMovable(target)) {
+        progress.finish(Verdict.RETRY, newFailure);
+        return;
+      }
       DeadLetterGate.Move move =
           deadLetterGate.startMove(
               () -> {
@@ -244,11 +250,20 @@ final class DeliveryProcessor<T> {
       }
       // Whatever stops the move, the handler's attempt has failed and counts.
       Consumer<Throwable> onFailure = unused -> progress.finish(Verdict.RETRY, newFailure);
-      RemoteChannel<?> target = options.findDeadLetterChannel();
       if (target != null) {
         moveToChannel(target, failure, move, onFailure);
       } else {
         moveToHandler(deadLetter, failure, move, onFailure);
+      }
+    }
+
+    private boolean checkMovable(RemoteChannel<?> target) {
+      try {
+        DeadLetters.requireMovable(channel, taken.delivered(), target);
+        return true;
+      } catch (Throwable e) {
+        reportError(e);
+        return false;
       }
     }
 

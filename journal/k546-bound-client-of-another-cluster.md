@@ -1,6 +1,6 @@
 # A binding of another cluster's client was refused
 
-Found by a model that followed a tester's lead. With the root of a dynamic `*client*` in one cluster,
+Found by a model that wrote none of the code, testing clients. With the root of a dynamic `*client*` in one cluster,
 `(binding [*client* west] (ls/dosync (alter (ls/ref *client* "stock") inc)))` threw `function-rejected`. It works in 0.2.0.
 
 **Cause.** The fix of k512 checks every client in the bundle, which includes the roots of bound Vars.
