@@ -23,14 +23,15 @@
   "Returns a PortCallback that runs callback where core.async would: a go block resumes on the
   dispatch pool, and a callback marked :on-caller? runs on the completing thread. An error goes to
   on-error, or else to a waiting caller, or else to the uncaught exception handler."
-  ^PortCallback [callback {::keys [on-error go-state]}]
+  ^PortCallback [callback {::keys [on-error go-state earlier-deliveries]}]
   (let [metadata (meta callback)]
     (reify PortCallback
       (handleResult [_ result]
         (let [resume #(callback (unwrap-delivery result))]
           (dispatch/run
            (with-meta (if (CallerContext/needsConveyance result)
-                        #(callers/call-as-taker result (or go-state (callers/find-go-state callback)) resume)
+                        #(callers/call-as-taker result earlier-deliveries
+                                                (or go-state (callers/find-go-state callback)) resume)
                         resume)
              metadata))))
       (handleError [_ error]
@@ -41,7 +42,7 @@
 (defn- wrap-single-callback
   "Wraps the callback of a take or a put, with the ::on-error and ::go-state in its metadata."
   ^PortCallback [callback]
-  (wrap-callback callback (meta callback)))
+  (wrap-callback callback (assoc (meta callback) ::earlier-deliveries @CallerContext/TAKEN_DELIVERIES)))
 
 (defn- box-result [^ChannelPort$Completed completed]
   (when completed
@@ -155,6 +156,12 @@
       (ChannelPort/take channel (cond->> (wrap-single-callback callback)
                                   (nil? go-state) (HeldDeliveries/recordRequester channel))))))
 
+(defn- poll-value [channel]
+  (let [completed (ChannelPort/poll channel)]
+    (when (CallerContext/needsConveyance (some-> completed .result))
+      (callers/bind-in-running-go-block! (.result completed)))
+    completed))
+
 (defn- start-put [channel value handler]
   (if (identical? handler ignoring-handler)
     (ChannelPort/put channel value nil false)
@@ -169,7 +176,7 @@
       (start-clause channel handler #(ChannelPort/selectTake channel %))
       (box-result (if (impl/blockable? handler)
                     (start-take channel (impl/commit handler))
-                    (ChannelPort/poll channel)))))
+                    (poll-value channel)))))
 
   impl/WritePort
   (put! [channel value handler]

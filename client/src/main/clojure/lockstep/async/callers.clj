@@ -9,7 +9,7 @@
            [java.util.concurrent.atomic AtomicReferenceArray]
            [java.util.concurrent.locks Lock]
            [java.util.function BooleanSupplier]
-           [lockstep.client.channel CallerContext WithdrawingLatch]))
+           [lockstep.client.channel CallerContext TakenDeliveries WithdrawingLatch]))
 
 (set! *warn-on-reflection* true)
 
@@ -82,15 +82,17 @@
   (extend-frame! (create-taker-bindings delivery)))
 
 (defn call-as-taker
-  "Calls f as the taker of delivery. state is that of the parked go block that f resumes, or nil."
-  [delivery state f]
+  "Calls f as the taker of delivery. state is that of the parked go block that f resumes, or nil.
+  Without a state, f is also the taker of earlier-deliveries."
+  [delivery earlier-deliveries state f]
   (if state
     (let [thread-frame (Var/getThreadBindingFrame)]
       (Var/resetThreadBindingFrame (ioc/aget-object state ioc/BINDINGS-IDX))
       (ioc/aset-object state ioc/BINDINGS-IDX (bind-in-running-go-block! delivery))
       (Var/resetThreadBindingFrame thread-frame)
       (f))
-    (with-bindings* (create-taker-bindings delivery) f)))
+    (with-bindings {CallerContext/TAKEN_DELIVERIES (or earlier-deliveries TakenDeliveries/EMPTY)}
+      (with-bindings* (create-taker-bindings delivery) f))))
 
 (def ^:private ^Executor retry-executor
   (CompletableFuture/delayedExecutor 200 TimeUnit/MICROSECONDS (reify Executor (execute [_ task] (.run task)))))

@@ -124,18 +124,23 @@ final class TransactionClaims {
   /**
    * Claims the values that a run of {@code call} has reported; returns whether another run can
    * differ. A checked value that the client does not hold gets a placeholder.
+   *
+   * @param hasLookahead whether to assume a loop that ends at its first unmatched check, and so
+   *     would need a submission for each value
    */
   boolean claimReportedValues(
       CapturedCall call,
       List<?> acknowledgements,
       List<?> checks,
+      boolean hasLookahead,
       Function<Object, byte[]> encoder) {
     List<Object> uses = new ArrayList<>(acknowledgements);
     uses.addAll(checks);
     Set<List<?>> claimedUses = new HashSet<>();
-    Set<List<?>> checkedUses = new HashSet<>();
+    Map<List<?>, Integer> checkCounts = new HashMap<>();
     for (int offset = 0; offset < checks.size(); offset += Procedure.REPORTED_USE_LENGTH) {
-      checkedUses.add(checks.subList(offset, offset + Procedure.REPORTED_USE_LENGTH));
+      checkCounts.merge(
+          checks.subList(offset, offset + Procedure.REPORTED_USE_LENGTH), 1, Integer::sum);
     }
     Set<List<?>> exhaustedUses = new HashSet<>();
     Map<List<?>, Long> remainingClaimCounts = new HashMap<>();
@@ -154,7 +159,7 @@ final class TransactionClaims {
               : findOriginal(call, channel, use.get(1), encoder);
       if (value != null
           && claimedUses.contains(use)
-          && checkedUses.contains(use)
+          && checkCounts.containsKey(use)
           && !remainingClaimCounts.containsKey(use)
           && heldDeliveries.hasClaimedAllOwnDeliveries(channel, value, caller, claimedDeliveries)) {
         remainingClaimCounts.put(use, countUnclaimedOccurrences(call, channel, value));
@@ -165,6 +170,8 @@ final class TransactionClaims {
         exhaustedUses.add(use);
         continue;
       }
+      boolean followsAcknowledgement =
+          isCheck && markedIndex == null && hasClaimedEqualValue(channel, value);
       boolean isClaimed =
           value != null
               && (isCheck
@@ -179,9 +186,59 @@ final class TransactionClaims {
       } else {
         claimedUses.add(use);
         furtherValues.add(markedIndex != null ? markedIndex : encoder.apply(value));
+        if (followsAcknowledgement && isClaimed) {
+          int checkCount = hasLookahead ? Integer.MAX_VALUE : checkCounts.getOrDefault(use, 1);
+          claimEqualValues(channel, value, checkCount - 1, encoder);
+        } else if (hasLookahead
+            && !isClaimed
+            && markedIndex instanceof Long index
+            && checks.size() == Procedure.REPORTED_USE_LENGTH) {
+          addNearbyFinishedValues(call, channel, index.intValue());
+        }
       }
     }
     return isComplete || !checks.isEmpty();
+  }
+
+  private boolean hasClaimedEqualValue(RemoteChannel<?> channel, @Nullable Object value) {
+    return claimedDeliveries.stream()
+        .anyMatch(
+            delivery ->
+                delivery.getId().channel().equals(channel.getName())
+                    && Util.equiv(delivery.getValue(), value));
+  }
+
+  /** Claims up to {@code maxCount} deliveries for further checks of {@code value}. */
+  private void claimEqualValues(
+      RemoteChannel<?> channel, Object value, int maxCount, Function<Object, byte[]> encoder) {
+    for (int count = 0;
+        count < Math.min(maxCount, MAX_CAPTURED_DELIVERY_COUNT)
+            && claimUnlessFinished(channel, value);
+        count++) {
+      furtherValues.add(encoder.apply(value));
+    }
+  }
+
+  /** Adds placeholders for the finished objects on both sides of the one at {@code markedIndex}. */
+  private void addNearbyFinishedValues(
+      CapturedCall call, RemoteChannel<?> channel, int markedIndex) {
+    List<Object> values = call.markedValues();
+    int endIndex = Math.min(values.size(), markedIndex + MAX_CAPTURED_DELIVERY_COUNT);
+    for (int index = Math.max(0, markedIndex - MAX_CAPTURED_DELIVERY_COUNT);
+        index < endIndex;
+        index++) {
+      Object value = values.get(index);
+      if (channel.getName().equals(heldDeliveries.findSourceChannel(value))
+          && heldDeliveries.isFinished(channel, value, caller)
+          && !hasIdenticalValue(value)) {
+        addPlaceholder(channel, value);
+        furtherValues.add((long) index);
+      }
+    }
+  }
+
+  private boolean hasIdenticalValue(Object value) {
+    return deliveries.stream().anyMatch(claimed -> Util.identical(claimed.getValue(), value));
   }
 
   /**
@@ -216,10 +273,7 @@ final class TransactionClaims {
                             Util.equiv(value, copy)
                                 || Arrays.equals(encoder.apply(value), encoder.apply(copy))))
             .filter(value -> channel.getName().equals(heldDeliveries.findSourceChannel(value)))
-            .filter(
-                value ->
-                    deliveries.stream()
-                        .noneMatch(claimed -> Util.identical(claimed.getValue(), value)))
+            .filter(value -> !hasIdenticalValue(value))
             .findFirst()
             .orElse(copy);
   }

@@ -34,7 +34,10 @@ final class TransactionRequest implements ResultHandler {
   /** Beyond this many, a key is discovered on the server if the body does use it. */
   private static final int MAX_PREDICTED_KEYS = 64;
 
-  private static final int MAX_SUBMISSIONS = 8;
+  private static final int MAX_SUBMISSIONS = 16;
+
+  /** From this submission on, a reported check also claims what later checks would report. */
+  private static final int FIRST_LOOKAHEAD_SUBMISSION = 8;
 
   /**
    * What all submissions of a transaction share, so that they run alike.
@@ -317,6 +320,7 @@ final class TransactionRequest implements ResultHandler {
             captured,
             report.acknowledgements(),
             report.checks(),
+            /* hasLookahead= */ submissionNumber >= FIRST_LOOKAHEAD_SUBMISSION,
             value -> runtime.encodeValue(value, () -> Calls.describe(null)))) {
       Body nextBody = body.withClockSamples(report.clockSamples());
       return new TransactionRequest(

@@ -16,6 +16,7 @@ class AsyncApiTest {
         "consume",
         "attempt",
         "identity",
+        "batch",
         "late-reply",
         "queue",
         "order",

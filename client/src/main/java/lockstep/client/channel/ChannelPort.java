@@ -87,9 +87,18 @@ public final class ChannelPort {
     }
   }
 
-  /** Takes without waiting for a value; returns null if there is none. */
+  /**
+   * Takes without waiting for a value; returns null if there is none. The result is a delivery if
+   * the caller must add it to its {@link CallerContext#TAKEN_DELIVERIES}.
+   */
   public static @Nullable Completed poll(RemoteChannel<?> channel) {
-    Delivery<?> delivery = channel.poll();
+    Delivery<?> delivery = channel.pollWithoutTaker();
+    // A go block or a callback shares its thread with unrelated ones.
+    if (CallerContext.needsConveyance(delivery)
+        && !CallerContext.captureContext().takenDeliveries.isEmpty()) {
+      return new Completed(delivery);
+    }
+    channel.channels.getHeldDeliveries().assignToCallingThread(delivery);
     return delivery == null ? null : new Completed(delivery.getValue());
   }
 

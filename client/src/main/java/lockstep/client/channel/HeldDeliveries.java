@@ -309,7 +309,11 @@ public final class HeldDeliveries {
                 other -> caller.ownsSharedValue(other) && other.hasEqualValue(channel, value))) {
           return null;
         }
-        isEligible = isEligible.and(other -> isAvailableTo(other, caller));
+        // A caller that has only guessed shared objects may have been passed those of handlers.
+        if (excluded.stream()
+            .anyMatch(other -> other.hasUniqueValue && other.hasEqualValue(channel, value))) {
+          isEligible = isEligible.and(other -> isAvailableTo(other, caller));
+        }
       }
       delivery = guessDelivery(channel, value, caller, isEligible, isCheck);
     }
@@ -399,6 +403,29 @@ public final class HeldDeliveries {
     } else if (identical == null && channel.getName().equals(findSourceChannel(value))) {
       return createPlaceholder(channel, value);
     }
+    Delivery<?> own = findOwnEqualDelivery(channel, value, caller, isEligible);
+    // A call that repeats one with an unknown outcome must get the same delivery.
+    if (own == null || own.claimCount == 0 || own.isRevoked() || own.hadUnknownOutcome) {
+      return own;
+    }
+    Predicate<Delivery<?>> isUnclaimed = isEligible.and(other -> other.claimCount == 0);
+    Delivery<?> unclaimed = findOwnEqualDelivery(channel, value, caller, isUnclaimed);
+    if (unclaimed == null && !caller.takenDeliveries.isEmpty()) {
+      unclaimed = findEqual(channel, value, isUnclaimed.and(caller::hasEvicted));
+    }
+    if (unclaimed != null) {
+      return unclaimed;
+    }
+    // A guess has claimed this delivery in place of another, which the caller must now guess.
+    return own.isGuessed && findEqual(channel, value, isUnclaimed) != null ? null : own;
+  }
+
+  private @Nullable Delivery<?> findOwnEqualDelivery(
+      RemoteChannel<?> channel,
+      Object value,
+      CallerContext caller,
+      Predicate<Delivery<?>> isEligible) {
+    DeliveryIndex index = deliveriesByChannel.get(channel.getName());
     Delivery<?> handled = filterEqual(caller.handledDelivery, channel, value);
     if (handled != null && !handled.isSettled && isEligible.test(handled)) {
       return handled;

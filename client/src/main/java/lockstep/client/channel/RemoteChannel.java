@@ -291,10 +291,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Takes a value if that needs no waiting, and otherwise returns null. */
   public @Nullable Delivery<T> poll() {
+    return channels.getHeldDeliveries().assignToCallingThread(pollWithoutTaker());
+  }
+
+  @Nullable Delivery<T> pollWithoutTaker() {
     LocalTransaction.checkClusterAccess(this);
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
     startPoll(channels.runtime.getTimeoutNanos(), TakeOutcome.createHandler(outcome::complete));
-    return channels.getHeldDeliveries().assignToCallingThread(accept(outcome.join()));
+    return accept(outcome.join());
   }
 
   Cancellable startPoll(long timeoutNanos, TakeHandler handler) {

@@ -1,0 +1,17 @@
+# A predicted `held?` made the rest of a batch not held
+
+**Found by** a model that wrote none of the code, testing channels.
+
+**Symptom.** Handlers passed five equal keywords to one transaction, which checked the first and then finished each that was held. One effect committed, and `consume` acknowledged all five.
+With 20 takes of the calling thread, the transaction threw `:lockstep/delivery-revoked`.
+
+**Cause.** The prediction claimed one delivery. A check after its acknowledgement could not claim the delivery of a handler, and claimed only one for each of at most eight submissions.
+
+**Fix.** A caller that has only guessed shared objects can claim those of handlers, as it could without the prediction. The client claims one delivery for each reported check.
+A loop reports one check for each run, so from the eighth of now 16 submissions on, a check claims up to 256.
+
+**Rejected, not built.** Claiming ahead from the first submission takes deliveries that a concurrent batch needs.
+
+**Tests.** `predicted-check-does-not-limit-a-batch` and `loop-of-predicted-checks-finishes-all-deliveries-of-the-caller` failed without the fix.
+
+**Open.** By the code, a caller that took some of the keywords itself, and has a predicted check, still finds only those. See `k560-mixed-batch-of-keywords.md`.
