@@ -6,6 +6,8 @@ import lockstep.raft.Membership;
  * A copy of a shard on one node.
  *
  * @param incarnation the data directory that wrote it
+ * @param historyId distinguishes the histories of two accepted losses with one link epoch; 0 if
+ *     unknown
  * @param membership the latest one in its log
  */
 public record Survivor(
@@ -13,6 +15,7 @@ public record Survivor(
     int nodeId,
     long incarnation,
     Condition condition,
+    long historyId,
     long lastTerm,
     long lastIndex,
     Membership membership) {

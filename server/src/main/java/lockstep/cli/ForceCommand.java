@@ -123,6 +123,19 @@ final class ForceCommand extends AdminCommand {
     }
     output.println();
     output.print(LOSS_WARNING);
+    for (int nodeId : status.nodeStatuses().keySet()) {
+      List<Integer> discardedShards =
+          steps.stream()
+              .filter(step -> step.nodeId() != nodeId)
+              .map(ForcedRecovery.Step::shard)
+              .filter(status.findDivergedShards(nodeId)::contains)
+              .toList();
+      if (!discardedShards.isEmpty()) {
+        output.printf(
+            "  - The writes that only node %d has, in its diverged replicas of shards %s. To keep those instead, see \"Diverged replicas\" in docs/recovery.md.%n",
+            nodeId, discardedShards);
+      }
+    }
     if (emptyCount > 0) {
       output.printf("  - Every atom, ref and channel of the %d shards with no copy.%n", emptyCount);
     }
@@ -133,7 +146,11 @@ final class ForceCommand extends AdminCommand {
         ? "nothing: no copy survives"
         : "the %s on node %d, at log index %d"
             .formatted(
-                source.isQuarantined() ? "quarantine" : "replica",
+                switch (source.condition()) {
+                  case QUARANTINED -> "quarantine";
+                  case DIVERGED -> "diverged replica";
+                  case RUNNING -> "replica";
+                },
                 source.nodeId(),
                 source.lastIndex());
   }

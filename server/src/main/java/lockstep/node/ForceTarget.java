@@ -76,6 +76,7 @@ final class ForceTarget {
                 node.getOptions().nodeId(),
                 storage.getIncarnation(),
                 Survivor.Condition.QUARANTINED,
+                /* historyId= */ 0,
                 log.getLastTerm(),
                 log.getLastIndex(),
                 log.getMembership(log.getLastIndex())),

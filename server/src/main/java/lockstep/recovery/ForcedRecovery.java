@@ -139,7 +139,17 @@ public final class ForcedRecovery implements Closeable {
     }
   }
 
-  private void planStep(ClusterStatus.Shard shard, List<Survivor> copies) {
+  /** The order of two histories' terms is arbitrary, so it must not favor the diverged one. */
+  private static boolean isSuperseded(Survivor copy, List<Survivor> copies) {
+    return copy.condition() == Survivor.Condition.DIVERGED
+        && copies.stream()
+            .filter(other -> other.condition() == Survivor.Condition.RUNNING)
+            .anyMatch(other -> Epochs.areOtherHistories(copy.historyId(), other.historyId()));
+  }
+
+  private void planStep(ClusterStatus.Shard shard, List<Survivor> allCopies) {
+    List<Survivor> copies =
+        allCopies.stream().filter(copy -> !isSuperseded(copy, allCopies)).toList();
     // Equal copies are taken in rotation, which spreads the shards over the surviving nodes.
     Survivor best =
         copies.stream()

@@ -60,9 +60,7 @@ final class ForkDetector {
 
   /** Returns whether this log and one with {@code otherId} have committed different entries. */
   boolean isOtherHistory(long otherId) {
-    return otherId != 0
-        && otherId != getHistoryId()
-        && Epochs.getLinkEpoch(otherId) == Epochs.getLinkEpoch(getHistoryId());
+    return otherId != 0 && Epochs.areOtherHistories(getHistoryId(), otherId);
   }
 
   /** Returns whether the live voters that may have this replica's history are a majority. */

@@ -437,6 +437,7 @@ final class Replica {
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
         isDiverged || isForkUnresolved ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
+        forkDetector.getHistoryId(),
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()));

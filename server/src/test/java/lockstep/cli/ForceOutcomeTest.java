@@ -30,6 +30,10 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@code force} against a scripted server, which has one of the two voters of one shard. */
 class ForceOutcomeTest {
+  private static final long DIVERGED_TERM = Epochs.raiseLinkEpoch(1 << 22, 1);
+  private static final Membership VOTERS =
+      new Membership(List.of(new Member(0, 0, 1, true), new Member(1, 1, 1, true)), 2);
+
   @Test
   void failsIfTheShardStopsBeforeItsLeaderIsSeen() throws IOException {
     CommandOutcome outcome =
@@ -52,6 +56,30 @@ class ForceOutcomeTest {
     assertThat(outcome.exitCode()).isOne();
   }
 
+  @Test
+  void continuesFromTheRunningReplicaIfAnotherHistoryHasHigherTerms() throws IOException {
+    assertThat(planBesideDivergedReplica(Epochs.raiseLinkEpoch(1, 1)))
+        .contains("the replica on node 0");
+  }
+
+  @Test
+  void continuesFromTheDivergedReplicaIfTheRunningOneIsAPrefixOfIt() throws IOException {
+    assertThat(planBesideDivergedReplica(DIVERGED_TERM)).contains("the diverged replica on node 1");
+    assertThat(planBesideDivergedReplica(1)).contains("the diverged replica on node 1");
+  }
+
+  /** Each history has one term, which is its id unless no loss was accepted. */
+  private static String planBesideDivergedReplica(long runningTerm) throws IOException {
+    long historyId = Epochs.getLinkEpoch(runningTerm) == 0 ? 0 : runningTerm;
+    List<Survivor> survivors =
+        List.of(
+            new Survivor(0, 0, 1, Survivor.Condition.RUNNING, historyId, runningTerm, 5, VOTERS),
+            new Survivor(
+                0, 1, 1, Survivor.Condition.DIVERGED, DIVERGED_TERM, DIVERGED_TERM, 9, VOTERS));
+    return runForce("--dry-run", survivors, /* finalTerm= */ 1, ReplicaRole.FOLLOWER)
+        .requireOutput();
+  }
+
   private static CommandOutcome runForce(ReplicaRole... roles) throws IOException {
     return runForce(/* finalTerm= */ 1, roles);
   }
@@ -61,14 +89,22 @@ class ForceOutcomeTest {
    * from 1 to {@code finalTerm} with the last role.
    */
   private static CommandOutcome runForce(long finalTerm, ReplicaRole... roles) throws IOException {
+    Survivor survivor = new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 0, 1, 1, VOTERS);
+    return runForce("--accept-data-loss", List.of(survivor), finalTerm, roles);
+  }
+
+  private static CommandOutcome runForce(
+      String option, List<Survivor> survivors, long finalTerm, ReplicaRole... roles)
+      throws IOException {
     Address address = FreeAddresses.reserveAddress();
     NettyEventLoop loop =
         new NettyEventLoop("scripted", 0, /* isDaemon= */ true, Throwable::printStackTrace);
     Closeable listener =
         new NettyNetwork()
-            .listen(address, new ScriptedServer(address, loop, List.of(roles), finalTerm));
+            .listen(
+                address, new ScriptedServer(address, loop, survivors, List.of(roles), finalTerm));
     try (listener) {
-      return runCommand("force", "--servers", address, "--accept-data-loss");
+      return runCommand("force", "--servers", address, option);
     } finally {
       loop.close();
     }
@@ -77,11 +113,18 @@ class ForceOutcomeTest {
   private static final class ScriptedServer implements Network.Acceptor {
     private final ClusterDescriptor descriptor;
     private final EventLoop loop;
+    private final List<Survivor> survivors;
     private final List<ReplicaRole> roles;
     private final long finalTerm;
     private int statusCount;
 
-    ScriptedServer(Address address, EventLoop loop, List<ReplicaRole> roles, long finalTerm) {
+    ScriptedServer(
+        Address address,
+        EventLoop loop,
+        List<Survivor> survivors,
+        List<ReplicaRole> roles,
+        long finalTerm) {
+      this.survivors = survivors;
       this.loop = loop;
       this.roles = roles;
       this.finalTerm = finalTerm;
@@ -104,10 +147,7 @@ class ForceOutcomeTest {
         return new AdminReply.NodeStatus(
             0, 1, "zone", descriptor, 0, List.of(), List.of(replica), null);
       } else if (recover.step() instanceof RecoveryRequest.FindSurvivors) {
-        Membership voters =
-            new Membership(List.of(new Member(0, 0, 1, true), new Member(1, 1, 1, true)), 2);
-        Survivor survivor = new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 1, 1, voters);
-        return new AdminReply.Survivors(List.of(survivor), 0, List.of());
+        return new AdminReply.Survivors(survivors, 0, List.of());
       }
       return new AdminReply.Done();
     }

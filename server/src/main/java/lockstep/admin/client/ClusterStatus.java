@@ -84,7 +84,15 @@ public record ClusterStatus(
       ClusterDescriptor descriptor,
       Map<Integer, ReplicaStatus> replicas,
       Map<Integer, NodeStatus> nodeStatuses) {
-    long term = replicas.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
+    // The terms of a diverged replica can be of another history, and then depose no leader.
+    long term =
+        replicas.values().stream()
+            .max(
+                Comparator.comparing(
+                        (ReplicaStatus replica) -> replica.role() != ReplicaRole.DIVERGED)
+                    .thenComparingLong(ReplicaStatus::term))
+            .map(ReplicaStatus::term)
+            .orElse(0L);
     for (Map.Entry<Integer, ReplicaStatus> entry : replicas.entrySet()) {
       ReplicaStatus replica = entry.getValue();
       if (replica.role() == ReplicaRole.LEADER && replica.term() == term) {

@@ -44,7 +44,12 @@ final class ProblemFinder {
               .filter(nodeId -> findRole(nodeId, shard) != ReplicaRole.LEARNER)
               .toList();
       List<Integer> missing =
-          voters.stream().filter(nodeId -> findRole(nodeId, shard) == null).toList();
+          voters.stream()
+              .filter(
+                  nodeId ->
+                      findRole(nodeId, shard) == null
+                          || findRole(nodeId, shard) == ReplicaRole.DIVERGED)
+              .toList();
       List<Integer> awaited = status.findAwaitedNodeIds(shard);
       if (status.isOutdated(shard)) {
         outdatedShards.add(shard.id());

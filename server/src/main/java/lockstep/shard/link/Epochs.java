@@ -38,6 +38,17 @@ public final class Epochs {
     return Math.max(getEpoch(term), getLinkEpochBits(term));
   }
 
+  /**
+   * Returns whether two logs have committed different entries in one link epoch. A history id is
+   * the first committed term in that epoch, or 0 if unknown.
+   */
+  public static boolean areOtherHistories(long historyId, long otherId) {
+    return historyId != 0
+        && otherId != 0
+        && historyId != otherId
+        && getLinkEpoch(historyId) == getLinkEpoch(otherId);
+  }
+
   /** Returns a term from {@code term} on whose {@link #getLinkEpoch} is at least {@code epoch}. */
   public static long raiseLinkEpoch(long term, int epoch) {
     return term + ((long) Math.max(0, epoch - getLinkEpochBits(term)) << LINK_EPOCH_SHIFT);

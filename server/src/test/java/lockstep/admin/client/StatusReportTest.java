@@ -1,5 +1,6 @@
 package lockstep.admin.client;
 
+import static lockstep.admin.AdminReply.ReplicaRole.DIVERGED;
 import static lockstep.admin.AdminReply.ReplicaRole.FOLLOWER;
 import static lockstep.admin.AdminReply.ReplicaRole.LEADER;
 import static lockstep.admin.AdminReply.ReplicaRole.LEARNER;
@@ -70,7 +71,9 @@ class StatusReportTest {
         DESCRIPTOR,
         0,
         List.of(new Route(0, 1, 0, null, membership).toShardRoute()),
-        List.of(new ReplicaStatus(0, role, 1, 1, 1, 1, members, List.of(), true, statistics)),
+        List.of(
+            new ReplicaStatus(
+                0, role, role == DIVERGED ? 2 : 1, 1, 1, 1, members, List.of(), true, statistics)),
         health);
   }
 
@@ -95,6 +98,19 @@ class StatusReportTest {
     Problem problem = createReport(FOLLOWER, LEARNER, null).problems().get(0);
     assertThat(problem.description()).contains("no majority without the replicas of nodes [2]");
     assertThat(problem.command()).isEqualTo("lockstep force --servers S --dry-run");
+  }
+
+  @Test
+  void divergedReplicaWithAHigherTermHidesNoLeader() {
+    StatusReport report = createReport(DIVERGED, LEADER, FOLLOWER);
+    assertThat(report.shards().get(0).leader()).isOne();
+    assertThat(report.problems()).isNotEmpty().noneMatch(Problem::isOutage);
+  }
+
+  @Test
+  void divergedReplicaDoesNotCountTowardAMajority() {
+    assertThat(createReport(DIVERGED, FOLLOWER, null).problems().get(0).description())
+        .contains("no majority without the replicas of nodes [0, 2]");
   }
 
   private static StatusReport createCaughtUpReport(boolean isDegraded, List<ObjectName> stuckKeys) {
