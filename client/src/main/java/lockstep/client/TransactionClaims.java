@@ -121,6 +121,12 @@ final class TransactionClaims {
     return null;
   }
 
+  /** A reported channel is a new handle, so only one that {@code call} captures knows its kind. */
+  private static boolean isPromise(CapturedCall call, RemoteChannel<?> reportedChannel) {
+    RemoteChannel<?> captured = findChannel(call, reportedChannel.getName());
+    return captured != null && captured.isKnownPromise();
+  }
+
   /**
    * Claims the values that a run of {@code call} has reported; returns whether another run can
    * differ. A checked value that the client does not hold gets a placeholder.
@@ -177,6 +183,10 @@ final class TransactionClaims {
               && (isCheck
                   ? claimUnlessFinished(channel, value)
                   : claimValue(channel, value, /* isCheck= */ false));
+      // A check of a promise channel's value is false, and needs the other kind of placeholder.
+      if (!isClaimed && value != null && !checkCounts.containsKey(use) && isPromise(call, channel)) {
+        isClaimed = deliveries.add(heldDeliveries.createPromisePlaceholder(channel, value));
+      }
       if (!isClaimed) {
         TransactionClients.requireNoOtherHolder(call, channel);
       }

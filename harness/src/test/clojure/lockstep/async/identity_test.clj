@@ -234,6 +234,19 @@
 (defn- acknowledge! [channel task]
   (lsa/ack! channel task))
 
+(deftest transaction-can-acknowledge-the-value-of-a-promise-channel
+  (doseq [value [{:id 1} :tick]]
+    (let [channel (doto (lsa/promise-chan *client* (create-name)) (lsa/put! value))
+          tasks (open-channel value)
+          counter (ls/ref *client* (create-name) 0)
+          [promised task] (map take-value [channel tasks])]
+      (ls/dosync (alter counter inc) (lsa/ack! channel promised))
+      (ls/dosync (alter counter inc) (dotimes [_ 2] (acknowledge! channel promised)) (acknowledge! tasks task))
+      (ls/dosync (when (lsa/held? channel promised) (alter counter inc) (lsa/ack! channel promised)))
+      (is (= :lockstep/delivery-revoked
+             (catch-type (ls/dosync (alter counter inc) (lsa/ack! channel promised) (lsa/ack! tasks task)))))
+      (is (= [2 value 0] [@counter (take-value channel) (:held (lsa/get-stats tasks))])))))
+
 (defn- requeue! [channel task]
   (lsa/put! channel task)
   (lsa/ack! channel task))

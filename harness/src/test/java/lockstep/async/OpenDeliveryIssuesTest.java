@@ -197,20 +197,6 @@ class OpenDeliveryIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ack! of a promise channel's value throws in a transaction",
-      withExceptions = LockstepException.class)
-  void transactionCanAcknowledgeAPromisedValue() throws Exception {
-    RemoteChannel<Object> channel =
-        client
-            .getChannels()
-            .openChannel("promise", new ChannelBuffer(ChannelBuffer.Kind.PROMISE, 1));
-    channel.put("ready");
-    runWithUnpredictedTask(channel, "(lockstep.async/ack! tasks task)");
-    assertThat(channel.take()).isNotNull();
-  }
-
-  @Test
   void transactionCanAcknowledgeAKeywordWhileItIsHeld() throws Exception {
     RemoteChannel<Object> channel = openChannel(client, "loop");
     channel.put(Keyword.intern("tick"));

@@ -137,7 +137,18 @@ public final class Delivery<T> {
    * does not hold. {@code number} distinguishes those of one transaction.
    */
   static <T> Delivery<T> createPlaceholder(RemoteChannel<T> channel, Object value, long number) {
-    DeliveryId id = new DeliveryId(channel.getName(), -number, 1);
+    return createUnheldDelivery(channel, value, new DeliveryId(channel.getName(), -number, 1));
+  }
+
+  /** Returns a placeholder that every shard accepts, as it does a promise channel's delivery. */
+  static <T> Delivery<T> createPromisePlaceholder(
+      RemoteChannel<T> channel, Object value, long number) {
+    return createUnheldDelivery(
+        channel, value, new DeliveryId(channel.getName(), -number, DeliveryId.PROMISE_ATTEMPT));
+  }
+
+  private static <T> Delivery<T> createUnheldDelivery(
+      RemoteChannel<T> channel, Object value, DeliveryId id) {
     Delivery<T> placeholder =
         new Delivery<>(
             channel, new DeliveredValue(id, 0, 1, new byte[0]), null, Handles.castValue(value), 0);

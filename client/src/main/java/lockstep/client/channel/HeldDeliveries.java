@@ -391,6 +391,11 @@ public final class HeldDeliveries {
     return Delivery.createPlaceholder(channel, value, ++placeholderCount);
   }
 
+  /** Returns a delivery whose acknowledgement has no effect, for the value of a promise channel. */
+  public synchronized Delivery<?> createPromisePlaceholder(RemoteChannel<?> channel, Object value) {
+    return Delivery.createPromisePlaceholder(channel, value, ++placeholderCount);
+  }
+
   private @Nullable Delivery<?> findOwnDelivery(
       RemoteChannel<?> channel,
       Object value,

@@ -85,6 +85,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return isAutoAck;
   }
 
+  /** Returns whether this handle has found its channel to be a promise channel. */
+  public boolean isKnownPromise() {
+    return isPromise;
+  }
+
   /**
    * Returns a handle whose puts pass through the Clojure {@code transducer}, in this process.
    *
