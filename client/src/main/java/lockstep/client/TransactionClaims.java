@@ -176,6 +176,10 @@ final class TransactionClaims {
         exhaustedUses.add(use);
         continue;
       }
+      if (value != null && !isCheck && checkCounts.containsKey(use)) {
+        // The check will use the delivery of this acknowledgement.
+        heldDeliveries.requireUnambiguousCheck(channel, value, caller, claimedDeliveries);
+      }
       boolean followsAcknowledgement =
           isCheck && markedIndex == null && hasClaimedEqualValue(channel, value);
       boolean isClaimed =

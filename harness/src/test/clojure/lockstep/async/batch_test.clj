@@ -4,10 +4,12 @@
             [clojure.test :refer [deftest is testing use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* await-value create-name run-with-cluster take-value]]
+             :refer [*client* await-value catch-type create-name run-with-cluster take-value]]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
-           [java.util.concurrent CompletableFuture LinkedBlockingQueue]))
+           [java.util.concurrent CompletableFuture LinkedBlockingQueue]
+           [lockstep.client LockstepClient]
+           [lockstep.client.channel CallerContext Delivery HeldDeliveries RemoteChannel]))
 
 (set! *warn-on-reflection* true)
 
@@ -50,10 +52,17 @@
       (run! await-value (await-value results))
       (is (zero? (count-held channel))))))
 
+(defn- get-held-deliveries ^HeldDeliveries []
+  (.getHeldDeliveries (.getChannels ^LockstepClient *client*)))
+
+(defn- guess-delivery
+  "Claims the oldest :tick, as the transaction of an unidentified caller does until it ends."
+  ^Delivery [channel]
+  (.claim (get-held-deliveries) channel :tick (CallerContext/captureContext) #{} true))
+
 (deftest handler-selects-another-delivery-while-a-guess-has-claimed-its-own
   (let [channel (open-channel [:tick])
         counter (create-counter)
-        full-channel (doto (lsa/chan *client* (create-name) 1) (lsa/put! :filler))
         gates (LinkedBlockingQueue.)
         handled (promise)
         handle-value (fn [value]
@@ -63,19 +72,43 @@
                            (deliver handled (ls/dosync (finish-held-values! channel counter [value]))))))]
     (with-open [^Closeable _ (lsa/consume channel handle-value :concurrency 2)]
       (let [first-gate (.take gates)
+            guessed (guess-delivery channel)
             _ (lsa/put! channel :tick)
-            second-gate (.take gates)
-            task :tick
-            guess (ls/dosync-async (when (lsa/held? channel task)
-                                     (swap! counter inc)
-                                     (lsa/ack! channel task)
-                                     (lsa/put! full-channel :result)))]
+            second-gate (.take gates)]
         (deliver first-gate true)
         (await-value handled)
-        (a/<!! full-channel)
-        (await-value guess)
-        (deliver second-gate false)))
-    (is (= [2 0] [@counter (count-held channel)]))))
+        (is (= [1 true] [@counter (.isHeld guessed)]))
+        (.unclaim (get-held-deliveries) guessed)
+        (deliver second-gate false)))))
+
+(deftest acknowledgement-of-a-delivery-waits-for-a-guess-that-has-claimed-it
+  (let [^RemoteChannel channel (open-channel [:tick])
+        ^Delivery delivery (await-value (.takeAsync channel))
+        guessed (guess-delivery channel)
+        acknowledgement (.ackAsync delivery)]
+    (is (= 1 (count-held channel)))
+    (.unclaim (get-held-deliveries) guessed)
+    (await-value acknowledgement)
+    (is (zero? (count-held channel)))))
+
+(defn- commit-on-executor [channel counter task predicted?]
+  (let [commit-task! #(if predicted?
+                        (ls/dosync (when (lsa/held? channel task) (swap! counter inc) (lsa/ack! channel task)))
+                        (ls/dosync (finish-held-values! channel counter [task])))
+        result (promise)]
+    (.start (Thread. ^Runnable #(deliver result (catch-type (commit-task!)))))
+    (await-value result)))
+
+(deftest unidentified-check-throws-while-a-revoked-keyword-has-an-equal-delivery
+  (doseq [predicted? [true false]]
+    (let [channel-name (create-name)
+          open-with-tick #(doto (lsa/chan *client* channel-name 1) (lsa/put! :tick))
+          counter (create-counter)
+          _ (doto (open-with-tick) take-value lsa/delete!)
+          channel (doto (open-with-tick) take-value)]
+      (dotimes [_ 3]
+        (is (= :lockstep/delivery-revoked (commit-on-executor channel counter :tick predicted?))))
+      (is (= [0 1] [@counter (count-held channel)])))))
 
 (deftest predicted-check-does-not-limit-a-batch
   (let [commit-batch! (fn [channel counter batch]

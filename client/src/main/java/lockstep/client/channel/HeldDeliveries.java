@@ -324,6 +324,17 @@ public final class HeldDeliveries {
     return delivery;
   }
 
+  /** Throws as {@link #claim} does for a check, if the caller may be a revoked holder. */
+  public synchronized void requireUnambiguousCheck(
+      RemoteChannel<?> channel, Object value, CallerContext caller, Set<Delivery<?>> excluded) {
+    Predicate<Delivery<?>> isEligible = delivery -> !excluded.contains(delivery);
+    if (excluded.stream().noneMatch(other -> other.hasEqualValue(channel, value))
+        && !isFinished(channel, value, caller)
+        && findOwnDelivery(channel, value, caller, isEligible) == null) {
+      guessDelivery(channel, value, caller, isEligible, /* isCheck= */ true);
+    }
+  }
+
   /**
    * Returns whether the equal deliveries in {@code claimed}, of which there must be one, are all
    * that {@code caller} took or handles, and no others.
@@ -486,7 +497,9 @@ public final class HeldDeliveries {
     } else if (oldest != null
         && isCheck
         && !oldest.hasUniqueValue
-        && revokedSharedValues.isAmbiguous(oldest, caller.thread)) {
+        && (revokedSharedValues.isAmbiguous(oldest, caller.thread)
+            || (oldest.isRevoked()
+                && findEqual(channel, value, other -> !other.isRevoked()) != null))) {
       throw new LockstepException(
           ErrorType.DELIVERY_REVOKED,
           "an earlier delivery of "
@@ -524,6 +537,16 @@ public final class HeldDeliveries {
     return !delivery.isTimedOut;
   }
 
+  /** Returns a future for the end of the guesses on a {@code delivery} that the caller has claimed. */
+  synchronized CompletableFuture<@Nullable Void> observeGuessesEnd(Delivery<?> delivery) {
+    if (!delivery.isGuessed || delivery.claimCount == 1 || delivery.hadUnknownOutcome) {
+      return CompletableFuture.completedFuture(null);
+    } else if (delivery.guessesEnd == null) {
+      delivery.guessesEnd = new CompletableFuture<>();
+    }
+    return delivery.guessesEnd;
+  }
+
   private void addClaim(Delivery<?> delivery) {
     updateDelivery(delivery, () -> delivery.claimCount++);
   }
@@ -533,6 +556,10 @@ public final class HeldDeliveries {
     updateDelivery(delivery, () -> delivery.claimCount--);
     if (delivery.isRevoked()) {
       markRevoked(delivery);
+    }
+    if (delivery.claimCount <= 1 && delivery.guessesEnd != null) {
+      delivery.guessesEnd.complete(null);
+      delivery.guessesEnd = null;
     }
     if (delivery.claimCount == 0) {
       delivery.isGuessed &= delivery.isSettledByCaller;
