@@ -188,7 +188,10 @@ final class TransactionClaims {
                   ? claimUnlessFinished(channel, value)
                   : claimValue(channel, value, /* isCheck= */ false));
       // A check of a promise channel's value is false, and needs the other kind of placeholder.
-      if (!isClaimed && value != null && !checkCounts.containsKey(use) && isPromise(call, channel)) {
+      if (!isClaimed
+          && value != null
+          && !checkCounts.containsKey(use)
+          && isPromise(call, channel)) {
         isClaimed = deliveries.add(heldDeliveries.createPromisePlaceholder(channel, value));
       }
       if (!isClaimed) {

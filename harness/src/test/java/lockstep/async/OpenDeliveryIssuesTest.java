@@ -16,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
+import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.handle.LockstepException;
 import lockstep.project.ClojureProcess;
@@ -256,5 +257,32 @@ class OpenDeliveryIssuesTest {
     ((IFn) Clojure.var("clojure.core/load-string").invoke(program))
         .invoke(channel, Objects.requireNonNull(channel.take()).getValue());
     assertThat(channel.getStatistics().heldCount()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the owner of a guessed delivery acknowledges it during a long wait of the check",
+      withExceptions = AssertionError.class)
+  void guessedCheckSurvivesALongWait() throws Exception {
+    Keyword task = Keyword.intern("tick");
+    RemoteChannel<Object> channel = openChannel(client, "guessed");
+    RemoteChannel<Object> results = openChannel(client, "guessed-results");
+    results.put("filler");
+    channel.put(task);
+    Delivery<Object> first = channel.takeAsync().join();
+    channel.put(task);
+    channel.takeAsync().join();
+    String program =
+        """
+        (require 'lockstep.core 'lockstep.async)
+        (fn [tasks task results]
+          (lockstep.core/dosync-async
+           (and (lockstep.async/held? tasks task) (lockstep.async/put! results :done))))
+        """;
+    IFn startCheck = (IFn) Clojure.var("clojure.core/load-string").invoke(program);
+    CompletableFuture<?> check = (CompletableFuture<?>) startCheck.invoke(channel, task, results);
+    Objects.requireNonNull(first).ack();
+    Objects.requireNonNull(results.take()).ack();
+    assertThat(check.join()).isEqualTo(true);
   }
 }

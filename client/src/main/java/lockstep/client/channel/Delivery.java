@@ -83,7 +83,9 @@ public final class Delivery<T> {
   /** Completes when {@link #claimCount} reaches 0; guarded like it. */
   @Nullable CompletableFuture<@Nullable Void> claimsEnd;
 
-  /** Completes when only the claim of an ack or a nack remains; guarded like {@link #claimCount}. */
+  /**
+   * Completes when only the claim of an ack or a nack remains; guarded like {@link #claimCount}.
+   */
   @Nullable CompletableFuture<@Nullable Void> guessesEnd;
 
   /** Whether an unidentified caller has claimed or settled it; guarded like {@link #claimCount}. */

@@ -537,7 +537,9 @@ public final class HeldDeliveries {
     return !delivery.isTimedOut;
   }
 
-  /** Returns a future for the end of the guesses on a {@code delivery} that the caller has claimed. */
+  /**
+   * Returns a future for the end of the guesses on a {@code delivery} that the caller has claimed.
+   */
   synchronized CompletableFuture<@Nullable Void> observeGuessesEnd(Delivery<?> delivery) {
     if (!delivery.isGuessed || delivery.claimCount == 1 || delivery.hadUnknownOutcome) {
       return CompletableFuture.completedFuture(null);

@@ -1,0 +1,15 @@
+# After a keyword's revocation, `held?` in a transaction answered wrongly
+
+**Found by** a model that wrote none of the code, testing channels.
+
+**Symptom.** A client paused while it held `:rebuild`, and got it again. On an executor, `held?` was false for the new holder, so `consume` acknowledged a task with no effect.
+The revoked holder's second transaction committed with the new delivery.
+
+**Cause.** The check guessed the oldest delivery, the revoked one, and the value counted as ambiguous only after that refusal. An unpredicted check used the delivery that was claimed
+for its `ack!`, and that claim never tested for ambiguity.
+
+**Fix.** A check throws if its guess is a revoked shared object and an equal one is held. The claim for an `ack!` that the run also checked makes the tests of a check.
+
+**Rejected, not built.** Forgetting the revoked delivery at that refusal. A prediction ignores the exception, so a plain `ack!` would then never be refused.
+
+**Test.** `unidentified-check-throws-while-a-revoked-keyword-has-an-equal-delivery` failed without the fix, predicted and not.
