@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveNodeIds this node and the peers that answer it
  * @param degradedNodeIds those of {@code liveNodeIds} that are degraded
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it
- * @param rebuildingShardCount the shards that have a leader, and lack a voter until its replica is
+ * @param rebuildingShardCount the shards that are reachable, and lack a voter until its replica is
  *     rebuilt, here or on another node
  * @param shortages those of this node and of its live peers
  * @param spareDiskBytes space that data may still use before writes are refused

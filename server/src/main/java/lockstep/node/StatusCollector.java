@@ -100,7 +100,7 @@ final class StatusCollector {
         liveNodeIds,
         liveNodeIds.stream().filter(directory::isDegraded).toList(),
         directory.getPeers().stream().filter(Peer::isOneWay).map(Peer::getNodeId).toList(),
-        countRebuildingShards(cluster.getServices().routes().getRoutes(), directory),
+        countRebuildingShards(cluster, directory),
         directory.findShortages(),
         Math.max(0, resources.getDiskSpace().spareBytes()),
         resources.getReplicaDiskBytes(),
@@ -116,10 +116,14 @@ final class StatusCollector {
    * node lost them, so a shard with too few members counts on its former members, on each node that
    * is in no such shard, and on each node that it needs.
    */
-  private int countRebuildingShards(List<Route> routes, PeerDirectory directory) {
+  private int countRebuildingShards(ClusterNode cluster, PeerDirectory directory) {
+    // A shard is still reachable during an election, and while this node connects to its peers.
     List<Route> available =
-        routes.stream()
-            .filter(route -> route.leader() != null && directory.isAlive(route.leader()))
+        cluster.getServices().routes().getRoutes().stream()
+            .filter(
+                route ->
+                    cluster.getControl().isShardReachable(route.shard())
+                        || (route.leader() != null && directory.isAlive(route.leader())))
             .toList();
     int replicaCount = directory.getDescriptor().replicaCount();
     List<Route> underReplicated =

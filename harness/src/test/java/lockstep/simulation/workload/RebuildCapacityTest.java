@@ -221,6 +221,29 @@ class RebuildCapacityTest {
     assertMissingReplicasAreReported(nodes);
   }
 
+  /** At its start, a replacement cannot tell a lost leader from one that has not connected yet. */
+  @Test
+  void replacementCountsAShardWithoutALiveLeaderUntilItIsUnreachable() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    SimulatedServer leader = nodes.getLeader(0);
+    SimulatedServer replaced = nodes.getPeers(leader).get(0);
+    leader.startOutage(/* isPowerLoss= */ false);
+    replaced.startOutage(/* isPowerLoss= */ false);
+    replaced.recordDamage();
+    replaced.getDisk().erase();
+    replaced.endOutage();
+    nodes.cluster.waitForStatus(
+        "the replacement reports its missing replica",
+        round ->
+            round.nodes().stream()
+                .filter(node -> node.nodeId() == replaced.getOptions().nodeId())
+                .anyMatch(
+                    node -> node.health() != null && node.health().rebuildingShardCount() == 1));
+
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThat(nodes.getStatus(replaced).health().rebuildingShardCount()).isZero();
+  }
+
   private static void assertMissingReplicasAreReported(ScriptedNodes nodes) {
     for (SimulatedServer server : nodes.cluster.getServers()) {
       var status = nodes.getStatus(server);
