@@ -220,6 +220,14 @@ final class TransactionRequest implements ResultHandler {
   }
 
   @Override
+  public List<ObjectName> getCapturedChannels() {
+    return captured.handles().stream()
+        .filter(RemoteChannel.class::isInstance)
+        .map(Handle::getName)
+        .toList();
+  }
+
+  @Override
   public long getCallerThreadId() {
     return body.threadId();
   }

@@ -48,8 +48,8 @@ public sealed interface Operation {
    * @param putChannels the channels that the call is predicted to put on; it may put on others
    * @param isOrdered whether the call follows the session's earlier ordered calls on its one key
    * @param areKeysPredicted whether the call may leave its key unused, even if it has just one
-   * @param fullChannels the channels with earlier puts that wait in the client. A call that puts on
-   *     one and acknowledges none of its values gets {@link Result.ChannelFull} at once.
+   * @param fullChannels the channels with earlier puts that may not be admitted. A call that puts
+   *     on one and acknowledges none of its values gets {@link Result.ChannelFull} at once.
    */
   @Tag(0)
   record Transact(

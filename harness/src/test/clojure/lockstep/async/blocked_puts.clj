@@ -81,6 +81,28 @@
       (try (count (take-while string? (repeatedly #(take-value port))))
            (finally (lsa/delete! channel))))))
 
+(defn- put-marker! [channel] (lsa/put! channel :end))
+
+(defn count-puts-before-unpredicted-put
+  "Returns how many of its thread's 15 puts of 1 MB on a full channel precede that of a transaction,
+  which reaches its put as form-name says."
+  [form-name]
+  (with-open [cluster (TestCluster/start)
+              ^Closeable client (ls/connect (.getServerList cluster))]
+    (let [channel (lsa/chan client "tasks" 1)
+          target (ls/ref client "target" channel)
+          padding (apply str (repeat 1000000 "x"))
+          port (lsa/auto-ack channel)]
+      (dotimes [_ 15] (a/put! channel padding identity))
+      (case form-name
+        "helper" (ls/dosync-async (ensure target) (put-marker! channel))
+        "branch" (ls/dosync-async (when @target (lsa/put! channel :end)))
+        "stored handle" (ls/dosync-async (put-marker! @target)))
+      ;; This transaction puts nothing, so it must not wait. It runs after the first run of the other.
+      (ls/dosync (when-not (ensure target) (put-marker! channel)))
+      (try (count (take-while string? (repeatedly #(take-value port))))
+           (finally (lsa/delete! channel))))))
+
 (defn requeues-behind-puts?
   "Returns whether a requeue commits after put-count puts of 1 MB by its thread on a full channel."
   [put-count]

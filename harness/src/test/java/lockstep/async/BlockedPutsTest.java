@@ -61,6 +61,12 @@ class BlockedPutsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"helper", "branch", "stored handle"})
+  void unpredictedPutFollowsTheQueuedPutsOfItsThread(String formName) {
+    assertThat(runScenario("count-puts-before-unpredicted-put", formName)).isEqualTo(15);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void putOfDoAltsWithoutATakerLosesAfterAnOutage(boolean isParked) {
     putWithoutATakerLosesAfterAnOutage("do-alts", isParked);

@@ -3,6 +3,7 @@ package lockstep.client.core;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,13 +16,14 @@ import lockstep.protocol.ObjectName;
 final class PendingPuts {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private record Producer(ObjectName channel, long threadId) {}
+  /** A put that is still pending for this many transactions is probably parked on the shard. */
+  static final int FOLLOWER_COUNT_FOR_BARRIER = 16;
 
   private final ClientSession session;
   private final ClientScheduler scheduler;
 
-  /** The last put of each producer, until it is known to be admitted or has ended. */
-  private final Map<Producer, Request> lastPuts = new HashMap<>();
+  /** The last put by thread id and channel, until it is known to be admitted or has ended. */
+  private final Map<Long, Map<ObjectName, Request>> lastPuts = new HashMap<>();
 
   PendingPuts(ClientSession session, ClientScheduler scheduler) {
     this.session = session;
@@ -29,11 +31,33 @@ final class PendingPuts {
   }
 
   void addPut(Request put) {
-    lastPuts.put(new Producer(put.getChannel(), put.threadId), put);
+    lastPuts.computeIfAbsent(put.threadId, unused -> new HashMap<>(2)).put(put.getChannel(), put);
   }
 
   void removePut(Request put) {
-    lastPuts.remove(new Producer(put.getChannel(), put.threadId), put);
+    Map<ObjectName, Request> puts = lastPuts.get(put.threadId);
+    if (puts != null && puts.remove(put.getChannel(), put) && puts.isEmpty()) {
+      lastPuts.remove(put.threadId);
+    }
+  }
+
+  private Map<ObjectName, Request> getLastPuts(long threadId) {
+    return lastPuts.isEmpty() ? Map.of() : lastPuts.getOrDefault(threadId, Map.of());
+  }
+
+  /** Adds the last put of thread {@code threadId} on each channel to {@code puts}. */
+  void collectLastPuts(long threadId, Map<ObjectName, Request> puts) {
+    Map<ObjectName, Request> ownPuts = getLastPuts(threadId);
+    if (ownPuts.isEmpty()) {
+      return;
+    }
+    puts.putAll(ownPuts);
+    for (Request put : List.copyOf(ownPuts.values())) {
+      if (put.sequence != 0 && ++put.followerCount == FOLLOWER_COUNT_FOR_BARRIER) {
+        // Otherwise each transaction of the thread would list the channel until the put has room.
+        awaitAdmission(put, /* deadline= */ Long.MIN_VALUE, () -> {});
+      }
+    }
   }
 
   /**
@@ -41,8 +65,7 @@ final class PendingPuts {
    * later.
    */
   boolean tryDefer(Request transaction, ObjectName channel, Runnable start) {
-    Request put =
-        lastPuts.isEmpty() ? null : lastPuts.get(new Producer(channel, transaction.threadId));
+    Request put = getLastPuts(transaction.threadId).get(channel);
     if (put == null) {
       return false;
     }

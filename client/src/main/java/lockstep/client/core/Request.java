@@ -1,11 +1,15 @@
 package lockstep.client.core;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -29,7 +33,10 @@ final class Request extends ClientCommand implements Cancellable {
   final boolean canUseAnyOrigin;
 
   private final @Nullable List<ObjectName> putChannels;
-  final int encodedBytes;
+
+  /** Changes only while the request is in no {@link RequestWindow}. */
+  int encodedBytes;
+
   final byte @Nullable [] bundle;
   Operation operation;
 
@@ -51,7 +58,10 @@ final class Request extends ClientCommand implements Cancellable {
   /** Whether the shard has answered this write to a channel with anything but a refusal. */
   boolean isAccepted;
 
-  /** The unsent put that this transaction follows on each of its {@code fullChannels}. */
+  /** How many transactions of its thread have started since this put was sent. */
+  int followerCount;
+
+  /** The pending put that this transaction follows on each of its {@code fullChannels}. */
   private Map<ObjectName, Request> blockedPuts = Map.of();
 
   /** Positive while the origin may be the wrong shard, so that it should refuse and not wait. */
@@ -100,16 +110,24 @@ final class Request extends ClientCommand implements Cancellable {
             : 0;
     this.putChannels = handler.getPutChannels();
     this.canPark = operation.canPark();
-    this.encodedBytes = HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
+    this.encodedBytes = countEncodedBytes(operation);
+  }
+
+  private static int countEncodedBytes(Operation operation) {
+    return HEADER_BYTES + operation.getPayloadBytes() + countNameBytes(operation);
+  }
+
+  private static int countNameBytes(List<ObjectName> names) {
+    int byteCount = 0;
+    for (int index = 0; index < names.size(); index++) {
+      byteCount += names.get(index).getBytes().length + Short.BYTES;
+    }
+    return byteCount;
   }
 
   private static int countNameBytes(Operation operation) {
     if (operation instanceof Operation.Transact transact) {
-      int byteCount = 0;
-      for (int index = 0; index < transact.keys().size(); index++) {
-        byteCount += transact.keys().get(index).getBytes().length + Short.BYTES;
-      }
-      return byteCount;
+      return countNameBytes(transact.keys()) + countNameBytes(transact.fullChannels());
     }
     return operation instanceof Operation.ChannelOperation channelOperation
         ? channelOperation.channel().getBytes().length
@@ -127,7 +145,54 @@ final class Request extends ClientCommand implements Cancellable {
     if (handler != null && handler.getCallerThreadId() != 0) {
       threadId = handler.getCallerThreadId();
     }
-    followEarlierPuts(router, 0);
+    if (operation instanceof Operation.Transact transact && !transact.isOrdered()) {
+      List<ObjectName> channels = putChannels != null ? putChannels : transact.putChannels();
+      followEarlierPuts(
+          router,
+          transact.areKeysPredicted() ? guardUnpredictedPuts(router, transact, channels) : channels,
+          0);
+    } else {
+      submitToShard(router);
+    }
+  }
+
+  /**
+   * A {@code dosync} can put on any channel, but must not wait for one that it does not use. So the
+   * other channels with pending puts of its thread become its {@code fullChannels}. That would not
+   * stop a requeue, so the channels of its deliveries are treated like {@code predictedChannels}.
+   *
+   * @return the channels whose pending puts to follow before the first submission
+   */
+  private List<ObjectName> guardUnpredictedPuts(
+      Router router, Operation.Transact transact, List<ObjectName> predictedChannels) {
+    Map<ObjectName, Request> puts = new LinkedHashMap<>();
+    router.forEachSession(other -> other.pendingPuts.collectLastPuts(threadId, puts));
+    if (puts.isEmpty() && blockedPuts.isEmpty()) {
+      return predictedChannels;
+    }
+    List<ObjectName> channels = new ArrayList<>(predictedChannels);
+    predictedChannels.forEach(puts::remove);
+    for (DeliveryId delivery : transact.deliveries()) {
+      if (puts.remove(delivery.channel()) != null) {
+        channels.add(delivery.channel());
+      }
+    }
+    Map<ObjectName, Request> guardedPuts = new LinkedHashMap<>();
+    Stream.concat(
+            handler == null ? Stream.empty() : handler.getCapturedChannels().stream(),
+            puts.keySet().stream())
+        .filter(puts::containsKey)
+        .distinct()
+        .limit(Math.max(0, Limits.MAX_TRANSACTION_PUTS - channels.size()))
+        .forEach(channel -> guardedPuts.put(channel, puts.get(channel)));
+    setBlockedPuts(guardedPuts);
+    return channels;
+  }
+
+  private void setBlockedPuts(Map<ObjectName, Request> puts) {
+    blockedPuts = puts;
+    operation = ((Operation.Transact) operation).withFullChannels(puts.keySet());
+    encodedBytes = countEncodedBytes(operation);
   }
 
   /** Only a run shows whether a {@code dosync} acknowledges a value, held or revoked. */
@@ -140,9 +205,9 @@ final class Request extends ClientCommand implements Cancellable {
 
   /** Lets this transaction overtake {@code put} only if it acknowledges a value of that channel. */
   void addBlockedPut(Request put) {
-    blockedPuts = new LinkedHashMap<>(blockedPuts);
-    blockedPuts.put(put.getChannel(), put);
-    operation = ((Operation.Transact) operation).withFullChannels(blockedPuts.keySet());
+    Map<ObjectName, Request> puts = new LinkedHashMap<>(blockedPuts);
+    puts.put(put.getChannel(), put);
+    setBlockedPuts(puts);
   }
 
   /** Submits this transaction again after its blocked put on {@code channel}, if it has one. */
@@ -151,37 +216,38 @@ final class Request extends ClientCommand implements Cancellable {
       return false;
     }
     Request put = Objects.requireNonNull(blockedPuts.remove(channel));
-    operation = ((Operation.Transact) operation).withFullChannels(blockedPuts.keySet());
     sequence = 0;
     Runnable submitUnlessCancelled =
         () -> {
           if (isHandlerPending()) {
+            // Each channel that remains can cost another refusal.
+            blockedPuts.values().removeIf(other -> !other.isHandlerPending());
+            setBlockedPuts(blockedPuts);
             submitToShard(Objects.requireNonNull(router));
           }
         };
-    Objects.requireNonNull(put.session)
+    Objects.requireNonNull(router)
+        .getShard(channel)
+        .getSession()
         .pendingPuts
         .deferTransaction(this, put, submitUnlessCancelled);
     return true;
   }
 
-  private void followEarlierPuts(Router router, int channelIndex) {
-    if (operation instanceof Operation.Transact transact && !transact.isOrdered()) {
-      List<ObjectName> channels = putChannels != null ? putChannels : transact.putChannels();
-      for (int index = channelIndex; index < channels.size(); index++) {
-        ObjectName channel = channels.get(index);
-        ShardClient shard = router.getShard(channel);
-        ClientSession putSession = shard.findSession();
-        int nextIndex = index + 1;
-        if (putSession != null) {
-          putSession.takers.flushTakes(channel);
-        }
-        if (putSession != null
-            && (!failsFast || shard.isReachable())
-            && putSession.pendingPuts.tryDefer(
-                this, channel, () -> followEarlierPuts(router, nextIndex))) {
-          return;
-        }
+  private void followEarlierPuts(Router router, List<ObjectName> channels, int channelIndex) {
+    for (int index = channelIndex; index < channels.size(); index++) {
+      ObjectName channel = channels.get(index);
+      ShardClient shard = router.getShard(channel);
+      ClientSession putSession = shard.findSession();
+      int nextIndex = index + 1;
+      if (putSession != null) {
+        putSession.takers.flushTakes(channel);
+      }
+      if (putSession != null
+          && (!failsFast || shard.isReachable())
+          && putSession.pendingPuts.tryDefer(
+              this, channel, () -> followEarlierPuts(router, channels, nextIndex))) {
+        return;
       }
     }
     submitToShard(router);

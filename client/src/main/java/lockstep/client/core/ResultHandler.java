@@ -36,6 +36,14 @@ public interface ResultHandler extends FailureHandler {
     return null;
   }
 
+  /**
+   * Returns the channels that a transaction captures. They come first if its thread has pending
+   * puts on more channels than its operation can list.
+   */
+  default List<ObjectName> getCapturedChannels() {
+    return List.of();
+  }
+
   /** Returns the thread whose puts a transaction follows, or 0 for the one that submits it. */
   default long getCallerThreadId() {
     return 0;

@@ -52,6 +52,11 @@ final class InterruptibleRequest implements ResultHandler {
   }
 
   @Override
+  public List<ObjectName> getCapturedChannels() {
+    return handler.getCapturedChannels();
+  }
+
+  @Override
   public long getCallerThreadId() {
     return handler.getCallerThreadId();
   }

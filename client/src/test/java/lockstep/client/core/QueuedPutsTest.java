@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
@@ -15,6 +16,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations of a client whose own puts and transactions wait for room. */
 class QueuedPutsTest {
@@ -214,6 +216,89 @@ class QueuedPutsTest {
   void cancelledTransactionIsNotSentAgain() {
     submitRefusedTransaction(createTransaction(1, List.of(DELIVERY), List.of(CHANNEL))).cancel();
     assertThat(admitQueuedPut()).isEmpty();
+  }
+
+  /** Sends one put on each of {@code channelCount} channels, and returns those. */
+  private List<ObjectName> sendPuts(int channelCount) {
+    List<ObjectName> channels =
+        IntStream.range(0, channelCount).mapToObj(index -> ObjectName.of("c" + index)).toList();
+    channels.forEach(
+        name -> client.submit(new Operation.Put(name, new byte[1]), null, NO_TIMEOUT, putHandler));
+    leader.acceptAttach();
+    leader.drain();
+    return channels;
+  }
+
+  private List<Operation> submitDosync(List<DeliveryId> deliveries) {
+    handler.areKeysPredicted = true;
+    return submitOperation(createTransaction(1, deliveries, List.of()));
+  }
+
+  private static List<ObjectName> getFullChannels(List<Operation> operations) {
+    assertThat(operations).hasExactlyElementsOfTypes(Operation.Transact.class);
+    return ((Operation.Transact) operations.get(0)).fullChannels();
+  }
+
+  @Test
+  void unpredictedPutIsSentAgainAfterTheAdmissionOfEarlierPuts() {
+    List<ObjectName> channels = sendPuts(3);
+    assertThat(getFullChannels(submitDosync(List.of()))).hasSameElementsAs(channels);
+    leader.reply(4, new Result.ChannelFull(channels.get(0)));
+    assertThat(leader.drainOperations())
+        .containsExactly(PutBarriers.createBarrier(channels.get(0)));
+    leader.reply(2, DONE);
+    leader.reply(5, DONE);
+    assertThat(getFullChannels(leader.drainOperations())).containsExactly(channels.get(2));
+    assertThat(handler.events).isEmpty();
+  }
+
+  @Test
+  void unpredictedRequeueFollowsPutsThatAreUnderWay() {
+    ObjectName channel = sendPuts(1).get(0);
+    assertThat(submitDosync(List.of(new DeliveryId(channel, 1, 1))))
+        .containsExactly(PutBarriers.createBarrier(channel));
+    leader.reply(2, DONE);
+    assertThat(getFullChannels(leader.drainOperations())).isEmpty();
+  }
+
+  @Test
+  void dosyncThatAcknowledgesPassesPutsThatWaitForRoom() {
+    queueOnePut();
+    assertThat(submitDosync(List.of(DELIVERY))).containsExactly(BARRIER);
+    leader.reply(3, DONE);
+    assertThat(getFullChannels(leader.drainOperations())).containsExactly(CHANNEL);
+  }
+
+  @Test
+  void transactionsStopListingTheChannelOfAParkedPut() {
+    List<ObjectName> channels = sendPuts(1);
+    for (int count = 1; count < PendingPuts.FOLLOWER_COUNT_FOR_BARRIER; count++) {
+      assertThat(getFullChannels(submitDosync(List.of()))).isEqualTo(channels);
+    }
+    assertThat(submitDosync(List.of())).startsWith(PutBarriers.createBarrier(channels.get(0)));
+    leader.reply(PendingPuts.FOLLOWER_COUNT_FOR_BARRIER + 1, DONE);
+    assertThat(getFullChannels(submitDosync(List.of()))).isEmpty();
+  }
+
+  @Test
+  void capturedChannelsComeFirstAmongTooManyWithPendingPuts() {
+    handler.capturedChannels = sendPuts(3 * Limits.MAX_TRANSACTION_PUTS).subList(1500, 1600);
+    assertThat(getFullChannels(submitDosync(List.of())))
+        .hasSize(Limits.MAX_TRANSACTION_PUTS)
+        .containsAll(handler.capturedChannels);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction lists at most MAX_TRANSACTION_PUTS channels with pending puts",
+      withExceptions = AssertionError.class)
+  void unpredictedPutFollowsPendingPutsOnAnyNumberOfChannels() {
+    List<ObjectName> channels = sendPuts(Limits.MAX_TRANSACTION_PUTS + 1);
+    for (Operation operation : submitDosync(List.of())) {
+      if (operation instanceof Operation.Transact transact) {
+        assertThat(transact.fullChannels().size()).isEqualTo(channels.size());
+      }
+    }
   }
 
   private List<Operation> closeFullChannel(boolean flushesPuts) {
