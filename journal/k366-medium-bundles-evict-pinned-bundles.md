@@ -12,3 +12,7 @@ The reservation ends when the call finishes, or after 256 loads if it never retu
 **Cost.** During a reservation, loaded code can take one more pool, and other medium-sized bundles can evict each other.
 
 **Tests.** `SandboxEvaluatorTest.otherLoadsDoNotEvictTheBundlesOfAWaitingCall` failed without the fix. `bundlesOfAFinishedOrAbandonedCallAreEvicted` covers the end of a reservation.
+
+**Still open.** The call can time out while loads of more than the whole pool continue, or while another call has the reservation.
+`loadsLargerThanThePoolDoNotEvictTheBundlesOfAWaitingCall` shows the first trigger, and is expected to fail: after 10 loads the call still asks for a bundle.
+It differs from the passing test only in the size of the other function.

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SandboxEvaluatorTest {
   private final SandboxFixture sandbox = new SandboxFixture(SandboxFixture.UNTIMED_LIMITS);
@@ -179,6 +180,22 @@ class SandboxEvaluatorTest {
     Object update = compile("(def areas (zipmap (range 20000) (iterate inc 1))) #(areas %)");
     Object validator = compile("#(contains? areas %)");
     Object other = compile("(def tariffs (zipmap (range 2000) (iterate inc 1))) #(tariffs %)");
+    SandboxFixture small =
+        new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
+    assertThat(
+            evaluateWithValidator(
+                small, update, validator, () -> small.loadBundle(encodeSwap(other))))
+        .isNotInstanceOf(Evaluation.NeedsBundle.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each load that exceeds the code pool evicts the bundles of a waiting call",
+      withExceptions = AssertionError.class)
+  void loadsLargerThanThePoolDoNotEvictTheBundlesOfAWaitingCall() {
+    Object update = compile("(def cities (zipmap (range 20000) (iterate inc 1))) #(cities %)");
+    Object validator = compile("#(contains? cities %)");
+    Object other = compile("(def tolls (zipmap (range 20000) (iterate inc 1))) #(tolls %)");
     SandboxFixture small =
         new SandboxFixture(SandboxFixture.UNTIMED_LIMITS, new MemoryBudget(8L << 20, 0));
     assertThat(
