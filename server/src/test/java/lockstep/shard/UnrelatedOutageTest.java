@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ChannelBuffer;
@@ -193,6 +194,41 @@ class UnrelatedOutageTest {
     client.transact(List.of(key), run -> run.append(key, "b") + run.put(channels.get(1), "b"));
     fixture.advanceTime(SECOND);
     assertThat(client.getDeliveredValues()).contains("b");
+  }
+
+  @Test
+  void singleKeyCallsClaimNoKeyThatCallsAwaitedInAnEarlierOutage() {
+    ObjectName lostKey = fixture.createName("lost", 0);
+    byte[] code = {1};
+    lostClient.sendMessage(new ClientMessage.InstallBundle(0, code));
+    Consumer<ObjectName> submitCall =
+        name -> {
+          lostClient.send(
+              new Operation.Transact(
+                  fixture.evaluator.createCall(
+                      BundleId.compute(code), run -> run.append(name, "a")),
+                  List.of(),
+                  List.of(),
+                  List.of()));
+          fixture.settle();
+        };
+    fixture.shards.get(1).isDown = true;
+    submitCall.accept(key);
+    submitCall.accept(key);
+    fixture.shards.get(1).isDown = false;
+    fixture.advanceTime(SECOND);
+    assertThat(fixture.readValue(key)).isEqualTo("aa");
+
+    // The next call needs an attempt, because another transaction holds lostKey.
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    fixture.connect(2).append("x", fixture.createName("other", 2), lostKey);
+    fixture.settle();
+    submitCall.accept(lostKey);
+    fixture.shards.get(0).isDown = true;
+    long sequence = client.transact(List.of(key), run -> run.append(key, "b"));
+    fixture.advanceTime(SECOND);
+    assertThat(client.results).containsKey(sequence);
+    assertThat(client.getReturned(sequence)).isEqualTo("aab");
   }
 
   @Test

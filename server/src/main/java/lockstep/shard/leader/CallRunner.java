@@ -48,8 +48,12 @@ final class CallRunner {
     return discoveries.addPredictions(call.bundleId(), footprint, log.context.nanoTime());
   }
 
-  void recordDiscovery(Call call, Footprint addition) {
-    discoveries.recordDiscovery(call.bundleId(), addition, log.context.nanoTime());
+  /** Records that a run on {@code view} needed {@code addition} beyond {@code footprint}. */
+  void recordDiscovery(Call call, Footprint footprint, TransactionView view, Footprint addition) {
+    // Each call finds its first name without holding a key, and that name may differ in each.
+    if (!footprint.keys().isEmpty() || !view.getUsedKeys().isEmpty()) {
+      discoveries.recordDiscovery(call.bundleId(), addition, log.context.nanoTime());
+    }
   }
 
   Evaluation evaluateCall(Call call, TransactionView view) {
@@ -94,10 +98,7 @@ final class CallRunner {
       return null;
     } else if (evaluation instanceof Evaluation.NeedsKeys needs) {
       Footprint addition = footprint.findAddition(needs.keys(), needs.putChannels());
-      // Each call finds its first name without holding a key, and that name may differ in each.
-      if (!footprint.keys().isEmpty() || !view.getUsedKeys().isEmpty()) {
-        recordDiscovery(call, addition);
-      }
+      recordDiscovery(call, footprint, view, addition);
       return addition;
     }
     if (!(evaluation instanceof Evaluation.Completed completed)) {

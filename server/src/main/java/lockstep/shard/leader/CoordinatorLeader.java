@@ -331,12 +331,12 @@ final class CoordinatorLeader {
       attempt.discovered = view.listUsedNames().addNames(missed);
       abortAttempt(attempt, AbortReason.TOO_MANY_NAMES, null, null);
     } else {
+      runner.recordDiscovery(attempt.job.call(), footprint, view, addition);
       extendAttempt(attempt, addition);
     }
   }
 
   private void extendAttempt(Attempt attempt, Footprint addition) {
-    runner.recordDiscovery(attempt.job.call(), addition);
     Int2ObjectMap<Footprint> additionsByShard = addition.splitByShard(state.shardCount);
     BusyKeyTable.Match match = selector.findMatch(attempt.footprint.merge(addition));
     if (!attempt.job.isRetry() && match != null && match.coordinator() != state.shard) {
