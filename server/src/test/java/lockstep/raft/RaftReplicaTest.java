@@ -10,6 +10,7 @@ import lockstep.raft.RaftMessage.AppendAccepted;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RaftReplicaTest {
   private static RaftGroup startGroup(int voterCount) {
@@ -497,6 +498,45 @@ class RaftReplicaTest {
     assertThat(group.get(2).installSnapshot(snapshot)).isTrue();
     group.advance(2);
     assertThat(group.getPayloads(2)).containsExactly("b");
+  }
+
+  @Test
+  void resumesAfterASnapshotIfTheBaseAdvancesAtEverySecondTick() {
+    assertThat(getLagAfterSnapshot(/* ticksPerRebase= */ 2)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each reply to SnapshotRequired names an index that is already below the base",
+      withExceptions = AssertionError.class)
+  void resumesAfterASnapshotIfTheBaseAdvancesAtEveryTick() {
+    assertThat(getLagAfterSnapshot(/* ticksPerRebase= */ 1)).isZero();
+  }
+
+  /**
+   * Returns the lag of node 2 after 20 ticks, during which its snapshot is ahead of the leader's
+   * base. The base advances between a tick's message to node 2 and the reply.
+   */
+  private static long getLagAfterSnapshot(int ticksPerRebase) {
+    RaftGroup group = startGroupWithLaggingVoter();
+    RaftLog log = group.get(0).getLog();
+    log.rebase(log.getPrefix(10));
+    group.isTransferPaced = false;
+    group.advance(2);
+    assertThat(group.getSnapshotSources(2)).contains(0);
+    assertThat(group.get(2).installSnapshot(log.getPrefix(log.getLastIndex() - 3))).isTrue();
+    for (int tick = 0; tick < 20; tick++) {
+      group.droppedMessages.clear();
+      group.isDropped = envelope -> envelope.source() == 2;
+      group.advanceOneTick();
+      if (tick % ticksPerRebase == 0) {
+        log.rebase(log.getPrefix(log.getBaseIndex() + 1));
+      }
+      group.heal();
+      group.droppedMessages.forEach(group::deliver);
+      group.settle();
+    }
+    return getLag(group, 2);
   }
 
   @Test
