@@ -75,6 +75,11 @@ final class BundleBuilder implements Reachability.Listener {
   private final List<Handle> unlistedHandles = new ArrayList<>();
   private final List<StoreMarker> stores = new ArrayList<>();
   private final Map<Var, List<StoreMarker>> dynamicRootStores = new LinkedHashMap<>();
+
+  /** The units of {@link ObjectLocation} that are the roots in {@link #dynamicRootStores}. */
+  private final Set<Integer> dynamicRootUnits = new HashSet<>();
+
+  private final IdentityHashMap<Object, List<StoreMarker>> storesByObject = new IdentityHashMap<>();
   private @Nullable List<Class<?>> recordClasses;
   private long dataBytes;
   private final Set<String> keywordNamespaces = new HashSet<>();
@@ -303,9 +308,29 @@ final class BundleBuilder implements Reachability.Listener {
 
   private void writeRoot(DataWriter writer, Var var, @Nullable Object root) {
     writer.writeValue(root);
-    // Other data can refer to an object with identity, and so reach its clients despite a binding.
-    if (var.isDynamic() && !writer.stores.isEmpty() && writer.getInstanceNumbers().isEmpty()) {
+    if (var.isDynamic() && !writer.stores.isEmpty()) {
       dynamicRootStores.put(var, writer.stores);
+      dynamicRootUnits.add(addDefinition(var));
+    }
+  }
+
+  /** Returns the clients that {@code object}, which the bundle has, holds at any depth. */
+  private List<StoreMarker> listStores(Object object) {
+    try (ValueOutput discardedOutput = ValueOutput.open(Limits.MAX_BUNDLE_BYTES)) {
+      DataWriter writer =
+          new DataWriter(discardedOutput) {
+            @Override
+            @Nullable ObjectLocation findLocation(Object value) {
+              return null;
+            }
+
+            @Override
+            Object convertDeliveredValue(Object value) {
+              return value;
+            }
+          };
+      writer.writeValue(object);
+      return writer.stores;
     }
   }
 
@@ -397,7 +422,7 @@ final class BundleBuilder implements Reachability.Listener {
   }
 
   /** Writes one constant, Var root or object definition. */
-  private final class DataWriter extends CaptureWriter {
+  private class DataWriter extends CaptureWriter {
     DataWriter(ValueOutput output) {
       super(output, codeResolver);
     }
@@ -416,6 +441,16 @@ final class BundleBuilder implements Reachability.Listener {
     @Override
     @Nullable ObjectLocation findLocation(Object value) {
       return objectLocations.get(value);
+    }
+
+    /** A reference into the root of a dynamic Var reaches its clients despite a binding. */
+    @Override
+    void onBundleReference(Object value) {
+      if (dynamicRootUnits.contains(Objects.requireNonNull(findLocation(value)).unit())) {
+        storesByObject
+            .computeIfAbsent(value, BundleBuilder.this::listStores)
+            .forEach(this::onStore);
+      }
     }
 
     @Override

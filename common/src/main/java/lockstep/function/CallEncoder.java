@@ -389,6 +389,8 @@ public final class CallEncoder {
         writer.namesPrintingFunction = namesPrintingFunction;
         writer.earlierBundle = bundle;
         writer.bundleObjects = bundle.objectLocations();
+        // A reference to a shared object does not report its clients, which this writer has seen.
+        writer.stores.addAll(stores);
         roots.forEach(writer::getDefinitionIndex);
         writer.writeCallValues(values);
         CapturedCall repeated =

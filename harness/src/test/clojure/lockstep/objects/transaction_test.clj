@@ -161,6 +161,53 @@
         (increment!)
         (is (= [2 3] (map deref refs)))))))
 
+(defrecord Region [client options])
+(defrecord Options [retry-count])
+
+(def ^:private ^:dynamic *fallback-region* nil)
+(def ^:private default-region nil)
+(def ^:private default-options (->Options 3))
+
+(deftest binding-replaces-the-client-of-a-root-with-identity
+  (with-open [other-cluster (TestCluster/start)
+              other-client (ls/connect (.getServerList other-cluster))]
+    (doseq [[label create-region get-client]
+            [["a record" #(->Region % default-options) :client]
+             ["a map with a record" #(hash-map :client % :options default-options) :client]
+             ["a delay" #(delay %) force]
+             ["a closure" constantly #(%)]
+             ["a Java list" #(java.util.ArrayList. [% default-options]) first]]
+            :let [root (create-region client)
+                  ref-name (generate-name)
+                  refs (mapv #(ls/ref % ref-name 0) [client other-client])
+                  increment! #(alter (ls/ref (get-client %) ref-name) inc)]]
+      (testing label
+        (with-redefs [*region* root
+                      *fallback-region* root
+                      default-region root]
+          (binding [*region* (create-region other-client)]
+            (is (nil? (catch-error-type (ls/dosync (increment! *region*) nil))))
+            (testing "another Var shares an object without a client, in both orders of encoding"
+              (is (nil? (catch-error-type (ls/dosync (increment! *region*) (:retry-count default-options) nil))))
+              (is (nil? (catch-error-type (ls/dosync (:retry-count default-options) (increment! *region*) nil)))))
+            (testing "two bound Vars share the root"
+              (binding [*fallback-region* *region*]
+                (is (nil? (catch-error-type (ls/dosync (run! increment! [*region* *fallback-region*])))))))
+            (testing "the root is also reached through"
+              (let [many-roots (vec (repeat 100 root))]
+                (doseq [[path transact!]
+                        {"a local" #(ls/dosync (run! increment! [*region* root]))
+                         "a large collection" #(ls/dosync (run! increment! [*region* (peek many-roots)]))
+                         "a later Var" #(ls/dosync (run! increment! [*region* default-region]))
+                         "an earlier Var" #(ls/dosync (run! increment! [default-region *region*]))
+                         "a later dynamic Var" #(ls/dosync (run! increment! [*region* *fallback-region*]))
+                         "an earlier dynamic Var" #(ls/dosync (run! increment! [*fallback-region* *region*]))
+                         "another binding" #(binding [*fallback-region* root]
+                                              (ls/dosync (run! increment! [*region* *fallback-region*])))}]
+                  (is (= :lockstep/function-rejected (catch-error-type (transact!))) path)))))
+          (ls/dosync (increment! *region*))
+          (is (= [1 5] (map deref refs))))))))
+
 (deftest refs-compare-as-equal-only-within-a-cluster
   (with-open [other-cluster (TestCluster/start)
               first-client (ls/connect (.getServerList other-cluster))
