@@ -11,7 +11,7 @@ A first attempt covered only stored values. But `create` sends its value in a ca
 Linking a bundle has side effects and is not repeated. It still refuses the call, before any write.
 
 **Cost.** Such a value takes time in proportion to its records times the shared elements, as one with an early write always did.
-A large one can exceed the limits of a function. Other values are decoded once.
+A large one can exceed the limits of a function. Other values are decoded once. See k544.
 
 **Tests.** In `JavaConstantsTest`, `updateThatCausesALateWriteLeavesAReadableValue` and `lateWriteToALargeSharedArgumentOfAStoredValueIsUndone` failed without the fix.
 The latter replaces `lateWriteToALargeSharedArgumentIsRefused`, whose assertion now applies to a static field.

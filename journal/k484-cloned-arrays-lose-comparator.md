@@ -8,6 +8,6 @@ Its copies look keys up by `equals`. 0.2.0 is right.
 
 **Fix.** `isCopy` compares the entries of maps and sets of different classes. `restoresComparator` requires `isCopy` too.
 
-**Cost.** A record is refused if its constructor both changes the entries and sorts them with a comparator that cannot be stored. Its copies had lost the comparator.
+**Cost.** A record is refused if its constructor both changes the entries and sorts them with a comparator that cannot be stored. Its copies had lost the comparator. k541 narrowed that refusal.
 
-**Tests.** In `JavaConstantsTest`, `recordThatClonesArraysKeepsItsComparator` and `recordIsRefusedIfItsConstructorSortsOnlyAChangedMap` failed without the fix.
+**Tests.** In `JavaConstantsTest`, `recordThatClonesArraysKeepsItsComparator` and `recordIsRefusedIfItsConstructorSortsOnlyAChangedMap` failed without the fix. k541 replaced the latter.

@@ -153,6 +153,48 @@ public final class JavaCollections {
         : null;
   }
 
+  /** Returns whether {@code value} is an unsorted wrapper of a sorted map or set. */
+  static boolean hasHiddenOrder(@Nullable Object value) {
+    return (value instanceof Map || value instanceof Set)
+        && !isSorted(value)
+        && isSorted(findLookupCollection(value));
+  }
+
+  /**
+   * Returns a wrapper of the content of {@code unsorted} that has the hidden order of {@code
+   * template}, and is unmodifiable if that is. Returns null unless both are maps or both are sets,
+   * only {@code template} is sorted, and the result has the size of both.
+   */
+  @SuppressWarnings("unchecked")
+  static @Nullable Object copyWithHiddenOrder(
+      @Nullable Object unsorted, @Nullable Object template) {
+    if (unsorted == null
+        || template == null
+        || !hasHiddenOrder(template)
+        || !(template instanceof Map ? unsorted instanceof Map : unsorted instanceof Set)
+        || isSorted(findLookupCollection(unsorted))
+        || RT.count(unsorted) != RT.count(template)) {
+      return null;
+    }
+    Comparator<Object> comparator = (Comparator<Object>) findHiddenComparator(template);
+    boolean isModifiable = hasIdentity(template);
+    Object copy;
+    try {
+      if (template instanceof Map) {
+        Map<Object, Object> map = new TreeMap<>(comparator);
+        map.putAll((Map<?, ?>) unsorted);
+        copy = isModifiable ? Collections.synchronizedMap(map) : Collections.unmodifiableMap(map);
+      } else {
+        Set<Object> set = new TreeSet<>(comparator);
+        set.addAll((Set<?>) unsorted);
+        copy = isModifiable ? Collections.synchronizedSet(set) : Collections.unmodifiableSet(set);
+      }
+    } catch (RuntimeException incomparableKeys) {
+      return null;
+    }
+    return RT.count(copy) == RT.count(unsorted) ? copy : null;
+  }
+
   static boolean canEncodeComparator(
       @Nullable Comparator<?> comparator, CodeResolver codeResolver) {
     if (comparator == null
@@ -176,13 +218,22 @@ public final class JavaCollections {
         && !properties.keySet().containsAll(properties.stringPropertyNames());
   }
 
+  static boolean isSorted(Object collection) {
+    return collection instanceof SortedMap
+        || collection instanceof SortedSet
+        || findComparator(collection) != null;
+  }
+
+  /** Returns null if {@code collection} is unsorted, or ordered by {@code compareTo}. */
   private static @Nullable Comparator<?> findComparator(Object collection) {
     if (collection instanceof SortedMap<?, ?> map) {
       return map.comparator();
     } else if (collection instanceof PersistentTreeMap || collection instanceof PersistentTreeSet) {
       // Another Sorted, such as a priority map, need not order its keys.
       Comparator<?> comparator = ((Sorted) collection).comparator();
-      return RT.DEFAULT_COMPARATOR.equals(comparator) ? null : comparator;
+      return RT.DEFAULT_COMPARATOR.equals(comparator)
+          ? (Comparator<?>) RT.var("clojure.core", "compare").getRawRoot()
+          : comparator;
     }
     return collection instanceof SortedSet<?> set ? set.comparator() : null;
   }
@@ -223,7 +274,7 @@ public final class JavaCollections {
     requireLookupByEquals(collection, lookupCollection);
     Comparator<?> comparator = findComparator(lookupCollection);
     Kind sortedKind = collection instanceof Map ? Kind.SORTED_MAP : Kind.SORTED_SET;
-    Kind kind = comparator != null ? sortedKind : getKind(backing);
+    Kind kind = isSorted(lookupCollection) ? sortedKind : getKind(backing);
     writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
     if (kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET) {
       writer.writeComparator(comparator, backing);

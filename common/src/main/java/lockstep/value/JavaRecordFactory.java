@@ -92,8 +92,21 @@ final class JavaRecordFactory {
     if (restoredIndexes.isEmpty()) {
       return constructed;
     }
-    restoredIndexes.stream().forEach(index -> constructedValues[index] = values[index]);
+    for (int index : restoredIndexes.stream().toArray()) {
+      Object sorted = sortStoredField(index, values[index], constructedValues[index]);
+      constructedValues[index] = sorted != null ? sorted : values[index];
+    }
     return restoreRecord(reader, constructedValues);
+  }
+
+  /**
+   * Returns the content of {@code stored} in the order that the constructor gave {@code
+   * constructed}, if the encoding of the field at {@code index} lacks that order, or else null.
+   */
+  private @Nullable Object sortStoredField(
+      int index, @Nullable Object stored, @Nullable Object constructed) {
+    Object sorted = JavaCollections.copyWithHiddenOrder(stored, constructed);
+    return fields[index].getType().isInstance(sorted) ? sorted : null;
   }
 
   /**
@@ -112,16 +125,19 @@ final class JavaRecordFactory {
     }
     for (int index = 0; index < fields.length; index++) {
       Object value = values[index];
-      if (value != null
-          && value != copies[index]
-          && isJavaCollection(value)
-          && isCopy(copies[index], value)) {
+      if (value == null || value == copies[index] || !isJavaCollection(value)) {
+        continue;
+      }
+      Object copy =
+          isCopy(copies[index], value)
+              ? copies[index]
+              : sortStoredField(index, value, copies[index]);
+      if (copy != null) {
         Set<Object> elements = Collections.newSetFromMap(new IdentityHashMap<>());
         Collections.addAll(elements, (Object[]) MutableSnapshot.copyContent(value));
-        if (!addsMutableObject(copies[index], elements)) {
-          Reflection.setValue(fields[index], record, copies[index]);
-        } else if (JavaCollections.findHiddenComparator(copies[index]) != null) {
-          Object copy = Objects.requireNonNull(copies[index]);
+        if (!addsMutableObject(copy, elements)) {
+          Reflection.setValue(fields[index], record, copy);
+        } else if (JavaCollections.findHiddenComparator(copy) != null) {
           MutableSnapshot.visitMutableValues(
               Arrays.asList((Object[]) MutableSnapshot.copyContent(copy)),
               reader.codeResolver,
@@ -133,9 +149,8 @@ final class JavaRecordFactory {
   }
 
   /**
-   * Returns whether the constructor sorts an unsorted copy of the field at {@code index} as in
-   * {@code record}, and keeps its content. That field must hold a wrapper of a map or a set with a
-   * comparator.
+   * Returns whether decoding sorts an unsorted copy of the field at {@code index} as in {@code
+   * record}. That field must hold a wrapper of a map or a set with a comparator.
    */
   boolean restoresComparator(Object record, int index) {
     @Nullable Object[] values = getFieldValues(record);
@@ -148,10 +163,15 @@ final class JavaRecordFactory {
     @Nullable Object[] copies =
         tryConstructFields(
             new ConstructorGuard(canonicalConstructor, /* checksEveryCall= */ true), values);
-    return copies != null
-        && comparator.getClass().isInstance(JavaCollections.findHiddenComparator(copies[index]))
-        && RT.count(copies[index]) == RT.count(wrapper)
-        && isCopy(copies[index], values[index]);
+    if (copies == null
+        || !comparator.getClass().isInstance(JavaCollections.findHiddenComparator(copies[index]))
+        || RT.count(copies[index]) != RT.count(wrapper)) {
+      return false;
+    } else if (isCopy(copies[index], values[index])) {
+      return true;
+    }
+    Object sorted = sortStoredField(index, values[index], copies[index]);
+    return sorted != null && hasCopiesInOrder(sorted, wrapper);
   }
 
   /** Returns the fields of a record of {@code values}, or null if the constructor throws. */
@@ -235,10 +255,28 @@ final class JavaRecordFactory {
       return hasCopiesInOrder(copy, original);
     } else if (Objects.deepEquals(copy, original)) {
       return true;
+    } else if (!canRestoreLostProperty(copy, original)) {
+      // Only the original has the stored order, and shares its elements with the rest of the value.
+      return false;
     } else if (copy instanceof Map<?, ?> copies && original instanceof Map<?, ?> originals) {
       return hasCopiedEntries(copies, originals);
     }
     return copy instanceof Set && original instanceof Set && hasCopiesInOrder(copy, original);
+  }
+
+  /** An encoding never marks a collection as unmodifiable, and may lack the order of a wrapper. */
+  private static boolean canRestoreLostProperty(Object copy, Object original) {
+    return !JavaCollections.hasIdentity(copy)
+        || (JavaCollections.hasHiddenOrder(copy) && !JavaCollections.isSorted(original))
+        || holdsHiddenOrder(copy);
+  }
+
+  private static boolean holdsHiddenOrder(@Nullable Object value) {
+    return value != null
+        && isJavaCollection(value)
+        && Arrays.stream((Object[]) MutableSnapshot.copyContent(value))
+            .anyMatch(
+                element -> JavaCollections.hasHiddenOrder(element) || holdsHiddenOrder(element));
   }
 
   private static boolean hasCopiesInOrder(Object copies, Object originals) {

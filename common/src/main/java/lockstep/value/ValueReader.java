@@ -63,6 +63,9 @@ public class ValueReader {
   /** Whether each {@link ConstructorGuard} checks shared arguments after every call. */
   boolean checksEveryConstructorCall;
 
+  /** The reader whose input contains this one's, and which guards the constructors of both. */
+  protected @Nullable ValueReader enclosingReader;
+
   private Map<String, RecordLayout> genericLayouts = Map.of();
   private @Nullable IdentityHashMap<Object, Supplier<GenericRecord>> storedVersions;
   private @Nullable IdentityHashMap<Object, SnapshotGraph> fieldSnapshots;
@@ -144,6 +147,9 @@ public class ValueReader {
   }
 
   final ConstructorGuard getConstructorGuard(Constructor<?> constructor) {
+    if (enclosingReader != null) {
+      return enclosingReader.getConstructorGuard(constructor);
+    }
     constructorGuards = constructorGuards.isEmpty() ? new HashMap<>() : constructorGuards;
     return constructorGuards.computeIfAbsent(
         constructor, key -> new ConstructorGuard(key, checksEveryConstructorCall));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clojure.lang.PersistentTreeMap;
 import java.io.Serializable;
+import java.math.BigDecimal;
 import java.text.Collator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -632,10 +633,95 @@ class JavaConstantsTest {
   }
 
   @Test
-  void recordIsRefusedIfItsConstructorSortsOnlyAChangedMap() {
-    assertThatThrownBy(() -> runShipped(new DoubledRates(Map.of("north", 1L)), stored -> stored))
-        .isInstanceOf(LockstepException.class)
-        .hasMessageContaining("the comparator of a sorted collection");
+  void recordThatChangesTheValuesOfASortedMapKeepsThemAndItsComparator() {
+    DoubledRates record = new DoubledRates(Map.of("north", 1L));
+    assertSameResult(record, stored -> ((DoubledRates) stored).rates().get("NORTH"));
+    assertSameResult("NORTH", zone -> record.rates().get(zone));
+    assertThat(((DoubledRates) runShipped(record, stored -> stored)).rates().get("NORTH"))
+        .isEqualTo(2L);
+  }
+
+  record NumberedHops(Map<String, Long> hops) {
+    NumberedHops {
+      Map<String, Long> copy = new TreeMap<>(String::compareToIgnoreCase);
+      copy.putAll(hops);
+      copy.put("hop-" + hops.size(), 1L);
+      hops = Collections.unmodifiableMap(copy);
+    }
+  }
+
+  record NegatedRanking(Map<String, Long> scores) {
+    NegatedRanking {
+      Map<String, Long> negated = new HashMap<>();
+      scores.forEach((name, score) -> negated.put(name, -score));
+      Map<String, Long> copy = new TreeMap<>(Comparator.comparing(negated::get));
+      copy.putAll(negated);
+      scores = Collections.unmodifiableMap(copy);
+    }
+  }
+
+  @Test
+  void recordIsRefusedIfItsConstructorChangesTheKeysOrTheOrderOfASortedMap() {
+    Map<String, Long> map = Map.of("north", 1L, "south", 2L);
+    for (Object record : List.of(new NumberedHops(map), new NegatedRanking(map))) {
+      assertThatThrownBy(() -> runShipped(record, stored -> stored))
+          .isInstanceOf(LockstepException.class)
+          .hasMessageContaining("the comparator of a sorted collection");
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Photo(byte[] image) {}
+
+  record PhotoCopies(Map<String, Photo> photos, Set<Pattern> patterns) {
+    PhotoCopies {
+      Map<String, Photo> photoCopies = new TreeMap<>(String::compareToIgnoreCase);
+      photos.forEach((name, photo) -> photoCopies.put(name, new Photo(photo.image().clone())));
+      photos = Collections.unmodifiableMap(photoCopies);
+      Set<Pattern> patternCopies = new TreeSet<>(Comparator.comparing(Pattern::pattern));
+      patterns.forEach(pattern -> patternCopies.add(Pattern.compile(pattern.pattern())));
+      patterns = Collections.unmodifiableSet(patternCopies);
+    }
+
+    List<Boolean> findKeys() {
+      return List.of(photos.containsKey("LABEL"), patterns.contains(Pattern.compile("a")));
+    }
+  }
+
+  @Test
+  void recordThatCopiesRecordsAndPatternsKeepsItsComparators() {
+    PhotoCopies record =
+        new PhotoCopies(Map.of("Label", new Photo(new byte[] {1})), Set.of(Pattern.compile("a")));
+    assertSameResult(record, stored -> ((PhotoCopies) stored).findKeys());
+    assertSameResult(0L, unused -> record.findKeys());
+    PhotoCopies copy = (PhotoCopies) runShipped(record, stored -> stored);
+    assertThat(copy.findKeys()).containsOnly(true);
+    assertThatThrownBy(copy.photos()::clear).isInstanceOf(UnsupportedOperationException.class);
+    assertThatThrownBy(() -> runShipped("LABEL", name -> record.photos().get(name).image()[0]++))
+        .isInstanceOf(LockstepException.class);
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void wrapperKeepsTheNaturalOrderOfACollectionWithoutAnEncoding() {
+    Map<BigDecimal, Long> rates =
+        Collections.unmodifiableMap(
+            new ConcurrentSkipListMap<>(Map.of(new BigDecimal("1.50"), 7L)));
+    assertSameResult(rates, stored -> ((Map<?, ?>) stored).get(new BigDecimal("1.5")));
+    assertSameResult(new BigDecimal("1.5"), weight -> rates.get(weight));
+    Set<String> zones = Collections.synchronizedSet(Collections.newSetFromMap(new TreeMap<>()));
+    zones.add("north");
+    assertSameResult(zones, stored -> ((Set<String>) stored).add("east") + " " + stored);
+  }
+
+  @Test
+  void wrapperKeepsTheDefaultOrderOfAClojureSortedMap() {
+    Map<?, ?> persistentMap = PersistentTreeMap.EMPTY.assoc(1L, "a").assoc(null, "b");
+    Map<?, ?> wrapper = Collections.unmodifiableMap(persistentMap);
+    assertSameResult(wrapper, stored -> ((Map<?, ?>) stored).get(1));
+    assertSameResult(1, key -> wrapper.get(key));
+    Map<?, ?> copy = (Map<?, ?>) runShipped(wrapper, stored -> stored);
+    assertThat(Arrays.asList(copy.get(1), copy.get(null))).isEqualTo(List.of("a", "b"));
   }
 
   @Test
