@@ -347,6 +347,12 @@ final class LinkedCode implements CodeResolver {
     }
 
     private void writeBuiltInCode(Object value) {
+      // A wrapper of a Clojure sorted collection is encoded with it, even if no code names it.
+      Var compare = BuiltIns.getCoreVar("compare");
+      if (value == compare.getRawRoot()) {
+        writeBuiltIn(CodeTags.BUILT_IN_FUNCTION, BuiltIns.getName(compare));
+        return;
+      }
       for (Map.Entry<Keyword, Var> entry : builtInVars.entrySet()) {
         if (value == entry.getValue() || value == entry.getValue().getRawRoot()) {
           writeBuiltIn(

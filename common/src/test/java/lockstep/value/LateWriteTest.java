@@ -58,8 +58,7 @@ class LateWriteTest {
 
   @Test
   void bindingInTheExtensionOfACall() {
-    CapturedCall call =
-        TestServer.ENCODER.encode(new Parcel(0, new HashSet<>()));
+    CapturedCall call = TestServer.ENCODER.encode(new Parcel(0, new HashSet<>()));
     WireWriter extension = new WireWriter();
     for (Object value :
         new Object[] {PRINT_LENGTH_SETTING_INDEX, createParcels(PARCEL_COUNT), null}) {
@@ -79,7 +78,8 @@ class LateWriteTest {
   void valueThatAStoredComparatorCaptures() {
     List<Parcel> parcels = createParcels(PARCEL_COUNT);
     Comparator<Object> comparator =
-        (Comparator<Object> & Serializable) (left, right) -> parcels.get(0).pendingIds().size();
+        (Comparator<Object> & Serializable)
+            (unusedLeft, unusedRight) -> parcels.get(0).pendingIds().size();
     var stored = (TreeSet<?>) CODEC.decode(CODEC.encode(new TreeSet<>(comparator)));
     assertThat(stored.comparator().compare(null, null)).isEqualTo(PARCEL_COUNT - 1);
   }

@@ -111,3 +111,9 @@
     (is (= :lockstep/function-rejected
            (catch-error-type (conj (read-set (create-comparator #(instance? clojure.lang.Atom %)) {:id 1})
                                    {:id 2 :object run-count}))))))
+
+(deftest a-function-stores-a-wrapper-of-a-map-in-the-default-order
+  (let [rates (create-atom nil)]
+    (swap! rates (fn [_] (java.util.Collections/unmodifiableMap (sorted-map 1 :a))))
+    (is (= :a (get @rates (int 1))))
+    (is (= :a (swap! rates #(get % (int 1)))))))
