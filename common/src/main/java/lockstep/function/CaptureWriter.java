@@ -4,6 +4,7 @@ import clojure.lang.AFunction;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.MultiFn;
+import clojure.lang.PersistentHashMap;
 import clojure.lang.Var;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -57,10 +58,12 @@ abstract class CaptureWriter extends FunctionWriter {
   @Override
   public final void writeValue(@Nullable Object value) {
     onValue(value);
-    super.writeValue(
-        value == null || value instanceof Keyword || DeliveredValues.findOrigin(value) == null
-            ? value
-            : convertDeliveredValue(value));
+    if (value == null || value instanceof Keyword || DeliveredValues.findOrigin(value) == null) {
+      super.writeValue(
+          value instanceof PersistentHashMap map ? ClientVars.removeBindings(map) : value);
+    } else {
+      super.writeValue(convertDeliveredValue(value));
+    }
   }
 
   final void writeUnconvertedValue(Object value) {

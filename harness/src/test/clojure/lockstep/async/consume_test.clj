@@ -242,3 +242,23 @@
                                        {:dead-letter (lsa/chan *client* (create-name) 1 cat)})))
     (is (thrown-with-msg? IllegalArgumentException #"its own dead-letter channel"
                           (lsa/consume channel identity {:dead-letter channel})))))
+
+(def ^:dynamic *rate* 2)
+
+(deftest bound-fn-of-a-handler-or-a-go-block-can-be-shipped
+  (let [client *client*
+        price (ls/atom client (create-name) 1)
+        channel (open-filled [:tick])
+        apply-rate! (fn [] (try (binding [*rate* 3] (swap! price (bound-fn [value] (* value *rate*))))
+                                (catch Exception e (ex-message e))))
+        ;; A new thread has none of the bindings of the test, which cannot be shipped.
+        start-thread #(.start (Thread. ^Runnable %))
+        block-result (promise)
+        handler-result (promise)
+        consumer (promise)]
+    (start-thread #(a/go (a/<! channel) (deliver block-result (apply-rate!))))
+    (is (= 3 (await-value block-result)))
+    (a/>!! channel {:id 1})
+    (start-thread #(deliver consumer (lsa/consume channel (fn [_] (deliver handler-result (apply-rate!))))))
+    (is (= 9 (await-value handler-result)))
+    (.close ^java.io.Closeable (await-value consumer))))

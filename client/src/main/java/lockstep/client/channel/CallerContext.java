@@ -3,6 +3,7 @@ package lockstep.client.channel;
 import clojure.lang.Var;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import lockstep.function.ClientVars;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallerContext {
   /** The delivery of a Clojure handler. Futures, go blocks and bound functions convey it. */
-  public static final Var CONVEYED_DELIVERY = Var.create(null).setDynamic();
+  public static final Var CONVEYED_DELIVERY = ClientVars.createVar(null);
 
   /** The {@link TakenDeliveries} of a go block or a callback. */
-  public static final Var TAKEN_DELIVERIES = Var.create(TakenDeliveries.EMPTY).setDynamic();
+  public static final Var TAKEN_DELIVERIES = ClientVars.createVar(TakenDeliveries.EMPTY);
 
   private static final ThreadLocal<ThreadState> THREAD_STATE =
       ThreadLocal.withInitial(ThreadState::new);

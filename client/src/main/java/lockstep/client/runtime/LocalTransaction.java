@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import lockstep.function.ClientOnly;
+import lockstep.function.ClientVars;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.value.Reflection;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 @ClientOnly
 public final class LocalTransaction {
   /** A Var, so that it is conveyed to the futures and {@code go} blocks that the body starts. */
-  private static final Var CURRENT = Var.create(null).setDynamic();
+  private static final Var CURRENT = ClientVars.createVar(null);
 
   /** Reaches the plain threads that the body starts, which get no dynamic bindings. */
   private static final ThreadLocal<@Nullable LocalTransaction> INHERITED =
