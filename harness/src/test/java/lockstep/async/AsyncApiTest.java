@@ -15,6 +15,7 @@ class AsyncApiTest {
         "transducer",
         "consume",
         "attempt",
+        "check",
         "identity",
         "batch",
         "late-reply",

@@ -115,6 +115,9 @@ final class ScriptedEvaluator implements Evaluator {
 
     List<ObjectName> guessedChannels = List.of();
 
+    /** {@link Evaluation.NeedsKeys#checkReport} of a run that misses a key, or null. */
+    Result.Failed checkReport;
+
     private final List<ObjectName> unreservedChannels = new ArrayList<>();
 
     private Run(Call call, TransactionInput input) {
@@ -201,7 +204,7 @@ final class ScriptedEvaluator implements Evaluator {
                 .distinct()
                 .toList();
         guessedChannels.forEach(input::getPutAccess);
-        throw new Abort(new Evaluation.NeedsKeys(keys, guessedChannels));
+        throw new Abort(new Evaluation.NeedsKeys(keys, guessedChannels, checkReport));
       }
       return writes.containsKey(name) ? writes.get(name).object() : input.getObject(name);
     }

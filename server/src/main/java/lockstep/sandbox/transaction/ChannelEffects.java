@@ -31,8 +31,11 @@ final class ChannelEffects {
   final List<Evaluation.Put> puts = new ArrayList<>();
   final List<ObjectName> unreservedChannels = new ArrayList<>();
 
-  private final BitSet acknowledgedIndexes = new BitSet();
+  /** The deliveries that the run has acknowledged, or passed in {@link #passRefusedDelivery}. */
+  private final BitSet usedIndexes = new BitSet();
+
   private final TransactionInput input;
+  private final WorkingSet workingSet;
   private final CallRuntime runtime;
   private final @Nullable Object[] deliveryValues;
 
@@ -50,22 +53,31 @@ final class ChannelEffects {
 
   private @Nullable ChannelHandle revokedChannel;
 
+  /** The channel of a held delivery that a check found after it had passed a revoked one. */
+  private @Nullable ChannelHandle ambiguousChannel;
+
+  private int checkCount;
+
+  /** Whether the run had missed no key and no channel at its first unmatched check. */
+  private boolean isCheckFirstGuess;
+
   /** {@code deliveryValues} has the value of each of the input's deliveries. */
   ChannelEffects(
       TransactionInput input,
-      CallRuntime runtime,
+      WorkingSet workingSet,
       @Nullable Object[] deliveryValues,
       List<Object> markedValues) {
     this.input = input;
-    this.runtime = runtime;
+    this.workingSet = workingSet;
+    this.runtime = workingSet.runtime;
     this.deliveryValues = deliveryValues;
     this.markedValues = markedValues;
   }
 
   void acknowledge(ChannelHandle channel, @Nullable Object value) {
-    int index = findDelivery(channel, value, acknowledgedIndexes);
+    int index = findDelivery(channel, value, usedIndexes);
     if (index < 0 && isAcknowledged(channel, value)) {
-      index = findEqualDelivery(channel, value, acknowledgedIndexes);
+      index = findEqualDelivery(channel, value, usedIndexes);
     }
     if (index < 0) {
       unmatchedAcknowledgements.addAll(describeUse(channel, value));
@@ -74,7 +86,7 @@ final class ChannelEffects {
       throw LockstepException.fromFailure(FailureKind.DELIVERY_REVOKED, describeRevoked(channel));
     } else {
       acknowledgedDeliveries.add(index);
-      acknowledgedIndexes.set(index);
+      usedIndexes.set(index);
     }
   }
 
@@ -92,13 +104,19 @@ final class ChannelEffects {
   }
 
   boolean isHeld(ChannelHandle channel, @Nullable Object value) {
-    int index = findDelivery(channel, value, acknowledgedIndexes);
+    int index = findDelivery(channel, value, usedIndexes);
+    checkCount++;
     if (index >= 0) {
-      return checkDelivery(index);
+      return (refusedIndexes.contains(~index) && findMarkedIndex(value) < 0)
+          ? passRefusedDelivery(channel, value, index)
+          : checkDelivery(index);
     }
     boolean isAcknowledged = value != null && isAcknowledged(channel, value);
     if (value == null || (isAcknowledged && findMarkedIndex(value) >= 0)) {
       return false;
+    }
+    if (unmatchedChecks.isEmpty()) {
+      isCheckFirstGuess = unreservedChannels.isEmpty() && workingSet.getMissingKeys().isEmpty();
     }
     // The run will have no effect. It continues on the likelier branch, to find further values.
     unmatchedChecks.addAll(describeUse(channel, value));
@@ -106,6 +124,26 @@ final class ChannelEffects {
     return !isAcknowledged
         && unmatchedAcknowledgements.size()
             <= Limits.MAX_TRANSACTION_KEYS * Procedure.REPORTED_USE_LENGTH;
+  }
+
+  /**
+   * Checks the next delivery of {@code value}, since the revoked one at {@code index} has answered
+   * an earlier check. The last delivery answers all further checks.
+   */
+  private boolean passRefusedDelivery(ChannelHandle channel, @Nullable Object value, int index) {
+    usedIndexes.set(index);
+    int nextIndex = findDelivery(channel, value, usedIndexes);
+    if (nextIndex < 0) {
+      usedIndexes.clear(index);
+      return false;
+    }
+    boolean isHeld = checkDelivery(nextIndex);
+    ambiguousChannel = isHeld ? channel : ambiguousChannel;
+    return isHeld;
+  }
+
+  boolean hasUnmatchedChecks() {
+    return !unmatchedChecks.isEmpty();
   }
 
   /** Returns whether the delivery at {@code index} is held, and records it otherwise. */
@@ -186,6 +224,10 @@ final class ChannelEffects {
 
   /** Calls {@code encoder} only if the run has room on {@code channel}. */
   boolean putEncodedValue(ChannelHandle channel, Supplier<byte[]> encoder) {
+    if (hasUnmatchedChecks()) {
+      // The run has no effect, and may be on a branch that the next one does not take.
+      return true;
+    }
     switch (input.getPutAccess(channel.getName())) {
       case CLOSED -> {
         return false;
@@ -197,10 +239,6 @@ final class ChannelEffects {
         }
       }
       case OPEN, OPEN_FOR_REQUEUE -> {
-        if (!unmatchedChecks.isEmpty()) {
-          // The run has no effect, and may be on a branch that the next one does not take.
-          return true;
-        }
         if (puts.size() == Limits.MAX_TRANSACTION_PUTS) {
           throw Guard.exceedLimit(
               "a transaction puts more than "
@@ -222,6 +260,10 @@ final class ChannelEffects {
    * this run.
    */
   Result.@Nullable Failed findFailure() {
+    if (revokedChannel == null && checkCount > deliveryValues.length) {
+      // The body checks a value repeatedly, so the check that passed may have been a repetition.
+      revokedChannel = ambiguousChannel;
+    }
     if (revokedChannel != null && unmatchedChecks.isEmpty()) {
       return new Result.Failed(
           FailureKind.DELIVERY_REVOKED,
@@ -239,6 +281,16 @@ final class ChannelEffects {
                 : " acknowledges on " + unmatchedAcknowledgements.get(0))
             + "; acknowledge each value once, as it was taken",
         encodeReport(unmatchedAcknowledgements, unmatchedChecks));
+  }
+
+  /** Returns {@link Evaluation.NeedsKeys#checkReport}. */
+  Result.@Nullable Failed findCheckReport() {
+    try {
+      return isCheckFirstGuess ? findFailure() : null;
+    } catch (Throwable encodingFailure) {
+      // A reported value can be computed from the substitute for a missing key.
+      return null;
+    }
   }
 
   /**

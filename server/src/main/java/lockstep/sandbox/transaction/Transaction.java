@@ -99,18 +99,24 @@ final class Transaction {
       return new Evaluation.Failed(requeueReport);
     }
     if (!missingKeys.isEmpty() || !channels.isEmpty()) {
-      return new Evaluation.NeedsKeys(missingKeys, channels);
+      return new Evaluation.NeedsKeys(
+          missingKeys, channels, channelEffects == null ? null : channelEffects.findCheckReport());
     }
     if (workingSet.missingBundle != null) {
       return new Evaluation.NeedsBundle(workingSet.missingBundle);
     }
-    Result.Failed failure = channelEffects == null ? null : channelEffects.findFailure();
-    return failure == null ? null : new Evaluation.Failed(failure);
+    if (channelEffects == null) {
+      return null;
+    }
+    Result.Failed failure = channelEffects.findFailure();
+    return failure == null
+        ? null
+        : new Evaluation.Failed(failure, channelEffects.hasUnmatchedChecks());
   }
 
   private boolean moveDelivery(@Nullable Object[] arguments) {
     byte[] bytes = (byte[]) Objects.requireNonNull(arguments[2]);
-    ChannelEffects effects = new ChannelEffects(input, runtime, new Object[] {bytes}, List.of());
+    ChannelEffects effects = new ChannelEffects(input, workingSet, new Object[] {bytes}, List.of());
     channelEffects = effects;
     boolean isOpen =
         effects.putEncodedValue((ChannelHandle) Objects.requireNonNull(arguments[1]), () -> bytes);
@@ -125,7 +131,7 @@ final class Transaction {
     RunEnvironment.getCurrent().setClientSeed((UUID) arguments[1]);
     @Nullable Object[] deliveryValues =
         Arrays.copyOfRange(arguments, Procedure.FIRST_DELIVERY_INDEX, arguments.length);
-    ChannelEffects effects = new ChannelEffects(input, runtime, deliveryValues, markedValues);
+    ChannelEffects effects = new ChannelEffects(input, workingSet, deliveryValues, markedValues);
     channelEffects = effects;
     Object result;
     isInDosync = true;

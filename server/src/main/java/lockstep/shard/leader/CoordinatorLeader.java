@@ -1,5 +1,7 @@
 package lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.HashMap;
@@ -308,6 +310,7 @@ final class CoordinatorLeader {
     Footprint missed = new Footprint(needs.keys(), List.of(), needs.putChannels());
     Footprint needed = view.listNeededNames();
     attempt.needed = needed;
+    attempt.checkReport = needs.checkReport();
     attempt.discovered = attempt.discovered.addNames(missed);
     if (needs.keys().isEmpty()
         && !needs.putChannels().isEmpty()
@@ -317,7 +320,8 @@ final class CoordinatorLeader {
       return;
     } else if (needed.keys().size() + footprint.deliveries().size() > Limits.MAX_TRANSACTION_KEYS
         || needed.putChannels().size() > Limits.MAX_TRANSACTION_PUTS) {
-      abortAttempt(attempt, Outcomes.createKeyLimitFailure());
+      abortAttempt(
+          attempt, requireNonNullElseGet(attempt.checkReport, Outcomes::createKeyLimitFailure));
       return;
     }
     Footprint addition =
@@ -394,11 +398,16 @@ final class CoordinatorLeader {
       AbortReason reason,
       Result.@Nullable Failed failure,
       @Nullable ObjectName fullChannel) {
+    // The names that the attempt cannot get may be those of a branch that the call does not take.
+    boolean lacksNames =
+        reason == AbortReason.TOO_MANY_BYTES
+            || (reason == AbortReason.BLOCKED && StuckKeys.hasOutage(log));
+    Result.Failed outcome = failure == null && lacksNames ? attempt.checkReport : failure;
     sequencer.removeAttempt(attempt);
     declineJob(
         attempt.job,
         new LinkMessage.AbortCause(
-            reason, failure, attempt.discovered, attempt.needed, fullChannel));
+            reason, outcome, attempt.discovered, attempt.needed, fullChannel));
     appendAbort(attempt);
   }
 
