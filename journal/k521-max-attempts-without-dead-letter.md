@@ -16,3 +16,8 @@ and so has a plain taker's `nack!`. That check would discard values on which no 
 **Still open.** A value that stops its worker in every attempt is retried: `OpenDeliveryIssuesTest.valueThatStopsItsWorkerIsDiscardedAfterTheLastAttempt`.
 The shard gets the same messages from a handler that halts at once as from a worker that fails just before the call, so a discard could lose an unhandled value.
 A `nack!` that selects the oldest equal delivery also gives the value back, because its caller may hold another one with attempts left. `:dead-letter` limits both cases.
+
+**Regression.** A handler's `nack!` of an equal keyword that it had polled discarded its own value. A `nack!` now discards nothing while the caller has another equal delivery.
+`nack-of-a-polled-keyword-discards-no-value` failed without that.
+
+**Also open.** A `nack!` in `:on-failure` is not limited, since the handler has ended by then. No fix was tried; `nackInTheFailureListenerEndsTheLastAttempt` is expected to fail.

@@ -10,3 +10,6 @@ Found by a model that wrote none of the code, testing clients. Inside `ls/dosync
 **Cost.** Such a transaction is submitted twice.
 
 **Test.** `identity_test.clj`: `transaction-can-acknowledge-the-value-of-a-promise-channel`. It failed without the fix.
+
+**Regression.** A handle stayed a promise channel's after its name had become a queue's, so an acknowledged effect could commit twice. Each delivery now sets the kind.
+`handle-of-a-deleted-promise-channel-acknowledges-a-later-value-once` failed without that.

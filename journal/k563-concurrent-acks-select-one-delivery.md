@@ -9,3 +9,6 @@
 **Fix.** A claimed delivery is selected only if the caller has no unclaimed one, if it is revoked, or if its claim has an unknown outcome, which the caller may be repeating.
 
 **Tests.** The two `concurrent-acknowledgements` tests of `batch_test.clj` failed without the fix.
+
+**Regression.** Parallel checks of one task selected an inherited delivery of a sibling, which acknowledged it meanwhile. The fix of `k569-acknowledgement-makes-a-guessed-check-false.md`
+covers that: `parallel-check-survives-the-acknowledgement-of-an-inherited-delivery` failed without it.

@@ -7,11 +7,13 @@ With 20 takes of the calling thread, the transaction threw `:lockstep/delivery-r
 
 **Cause.** The prediction claimed one delivery. A check after its acknowledgement could not claim the delivery of a handler, and claimed only one for each of at most eight submissions.
 
-**Fix.** A caller that has only guessed shared objects can claim those of handlers, as it could without the prediction. The client claims one delivery for each reported check.
+**First attempt.** Any caller that had only guessed could claim the deliveries of handlers. `held?` was then true after the `ack!` of its only keyword (`check-after-an-acknowledgement-ignores-the-keywords-of-handlers`).
+
+**Fix.** A check can claim any taker's delivery while the body's sequences have more occurrences of the object than it has claims. The client claims one delivery for each reported check.
 A loop reports one check for each run, so from the eighth of now 16 submissions on, a check claims up to 256.
 
 **Rejected, not built.** Claiming ahead from the first submission takes deliveries that a concurrent batch needs.
 
 **Tests.** `predicted-check-does-not-limit-a-batch` and `loop-of-predicted-checks-finishes-all-deliveries-of-the-caller` failed without the fix.
 
-**Open.** By the code, a caller that took some of the keywords itself, and has a predicted check, still finds only those. See `k560-mixed-batch-of-keywords.md`.
+**Open.** A batch that is in a Var, or of which the body has only the size. See `k560-mixed-batch-of-keywords.md`.

@@ -6,6 +6,8 @@
 
 **Cause.** The executor's guess claimed the delivery of a running handler, which then selected it too. One `held?` was false, and both handlers succeeded.
 
-**Fix.** While a guess has claimed its delivery and an equal one is unclaimed, a caller guesses too, as it does once the guess has settled its delivery.
+**First attempt.** While a guess had claimed its delivery, a caller guessed too. A guess that only checks then made a handler acknowledge another's delivery, and up to 162 of 1,500 tasks were lost.
 
-**Test.** `handler-selects-another-delivery-while-a-guess-has-claimed-its-own` failed without the fix.
+**Fix.** That of `k569-acknowledgement-makes-a-guessed-check-false.md`.
+
+**Test.** `handler-selects-another-delivery-after-a-guess-has-finished-its-own` failed without the fix.

@@ -6,12 +6,11 @@
 
 **Cause.** The check guessed the delivery of another handler, which acknowledged it before the transaction ran.
 
-**Fix.** `Delivery`'s ack and nack claim the delivery at once, so that later guesses avoid it, and are sent when the earlier guesses have ended.
+**First attempt.** `Delivery`'s ack and nack waited for the guesses to end. Overlapping checks of a lease never ended, so a `nack` took 15 s, and `close` dropped a waiting ack.
 
-**Rejected, not built.** Running the transaction again with another guess. The shard does not know which deliveries are guesses, so the first run would commit.
+**Fix.** A run has no effect if it checks a value that identifies no delivery, and the selected one is not held. If another call of the client has settled that one,
+the client selects again: another delivery of the caller, or after a guess the oldest equal one. Otherwise it submits a placeholder, for which the check is false.
 
-**Cost.** Such an ack waits for that transaction. It waits for at most half of the client's timeout, since the transaction may wait for room that only the acknowledging thread makes.
+**Cost.** A false `held?` of a keyword or a copy takes one more submission. A transaction that loses 15 times throws `:lockstep/delivery-revoked`.
 
-**Test.** `acknowledgement-of-a-delivery-waits-for-a-guess-that-has-claimed-it` failed without the fix.
-
-**Open.** A check whose transaction waits for longer than that is still false.
+**Tests.** `guessed-check-survives-the-acknowledgement-of-another-holder` failed without the fix. `check-is-false-after-the-acknowledgement-of-the-callers-only-delivery` covers the check that must stay false.

@@ -44,13 +44,16 @@ final class TransactionClaims {
   private final List<Delivery<?>> deliveries = new ArrayList<>(1);
   private final Set<Delivery<?>> claimedDeliveries = new HashSet<>(2);
 
+  /** What is submitted in place of each claimed delivery that is known not to be held. */
+  private final Map<Delivery<?>, Delivery<?>> placeholders = new HashMap<>(0);
+
   TransactionClaims(HeldDeliveries heldDeliveries) {
     this.heldDeliveries = heldDeliveries;
   }
 
   List<DeliveryId> listDeliveryIds() {
     List<DeliveryId> ids = new ArrayList<>(deliveries.size());
-    deliveries.forEach(delivery -> ids.add(delivery.getId()));
+    deliveries.forEach(delivery -> ids.add(placeholders.getOrDefault(delivery, delivery).getId()));
     return ids;
   }
 
@@ -128,6 +131,32 @@ final class TransactionClaims {
   }
 
   /**
+   * Replaces each delivery that a run has found not to be held, with an equal one or else with a
+   * placeholder. Returns whether any was replaced.
+   *
+   * @param revokedIndexes as in {@link lockstep.protocol.CallResult#endedDeliveries}
+   */
+  boolean replaceEndedDeliveries(List<Integer> revokedIndexes) {
+    boolean isChanged = false;
+    for (int revokedIndex : revokedIndexes) {
+      Delivery<?> ended = deliveries.get(~revokedIndex);
+      if (!ended.isPlaceholder() && !placeholders.containsKey(ended)) {
+        isChanged = true;
+        Delivery<?> replacement = heldDeliveries.replaceClaim(ended, caller, claimedDeliveries);
+        if (replacement == null) {
+          placeholders.put(
+              ended, heldDeliveries.createPlaceholder(ended.getChannel(), ended.getValue()));
+        } else {
+          deliveries.set(~revokedIndex, replacement);
+          claimedDeliveries.remove(ended);
+          claimedDeliveries.add(replacement);
+        }
+      }
+    }
+    return isChanged;
+  }
+
+  /**
    * Claims the values that a run of {@code call} has reported; returns whether another run can
    * differ. A checked value that the client does not hold gets a placeholder.
    *
@@ -185,7 +214,7 @@ final class TransactionClaims {
       boolean isClaimed =
           value != null
               && (isCheck
-                  ? claimUnlessFinished(channel, value)
+                  ? claimCheckedValue(call, channel, value)
                   : claimValue(channel, value, /* isCheck= */ false));
       // A check of a promise channel's value is false, and needs the other kind of placeholder.
       if (!isClaimed
@@ -205,7 +234,7 @@ final class TransactionClaims {
         furtherValues.add(markedIndex != null ? markedIndex : encoder.apply(value));
         if (followsAcknowledgement && isClaimed) {
           int checkCount = hasLookahead ? Integer.MAX_VALUE : checkCounts.getOrDefault(use, 1);
-          claimEqualValues(channel, value, checkCount - 1, encoder);
+          claimEqualValues(call, channel, value, checkCount - 1, encoder);
         } else if (hasLookahead
             && !isClaimed
             && markedIndex instanceof Long index
@@ -225,12 +254,25 @@ final class TransactionClaims {
                     && Util.equiv(delivery.getValue(), value));
   }
 
+  /** A further element of a batch can stand for the delivery of any taker. */
+  private boolean claimCheckedValue(CapturedCall call, RemoteChannel<?> channel, Object value) {
+    boolean isBatchElement =
+        hasClaimedEqualValue(channel, value) && countUnclaimedOccurrences(call, channel, value) > 0;
+    return isBatchElement
+        ? claimValue(channel, value, /* isCheck= */ false)
+        : claimUnlessFinished(channel, value);
+  }
+
   /** Claims up to {@code maxCount} deliveries for further checks of {@code value}. */
   private void claimEqualValues(
-      RemoteChannel<?> channel, Object value, int maxCount, Function<Object, byte[]> encoder) {
+      CapturedCall call,
+      RemoteChannel<?> channel,
+      Object value,
+      int maxCount,
+      Function<Object, byte[]> encoder) {
     for (int count = 0;
         count < Math.min(maxCount, MAX_CAPTURED_DELIVERY_COUNT)
-            && claimUnlessFinished(channel, value);
+            && claimCheckedValue(call, channel, value);
         count++) {
       furtherValues.add(encoder.apply(value));
     }
@@ -259,8 +301,9 @@ final class TransactionClaims {
   }
 
   /**
-   * Returns how often {@code call} captures the shared object {@code value}, less its claims. A
-   * batch has one occurrence for each delivery, also for those that other takers passed on.
+   * Returns how often {@code call} captures the shared object {@code value} in a sequence, less its
+   * claims. A batch has one occurrence for each delivery, also for those that other takers passed
+   * on.
    */
   private long countUnclaimedOccurrences(
       CapturedCall call, RemoteChannel<?> channel, Object value) {

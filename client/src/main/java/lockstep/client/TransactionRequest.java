@@ -324,12 +324,13 @@ final class TransactionRequest implements ResultHandler {
     if (report != null
         && report.hasUnmatchedValues()
         && submissionNumber < MAX_SUBMISSIONS
-        && claims.claimReportedValues(
-            captured,
-            report.acknowledgements(),
-            report.checks(),
-            /* hasLookahead= */ submissionNumber >= FIRST_LOOKAHEAD_SUBMISSION,
-            value -> runtime.encodeValue(value, () -> Calls.describe(null)))) {
+        && (claims.replaceEndedDeliveries(report.revokedIndexes())
+            || claims.claimReportedValues(
+                captured,
+                report.acknowledgements(),
+                report.checks(),
+                /* hasLookahead= */ submissionNumber >= FIRST_LOOKAHEAD_SUBMISSION,
+                value -> runtime.encodeValue(value, () -> Calls.describe(null))))) {
       Body nextBody = body.withClockSamples(report.clockSamples());
       return new TransactionRequest(
           client, nextBody, prediction, claims, captured, submissionNumber + 1);

@@ -522,8 +522,8 @@ public final class CallEncoder {
     }
 
     @Override
-    void onValue(@Nullable Object value) {
-      if (marksDeliveredValues && value != null && !(value instanceof Number)) {
+    void onSequenceElement(@Nullable Object value) {
+      if (marksDeliveredValues && value != null) {
         payloadObjects.add(value);
       }
     }

@@ -40,6 +40,8 @@ abstract class CaptureWriter extends FunctionWriter {
   final List<StoreMarker> stores = new ArrayList<>();
   boolean hasClojureRecord;
 
+  private boolean isInSequence;
+
   CaptureWriter(ValueOutput output, CodeResolver codeResolver) {
     super(output, codeResolver);
   }
@@ -52,18 +54,23 @@ abstract class CaptureWriter extends FunctionWriter {
   /** Receives one of the {@link DeliveredValues}, and returns what to write for it. */
   abstract Object convertDeliveredValue(Object value);
 
-  /** Receives each occurrence of a value. */
-  void onValue(@Nullable Object value) {}
+  /** Receives each occurrence of a value at any depth in a {@link Collection} or an array. */
+  void onSequenceElement(@Nullable Object value) {}
 
   @Override
   public final void writeValue(@Nullable Object value) {
-    onValue(value);
+    boolean wasInSequence = isInSequence;
+    if (wasInSequence) {
+      onSequenceElement(value);
+    }
+    isInSequence = wasInSequence || value instanceof Collection || value instanceof Object[];
     if (value == null || value instanceof Keyword || DeliveredValues.findOrigin(value) == null) {
       super.writeValue(
           value instanceof PersistentHashMap map ? ClientVars.removeBindings(map) : value);
     } else {
       super.writeValue(convertDeliveredValue(value));
     }
+    isInSequence = wasInSequence;
   }
 
   final void writeUnconvertedValue(Object value) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param stores the clients that the call captures or reaches through Vars, and those of the
  *     handles in such collections
  * @param markedValues the {@link DeliveredValues} in the payload of a transaction, at any depth
- * @param payloadObjects each occurrence of an object but a number in the payload of a transaction
+ * @param payloadObjects each occurrence of an object within a collection or an array in the payload
+ *     of a transaction
  * @param bundledDeliveredValues the {@link DeliveredValues} that the call reaches through Vars and
  *     static fields
  * @param settableVars as in {@link DecodedCall}

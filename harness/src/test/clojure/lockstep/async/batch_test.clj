@@ -4,12 +4,11 @@
             [clojure.test :refer [deftest is testing use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* await-value catch-type create-name run-with-cluster take-value]]
+             :refer [*client* await-value catch-type create-name run-with-cluster take-value wait-until]]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
            [java.util.concurrent CompletableFuture LinkedBlockingQueue]
-           [lockstep.client LockstepClient]
-           [lockstep.client.channel CallerContext Delivery HeldDeliveries RemoteChannel]))
+           [lockstep.client.channel Delivery RemoteChannel]))
 
 (set! *warn-on-reflection* true)
 
@@ -52,44 +51,83 @@
       (run! await-value (await-value results))
       (is (zero? (count-held channel))))))
 
-(defn- get-held-deliveries ^HeldDeliveries []
-  (.getHeldDeliveries (.getChannels ^LockstepClient *client*)))
+(defn- start-parked-check
+  "Starts a transaction that checks task, and then waits for room in the full channel results."
+  [channel task results]
+  (ls/dosync-async (and (lsa/held? channel task) (lsa/put! results :done))))
 
-(defn- guess-delivery
-  "Claims the oldest :tick, as the transaction of an unidentified caller does until it ends."
-  ^Delivery [channel]
-  (.claim (get-held-deliveries) channel :tick (CallerContext/captureContext) #{} true))
+(defn- open-full-channel []
+  (doto (lsa/chan *client* (create-name) 1) (lsa/put! :filler)))
 
-(deftest handler-selects-another-delivery-while-a-guess-has-claimed-its-own
+(deftest guessed-check-survives-the-acknowledgement-of-another-holder
+  (let [^RemoteChannel channel (open-channel [:tick :tick])
+        [^Delivery oldest] (doall (repeatedly 2 #(await-value (.takeAsync channel))))
+        results (open-full-channel)
+        check (start-parked-check channel :tick results)]
+    (.ack oldest)
+    (a/<!! results)
+    (is (true? (await-value check)))))
+
+(deftest check-is-false-after-the-acknowledgement-of-the-callers-only-delivery
+  (let [channel (open-channel [:tick :tick])
+        _ (take-value channel)
+        task (a/<!! channel)
+        results (open-full-channel)
+        check (start-parked-check channel task results)]
+    (lsa/ack! channel task)
+    (a/<!! results)
+    (is (false? (await-value check)))))
+
+(deftest handler-selects-another-delivery-after-a-guess-has-finished-its-own
   (let [channel (open-channel [:tick])
-        counter (create-counter)
-        gates (LinkedBlockingQueue.)
-        handled (promise)
-        handle-value (fn [value]
-                       (let [gate (promise)]
-                         (.put gates gate)
-                         (when @gate
-                           (deliver handled (ls/dosync (finish-held-values! channel counter [value]))))))]
+        results (open-full-channel)
+        checks (LinkedBlockingQueue.)
+        gate (promise)
+        handle-value (fn [task]
+                       (.put checks (start-parked-check channel task results))
+                       @gate)]
     (with-open [^Closeable _ (lsa/consume channel handle-value :concurrency 2)]
-      (let [first-gate (.take gates)
-            guessed (guess-delivery channel)
+      (let [first-check (.take checks)
             _ (lsa/put! channel :tick)
-            second-gate (.take gates)]
-        (deliver first-gate true)
-        (await-value handled)
-        (is (= [1 true] [@counter (.isHeld guessed)]))
-        (.unclaim (get-held-deliveries) guessed)
-        (deliver second-gate false)))))
+            second-check (.take checks)]
+        (lsa/ack! channel :tick)
+        (a/go-loop [] (when (a/<! results) (recur)))
+        (try (is (= [true true] (mapv await-value [first-check second-check])))
+             (finally (deliver gate nil) (a/close! results)))))))
 
-(deftest acknowledgement-of-a-delivery-waits-for-a-guess-that-has-claimed-it
-  (let [^RemoteChannel channel (open-channel [:tick])
-        ^Delivery delivery (await-value (.takeAsync channel))
-        guessed (guess-delivery channel)
-        acknowledgement (.ackAsync delivery)]
-    (is (= 1 (count-held channel)))
-    (.unclaim (get-held-deliveries) guessed)
-    (await-value acknowledgement)
-    (is (zero? (count-held channel)))))
+(deftest parallel-check-survives-the-acknowledgement-of-an-inherited-delivery
+  (let [channel (open-channel [:tick :tick])
+        results (open-full-channel)
+        [acknowledge-first checks]
+        (take-value (a/go (let [first-task (a/<! channel)
+                                acknowledge-first (bound-fn [] (lsa/ack! channel first-task))
+                                task (a/<! channel)]
+                            [acknowledge-first (doall (repeatedly 2 #(start-parked-check channel task results)))])))]
+    (acknowledge-first)
+    (a/go-loop [] (when (a/<! results) (recur)))
+    (is (= [true true] (mapv await-value checks)))
+    (a/close! results)))
+
+(deftest thread-of-a-go-block-owns-all-keywords-that-it-polls
+  (let [^RemoteChannel channel (open-channel (repeat 41 :tick))
+        ^Delivery other (await-value (.takeAsync channel))
+        start (open-channel [:start])]
+    (take-value (a/go (a/<! start)
+                      (a/<! (a/thread (run! #(lsa/ack! channel %) (vec (repeatedly 40 #(a/poll! channel))))
+                                      true))))
+    (is (= [true 1] [(.isHeld other) (count-held channel)]))))
+
+(deftest nack-of-a-polled-keyword-discards-no-value
+  (let [channel (open-channel [:tick :tick])
+        handled-count (atom 0)
+        handle-value (fn [task]
+                       (when (= 1 (swap! handled-count inc))
+                         (lsa/nack! channel (a/poll! channel)))
+                       (lsa/ack! channel task))
+        errors (atom [])]
+    (with-open [^Closeable _ (lsa/consume channel handle-value :max-attempts 1 :on-error #(swap! errors conj %))]
+      (wait-until #(or (= 2 @handled-count) (seq @errors))))
+    (is (= [2 []] [@handled-count @errors]))))
 
 (defn- commit-on-executor [channel counter task predicted?]
   (let [commit-task! #(if predicted?
@@ -163,6 +201,45 @@
       (collect-batch []))
     (await-value (await-value result))
     (is (= [5 0] [@counter (count-held channel)]))))
+
+(deftest check-after-an-acknowledgement-ignores-the-keywords-of-handlers
+  (let [channel (open-channel [:tick :tick])
+        tasks (LinkedBlockingQueue.)
+        gate (promise)]
+    (with-open [^Closeable _ (lsa/consume channel (fn [task] (.put tasks task) @gate) :concurrency 2)]
+      (let [task (last (repeatedly 2 #(.take tasks)))]
+        (try (is (false? (ls/dosync (lsa/ack! channel task) (lsa/held? channel task))))
+             (finally (deliver gate nil)))))))
+
+(deftest value-outside-a-sequence-is-no-batch
+  (doseq [value [true :tick]]
+    (let [channel (open-channel [value value])
+          _ (take-value channel)
+          job {:task (a/<!! channel) :kind value}]
+      (ls/dosync (finish-while-held! channel (get-in job [:task])))
+      (is (= 1 (count-held channel))))))
+
+(deftest predicted-check-does-not-limit-a-batch-that-the-caller-took-in-part
+  (let [channel (open-channel (repeat 5 :tick))
+        counter (create-counter)
+        batch (conj (vec (repeatedly 4 #(take-value channel))) (a/<!! channel))]
+    (ls/dosync (when (lsa/held? channel (first batch)) (finish-held-values! channel counter batch)))
+    (is (= [5 0] [@counter (count-held channel)]))))
+
+(deftest handle-of-a-deleted-promise-channel-acknowledges-a-later-value-once
+  (let [channel-name (create-name)
+        channel (doto (lsa/promise-chan *client* channel-name) lsa/delete!)
+        _ (lsa/put! (lsa/chan *client* channel-name 1) {:id 1})
+        task (a/<!! channel)]
+    (ls/dosync (lsa/ack! channel task))
+    (is (= :lockstep/delivery-revoked (catch-type (ls/dosync (lsa/ack! channel task)))))))
+
+(deftest repeated-acknowledgement-of-an-object-prefers-the-deliveries-of-its-taker
+  (let [^RemoteChannel channel (open-channel (repeat 3 "task"))
+        ^Delivery other (await-value (.takeAsync channel))
+        [task] (doall (repeatedly 2 #(a/<!! channel)))]
+    (await-value (future (ls/dosync (dotimes [_ 2] (lsa/ack! channel task)))))
+    (is (= [true 1] [(.isHeld other) (count-held channel)]))))
 
 (deftest transaction-can-check-many-finished-values
   (let [channel (open-channel (map #(hash-map :parcel %) (range 300)))

@@ -16,7 +16,6 @@ import java.util.concurrent.TimeoutException;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
-import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.handle.LockstepException;
 import lockstep.project.ClojureProcess;
@@ -249,9 +248,9 @@ class OpenDeliveryIssuesTest {
         """
         (require 'lockstep.core 'lockstep.async)
         (fn [tasks task]
-          (let [job {:task task :kind task}]
+          (let [job [task task]]
             (lockstep.core/dosync
-              (doseq [value (repeat 2 (:task job))]
+              (doseq [value (repeat 2 (first job))]
                 (when (lockstep.async/held? tasks value) (lockstep.async/ack! tasks value))))))
         """;
     ((IFn) Clojure.var("clojure.core/load-string").invoke(program))
@@ -261,28 +260,25 @@ class OpenDeliveryIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "the owner of a guessed delivery acknowledges it during a long wait of the check",
+      value = "a nack in the failure listener is not limited by the maximum of attempts",
       withExceptions = AssertionError.class)
-  void guessedCheckSurvivesALongWait() throws Exception {
-    Keyword task = Keyword.intern("tick");
-    RemoteChannel<Object> channel = openChannel(client, "guessed");
-    RemoteChannel<Object> results = openChannel(client, "guessed-results");
-    results.put("filler");
-    channel.put(task);
-    Delivery<Object> first = channel.takeAsync().join();
-    channel.put(task);
-    channel.takeAsync().join();
+  void nackInTheFailureListenerEndsTheLastAttempt() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "listener-nack");
+    channel.put("task");
+    channel.close();
     String program =
         """
-        (require 'lockstep.core 'lockstep.async)
-        (fn [tasks task results]
-          (lockstep.core/dosync-async
-           (and (lockstep.async/held? tasks task) (lockstep.async/put! results :done))))
+        (require 'lockstep.async)
+        (fn [tasks]
+          (let [run-count (atom 0)]
+            @(.getCompletion
+              (lockstep.async/consume
+               tasks
+               (fn [_] (when (= 1 (swap! run-count inc)) (throw (Exception. "failed"))))
+               {:max-attempts 1 :on-failure (fn [task & _] (lockstep.async/nack! tasks task))}))
+            @run-count))
         """;
-    IFn startCheck = (IFn) Clojure.var("clojure.core/load-string").invoke(program);
-    CompletableFuture<?> check = (CompletableFuture<?>) startCheck.invoke(channel, task, results);
-    Objects.requireNonNull(first).ack();
-    Objects.requireNonNull(results.take()).ack();
-    assertThat(check.join()).isEqualTo(true);
+    IFn countRuns = (IFn) Clojure.var("clojure.core/load-string").invoke(program);
+    assertThat(countRuns.invoke(channel)).isEqualTo(1L);
   }
 }

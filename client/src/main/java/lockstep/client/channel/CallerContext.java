@@ -72,6 +72,10 @@ public final class CallerContext {
     return taken.evicted.contains(delivery);
   }
 
+  boolean hasEvictedAny() {
+    return taken.evicted.count() > 0;
+  }
+
   /** Returns whether {@code result} is a delivery that only its taker's context identifies. */
   public static boolean needsConveyance(@Nullable Object result) {
     return result instanceof Delivery<?> delivery

@@ -3,7 +3,7 @@ package lockstep.client.channel;
 import clojure.lang.Util;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.core.TakerEpoch;
@@ -83,11 +83,6 @@ public final class Delivery<T> {
   /** Completes when {@link #claimCount} reaches 0; guarded like it. */
   @Nullable CompletableFuture<@Nullable Void> claimsEnd;
 
-  /**
-   * Completes when only the claim of an ack or a nack remains; guarded like {@link #claimCount}.
-   */
-  @Nullable CompletableFuture<@Nullable Void> guessesEnd;
-
   /** Whether an unidentified caller has claimed or settled it; guarded like {@link #claimCount}. */
   boolean isGuessed;
 
@@ -162,8 +157,8 @@ public final class Delivery<T> {
     return placeholder;
   }
 
-  boolean isPlaceholder() {
-    return id.valueId() < 0;
+  public boolean isPlaceholder() {
+    return id.isPlaceholder();
   }
 
   boolean hasEqualValue(RemoteChannel<?> source, Object other) {
@@ -270,10 +265,8 @@ public final class Delivery<T> {
 
   private PendingResult<@Nullable Void> claimAndSettle(Operation operation) {
     LocalTransaction.checkClusterAccess(channel);
-    HeldDeliveries held = channel.channels.getHeldDeliveries();
-    if (held.tryClaim(this)) {
-      // The check of a caller that has guessed this delivery would otherwise be false.
-      return settle(operation, held.observeGuessesEnd(this));
+    if (channel.channels.getHeldDeliveries().tryClaim(this)) {
+      return settle(operation, () -> false);
     }
     PendingResult<@Nullable Void> pending = channel.channels.runtime.createPendingResult();
     pending.complete(
@@ -285,20 +278,19 @@ public final class Delivery<T> {
     return pending;
   }
 
-  /** Submits an ack or a nack of this delivery, and ends the caller's claim with its outcome. */
-  PendingResult<@Nullable Void> settle(Operation operation) {
-    return settle(operation, CompletableFuture.completedFuture(null));
-  }
-
-  /** Submits once {@code precondition} completes, or half of the client's timeout has passed. */
-  private PendingResult<@Nullable Void> settle(
-      Operation operation, CompletableFuture<@Nullable Void> precondition) {
+  /**
+   * Submits an ack or a nack of this delivery, and ends the caller's claim with its outcome.
+   *
+   * @param isAmbiguous whether the caller may mean another of its deliveries
+   */
+  PendingResult<@Nullable Void> settle(Operation operation, BooleanSupplier isAmbiguous) {
     // A caller that has guessed this delivery may hold an equal one with attempts left.
     boolean isDiscard =
         !(operation instanceof Operation.Ack)
             && discardsOnNack
             && runningProcessor != null
-            && !isGuessed;
+            && !isGuessed
+            && !isAmbiguous.getAsBoolean();
     ClientRuntime runtime = channel.channels.runtime;
     PendingResult<@Nullable Void> pending = runtime.createPendingResult();
     ResultHandler handler =
@@ -321,17 +313,7 @@ public final class Delivery<T> {
           }
         };
     Operation submitted = isDiscard ? new Operation.Ack(id) : operation;
-    long timeoutNanos = runtime.getTimeoutNanos();
-    if (precondition.isDone()) {
-      runtime.getCore().submit(submitted, null, timeoutNanos, handler);
-    } else {
-      var unused =
-          precondition
-              .completeOnTimeout(null, timeoutNanos / 2, TimeUnit.NANOSECONDS)
-              .thenRunAsync(
-                  () -> runtime.getCore().submit(submitted, null, timeoutNanos / 2, handler),
-                  runtime.getPortExecutor());
-    }
+    runtime.getCore().submit(submitted, null, runtime.getTimeoutNanos(), handler);
     return pending;
   }
 

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import clojure.lang.Util;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -299,21 +300,14 @@ public final class HeldDeliveries {
             : findOwnDelivery(channel, value, caller, isEligible);
     Delivery<?> delivery = own;
     if (own == null && !isFinished) {
-      if (!excluded.isEmpty() && holdsEvictedDelivery(channel, value, caller, isEligible)) {
-        isEligible = isEligible.and(caller::hasEvicted);
-      } else if (isCheck
-          && excluded.stream().anyMatch(other -> other.hasEqualValue(channel, value))) {
+      if (isCheck && excluded.stream().anyMatch(other -> other.hasEqualValue(channel, value))) {
         // A check after the acknowledgement of an equal value must not find another holder's.
         if (excluded.stream()
             .anyMatch(
                 other -> caller.ownsSharedValue(other) && other.hasEqualValue(channel, value))) {
           return null;
         }
-        // A caller that has only guessed shared objects may have been passed those of handlers.
-        if (excluded.stream()
-            .anyMatch(other -> other.hasUniqueValue && other.hasEqualValue(channel, value))) {
-          isEligible = isEligible.and(other -> isAvailableTo(other, caller));
-        }
+        isEligible = isEligible.and(other -> isAvailableTo(other, caller));
       }
       delivery = guessDelivery(channel, value, caller, isEligible, isCheck);
     }
@@ -322,6 +316,45 @@ public final class HeldDeliveries {
       delivery.isGuessed |= own == null;
     }
     return delivery;
+  }
+
+  /**
+   * Moves a claim from {@code ended}, which a check has found not to be held, to the equal delivery
+   * that the caller would select now. Returns null, and keeps the claim, unless another call of
+   * this client has settled {@code ended} although the caller may not have meant that one.
+   */
+  public synchronized @Nullable Delivery<?> replaceClaim(
+      Delivery<?> ended, CallerContext caller, Set<Delivery<?>> excluded) {
+    // The call that settled it may still be in flight.
+    if (ended.hasUniqueValue
+        || !(ended.isFinished || (ended.claimCount > 1 && !ended.isRevoked()))) {
+      return null;
+    }
+    RemoteChannel<?> channel = ended.getChannel();
+    Predicate<Delivery<?>> isEligible = delivery -> !excluded.contains(delivery);
+    Delivery<?> own = findOwnDelivery(channel, ended.getValue(), caller, isEligible);
+    Delivery<?> replacement =
+        own == null && ended.isGuessed
+            ? guessDelivery(channel, ended.getValue(), caller, isEligible, /* isCheck= */ true)
+            : own;
+    if (replacement == null || replacement.isPlaceholder()) {
+      return null;
+    }
+    addClaim(replacement);
+    replacement.isGuessed |= own == null;
+    unclaim(ended);
+    return replacement;
+  }
+
+  /** Returns whether {@code value} could also stand for another delivery of {@code caller}. */
+  synchronized boolean ownsOtherDelivery(
+      Delivery<?> delivery, @Nullable Object value, CallerContext caller) {
+    if (value == null || (delivery.hasUniqueValue && Util.identical(delivery.getValue(), value))) {
+      return false;
+    }
+    Delivery<?> other =
+        findOwnEqualDelivery(delivery.getChannel(), value, caller, own -> !own.equals(delivery));
+    return other != null && !other.isPlaceholder();
   }
 
   /** Throws as {@link #claim} does for a check, if the caller may be a revoked holder. */
@@ -347,16 +380,17 @@ public final class HeldDeliveries {
         && claimed.stream()
             .filter(delivery -> delivery.hasEqualValue(channel, value))
             .allMatch(delivery -> delivery.isPlaceholder() || caller.ownsDelivery(delivery))
-        && !holdsEvictedDelivery(channel, value, caller, isEligible);
+        && findEvictedDelivery(channel, value, caller, isEligible) == null;
   }
 
-  private boolean holdsEvictedDelivery(
+  private @Nullable Delivery<?> findEvictedDelivery(
       RemoteChannel<?> channel,
       Object value,
       CallerContext caller,
       Predicate<Delivery<?>> isEligible) {
-    return !caller.takenDeliveries.isEmpty()
-        && findEqual(channel, value, isEligible.and(caller::hasEvicted)) != null;
+    return caller.hasEvictedAny()
+        ? findEqual(channel, value, isEligible.and(caller::hasEvicted))
+        : null;
   }
 
   /** Returns the delivery that {@link #claim} would select for the calling thread. */
@@ -390,6 +424,14 @@ public final class HeldDeliveries {
       if (delivery == null || delivery.isHeld()) {
         return delivery != null;
       }
+      // A go block that the caller inherited from may have settled the selected one.
+      synchronized (this) {
+        if (own != null
+            && (own.isFinished || own.claimCount > 0)
+            && ownsOtherDelivery(own, value, caller)) {
+          continue;
+        }
+      }
       // A guess may be the delivery of another caller. Only a copy is refused for a revoked one.
       if (own != null || (delivery.hasUniqueValue && !delivery.isFinished && !delivery.isHandled)) {
         return false;
@@ -419,21 +461,21 @@ public final class HeldDeliveries {
     } else if (identical == null && channel.getName().equals(findSourceChannel(value))) {
       return createPlaceholder(channel, value);
     }
-    Delivery<?> own = findOwnEqualDelivery(channel, value, caller, isEligible);
+    // A transaction that repeats an object stands for further takes of that object's taker.
+    Delivery<?> sibling =
+        index == null || identical == null || identical.taker == null
+            ? null
+            : index.findEqual(value, identical.taker, isEligible);
+    Delivery<?> own =
+        sibling != null ? sibling : findOwnEqualDelivery(channel, value, caller, isEligible);
     // A call that repeats one with an unknown outcome must get the same delivery.
     if (own == null || own.claimCount == 0 || own.isRevoked() || own.hadUnknownOutcome) {
       return own;
     }
-    Predicate<Delivery<?>> isUnclaimed = isEligible.and(other -> other.claimCount == 0);
-    Delivery<?> unclaimed = findOwnEqualDelivery(channel, value, caller, isUnclaimed);
-    if (unclaimed == null && !caller.takenDeliveries.isEmpty()) {
-      unclaimed = findEqual(channel, value, isUnclaimed.and(caller::hasEvicted));
-    }
-    if (unclaimed != null) {
-      return unclaimed;
-    }
-    // A guess has claimed this delivery in place of another, which the caller must now guess.
-    return own.isGuessed && findEqual(channel, value, isUnclaimed) != null ? null : own;
+    Delivery<?> unclaimed =
+        findOwnEqualDelivery(
+            channel, value, caller, isEligible.and(other -> other.claimCount == 0));
+    return unclaimed != null ? unclaimed : own;
   }
 
   private @Nullable Delivery<?> findOwnEqualDelivery(
@@ -461,7 +503,10 @@ public final class HeldDeliveries {
       }
     }
     latest = latest != null ? latest : filterEqual(caller.thread.selectedDelivery, channel, value);
-    return latest != null && latest.isRevoked() ? createPlaceholder(channel, value) : null;
+    if (latest != null && latest.isRevoked()) {
+      return createPlaceholder(channel, value);
+    }
+    return findEvictedDelivery(channel, value, caller, isEligible);
   }
 
   private @Nullable Delivery<?> filterEqual(
@@ -537,18 +582,6 @@ public final class HeldDeliveries {
     return !delivery.isTimedOut;
   }
 
-  /**
-   * Returns a future for the end of the guesses on a {@code delivery} that the caller has claimed.
-   */
-  synchronized CompletableFuture<@Nullable Void> observeGuessesEnd(Delivery<?> delivery) {
-    if (!delivery.isGuessed || delivery.claimCount == 1 || delivery.hadUnknownOutcome) {
-      return CompletableFuture.completedFuture(null);
-    } else if (delivery.guessesEnd == null) {
-      delivery.guessesEnd = new CompletableFuture<>();
-    }
-    return delivery.guessesEnd;
-  }
-
   private void addClaim(Delivery<?> delivery) {
     updateDelivery(delivery, () -> delivery.claimCount++);
   }
@@ -558,10 +591,6 @@ public final class HeldDeliveries {
     updateDelivery(delivery, () -> delivery.claimCount--);
     if (delivery.isRevoked()) {
       markRevoked(delivery);
-    }
-    if (delivery.claimCount <= 1 && delivery.guessesEnd != null) {
-      delivery.guessesEnd.complete(null);
-      delivery.guessesEnd = null;
     }
     if (delivery.claimCount == 0) {
       delivery.isGuessed &= delivery.isSettledByCaller;

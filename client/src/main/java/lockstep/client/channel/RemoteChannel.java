@@ -363,8 +363,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
             this, delivered, taken.epoch(), Handles.castValue(value), decoded.heapBytes());
     delivery.isHandled = isHandled;
     delivery.isHandlerRunning = isHandled;
+    isPromise = delivered.id().isPromised();
     if (delivered.id().isPromised()) {
-      isPromise = true;
       delivery.isSettled = true;
       delivery.isSettledByCaller = true;
     } else if (isAutoAck) {
@@ -429,12 +429,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private PendingResult<@Nullable Void> settle(
       @Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
     LocalTransaction.checkClusterAccess(this);
-    Delivery<?> delivery =
-        channels
-            .getHeldDeliveries()
-            .claim(this, value, CallerContext.captureContext(), Set.of(), /* isCheck= */ false);
+    HeldDeliveries held = channels.getHeldDeliveries();
+    CallerContext caller = CallerContext.captureContext();
+    Delivery<?> delivery = held.claim(this, value, caller, Set.of(), /* isCheck= */ false);
     if (delivery != null && !delivery.isPlaceholder()) {
-      return delivery.settle(operationFactory.apply(delivery.getId()));
+      return delivery.settle(
+          operationFactory.apply(delivery.getId()),
+          () -> held.ownsOtherDelivery(delivery, value, caller));
     }
     PendingResult<@Nullable Void> pending = channels.runtime.createPendingResult();
     pending.complete(

@@ -109,21 +109,39 @@ final class ChannelEffects {
     if (index >= 0) {
       return (refusedIndexes.contains(~index) && findMarkedIndex(value) < 0)
           ? passRefusedDelivery(channel, value, index)
-          : checkDelivery(index);
+          : checkMatchedDelivery(channel, value, index);
     }
     boolean isAcknowledged = value != null && isAcknowledged(channel, value);
     if (value == null || (isAcknowledged && findMarkedIndex(value) >= 0)) {
       return false;
     }
-    if (unmatchedChecks.isEmpty()) {
-      isCheckFirstGuess = unreservedChannels.isEmpty() && workingSet.getMissingKeys().isEmpty();
-    }
     // The run will have no effect. It continues on the likelier branch, to find further values.
-    unmatchedChecks.addAll(describeUse(channel, value));
+    reportCheck(channel, value);
     // Ends a loop that acknowledges while the value is held, after more than a transaction may use.
     return !isAcknowledged
         && unmatchedAcknowledgements.size()
             <= Limits.MAX_TRANSACTION_KEYS * Procedure.REPORTED_USE_LENGTH;
+  }
+
+  private void reportCheck(ChannelHandle channel, @Nullable Object value) {
+    if (unmatchedChecks.isEmpty()) {
+      isCheckFirstGuess = unreservedChannels.isEmpty() && workingSet.getMissingKeys().isEmpty();
+    }
+    unmatchedChecks.addAll(describeUse(channel, value));
+  }
+
+  /**
+   * The client selected the delivery of an unmarked value by equality, and another of its calls may
+   * have settled it since. So false is final only once the client has submitted a placeholder.
+   */
+  private boolean checkMatchedDelivery(ChannelHandle channel, @Nullable Object value, int index) {
+    boolean isHeld = checkDelivery(index);
+    if (!isHeld
+        && findMarkedIndex(value) < 0
+        && !input.getDeliveries().get(index).isPlaceholder()) {
+      reportCheck(channel, value);
+    }
+    return isHeld;
   }
 
   /**
@@ -137,7 +155,7 @@ final class ChannelEffects {
       usedIndexes.clear(index);
       return false;
     }
-    boolean isHeld = checkDelivery(nextIndex);
+    boolean isHeld = checkMatchedDelivery(channel, value, nextIndex);
     ambiguousChannel = isHeld ? channel : ambiguousChannel;
     return isHeld;
   }
