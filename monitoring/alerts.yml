@@ -35,7 +35,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards commit no writes, because disks have stalled."
+          summary: "{{ $value }} shards commit no writes, because disks have stalled or are full."
           runbook: docs/operations.md#first-checks
       - alert: LockstepUnderReplicated
         expr: sum by (job) (lockstep_shards_under_replicated) > 0

@@ -52,15 +52,22 @@ public record NodeHealth(
   }
 
   /**
-   * Returns whether {@code replica} leads a shard that has no majority without its degraded voters.
+   * Returns whether {@code replica} leads a shard that has no majority without its stalled voters.
    * Those answer heartbeats, so the leader stays although it cannot commit.
    */
   public boolean isShardStalled(ReplicaStatus replica) {
-    List<Integer> voterIds =
-        replica.members().stream().filter(MemberStatus::isVoter).map(MemberStatus::nodeId).toList();
     return replica.role() == ReplicaRole.LEADER
-        && voterIds.stream().anyMatch(degradedNodeIds::contains)
-        && 2 * countWorkingVoters(replica) <= voterIds.size();
+        && replica.members().stream().anyMatch(this::isStalledVoter)
+        && 2 * countWorkingVoters(replica)
+            <= replica.members().stream().filter(MemberStatus::isVoter).count();
+  }
+
+  /** Returns whether {@code member} is a voter that is degraded, or behind and short of disk. */
+  public boolean isStalledVoter(MemberStatus member) {
+    Shortage shortage = findShortage(member.nodeId());
+    boolean isDiskShort = shortage != null && shortage.resource() == Shortage.Resource.DISK;
+    return member.isVoter()
+        && (degradedNodeIds.contains(member.nodeId()) || (isDiskShort && !member.isCaughtUp()));
   }
 
   public @Nullable Shortage findShortage(int nodeId) {

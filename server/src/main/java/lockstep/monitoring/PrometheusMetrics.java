@@ -102,7 +102,7 @@ final class PrometheusMetrics {
         view.countUnderReplicatedShards());
     addGauge(
         "shards_stalled",
-        "Shards led here that have no majority without the nodes that are stopping or whose disk has stalled.",
+        "Shards led here that have no majority without the nodes that are stopping, stalled on their disk, or behind and short of disk.",
         view.countStalledShards());
     addGauges(
         "replicas",

@@ -309,8 +309,13 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public boolean tryReserveCatchUpBytes(long bytes) {
-    return node.getControl().getCatchUpLimit().tryReserveBytes(bytes);
+  public boolean tryReserveEntryBytes(long bytes, boolean isCommitted) {
+    return node.getControl().getCatchUpLimit().tryReserveEntryBytes(bytes, isCommitted);
+  }
+
+  @Override
+  public boolean tryReserveSnapshotBytes(long offset, long bytes) {
+    return node.getControl().getCatchUpLimit().tryReserveSnapshotBytes(offset, bytes);
   }
 
   @Override

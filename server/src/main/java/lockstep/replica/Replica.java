@@ -300,11 +300,10 @@ final class Replica {
     advance();
   }
 
-  /** Uncommitted entries always pass: they may free space, and their leader limits their rate. */
   private boolean tryReserveDisk(RaftMessage.Append append) {
-    return append.commitIndex() <= append.previousIndex()
-        || context.tryReserveCatchUpBytes(
-            append.entries().stream().mapToLong(LogEntry::getSizeBytes).sum());
+    return context.tryReserveEntryBytes(
+        append.entries().stream().mapToLong(LogEntry::getSizeBytes).sum(),
+        /* isCommitted= */ append.commitIndex() > append.previousIndex());
   }
 
   private void handleOtherHistory(int sourceNodeId, long historyId, boolean isFromLeader) {

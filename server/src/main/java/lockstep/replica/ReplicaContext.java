@@ -112,8 +112,11 @@ public interface ReplicaContext {
   /** Returns whether the disk has stopped syncing, with as many records waiting as it may have. */
   boolean isLogStalled();
 
-  /** Returns whether the file system has room for {@code bytes} of a replica that catches up. */
-  boolean tryReserveCatchUpBytes(long bytes);
+  /** Returns whether the file system has room for {@code bytes} of a leader's entries. */
+  boolean tryReserveEntryBytes(long bytes, boolean isCommitted);
+
+  /** Returns whether it has room for {@code bytes} at {@code offset} of a fetched snapshot. */
+  boolean tryReserveSnapshotBytes(long offset, long bytes);
 
   ActivityCounters getActivity();
 

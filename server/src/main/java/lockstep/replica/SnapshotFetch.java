@@ -66,7 +66,7 @@ final class SnapshotFetch {
       abort();
       return;
     }
-    if (chunk.data().length > 0 && !context.tryReserveCatchUpBytes(chunk.data().length)) {
+    if (chunk.data().length > 0 && !context.tryReserveSnapshotBytes(offset, chunk.data().length)) {
       // The copy times out, which deletes its file and delays the next attempt.
       return;
     }

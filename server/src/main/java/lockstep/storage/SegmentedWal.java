@@ -177,6 +177,11 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
   }
 
   @Override
+  public long getNewFileBytes(long recordBytes) {
+    return segments.getNewFileBytes(endPosition + recordBytes);
+  }
+
+  @Override
   public void setSpaceLow(boolean isLow) {
     segments.setSpaceLow(isLow);
     if (segments.hasSurplusFiles()) {

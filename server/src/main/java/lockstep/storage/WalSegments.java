@@ -164,6 +164,14 @@ final class WalSegments implements Closeable {
     return current.get(current.size() - 1).startPosition() > position;
   }
 
+  /** Returns the size of the next file that a spare segment after {@code position} needs, or 0. */
+  long getNewFileBytes(long position) {
+    long capacityPosition = getCapacityPosition();
+    return hasSpareSegment(position) || (freeFileCount > 0 && position < capacityPosition)
+        ? 0
+        : getFileBytes(capacityPosition);
+  }
+
   /** Returns whether {@link #releaseBefore} would release a segment. */
   boolean canReleaseBefore(long position) {
     List<Segment> current = segments;
@@ -194,11 +202,15 @@ final class WalSegments implements Closeable {
   private void addSegment(long startPosition) throws IOException {
     List<SegmentFile> activeFiles = new ArrayList<>(manifest.activeFiles());
     List<SegmentFile> freeFiles = new ArrayList<>(manifest.freeFiles());
+    activeFiles.add(
+        freeFiles.isEmpty() ? createFile(getFileBytes(startPosition)) : freeFiles.remove(0));
+    commit(new Manifest(manifest.startPosition(), activeFiles, freeFiles));
+  }
+
+  private int getFileBytes(long startPosition) {
     long size =
         Math.max(FIRST_SEGMENT_BYTES, GROWTH_FACTOR * Math.min(startPosition, segmentBytes));
-    activeFiles.add(
-        freeFiles.isEmpty() ? createFile((int) Math.min(size, segmentBytes)) : freeFiles.remove(0));
-    commit(new Manifest(manifest.startPosition(), activeFiles, freeFiles));
+    return (int) Math.min(size, segmentBytes);
   }
 
   private SegmentFile createFile(int size) throws IOException {

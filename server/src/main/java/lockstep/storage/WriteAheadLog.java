@@ -33,6 +33,12 @@ public interface WriteAheadLog {
   /** Frees the segments that hold only records below {@code position}, in the background. */
   void deleteBefore(long position);
 
+  /**
+   * Returns the size of the next file that the log would create if it grew by {@code recordBytes},
+   * or 0 if its files suffice. Thread-safe.
+   */
+  long getNewFileBytes(long recordBytes);
+
   /** While {@code isLow}, at most one freed segment is kept for reuse. */
   void setSpaceLow(boolean isLow);
 

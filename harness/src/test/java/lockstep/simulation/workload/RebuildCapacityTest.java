@@ -82,6 +82,53 @@ class RebuildCapacityTest {
     nodes.cluster.compareReplicas(nodes.awaitHealthy());
   }
 
+  /** The larger count makes the leader send a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 400})
+  void smallCatchUpOnALowDiskRestoresTheMajority(int writeCount) {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    SimulatedServer returning = nodes.cluster.getServers().get(2);
+    restartBehind(nodes, writeCount, returning.getOptions().limits().diskReserveBytes() / 8);
+    nodes.cluster.getServers().get(0).startOutage(/* isPowerLoss= */ false);
+    nodes.scheduler.runFor(10 * SECOND);
+
+    ReplicaStatus peerReplica = nodes.getReplicaStatus(nodes.cluster.getServers().get(1), 0);
+    assertThat(nodes.getReplicaStatus(returning, 0).lastIndex()).isEqualTo(peerReplica.lastIndex());
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(writeCount);
+    assertThat(countStalledShards(nodes, 1)).isZero();
+  }
+
+  @Test
+  void shardIsReportedAsStalledIfItsMajorityNeedsAFullDisk() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    restartBehind(nodes, 5, 0);
+    assertThat(countStalledShards(nodes, 0) + countStalledShards(nodes, 1)).isZero();
+
+    nodes.cluster.getServers().get(0).startOutage(/* isPowerLoss= */ false);
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThat(countStalledShards(nodes, 1)).isEqualTo(1);
+
+    nodes.cluster.getServers().get(2).setFreeDiskBytes(1L << 40);
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThat(countStalledShards(nodes, 1)).isZero();
+  }
+
+  /** Restarts node 2 with {@code freeBytes} of disk, after it has missed writes to shard 0. */
+  private static void restartBehind(ScriptedNodes nodes, int writeCount, long freeBytes) {
+    SimulatedServer returning = nodes.cluster.getServers().get(2);
+    nodes.scheduler.runFor(SECOND);
+    returning.startOutage(/* isPowerLoss= */ false);
+    nodes.writeIncrements(0, writeCount);
+    returning.setFreeDiskBytes(freeBytes);
+    returning.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+  }
+
+  private static long countStalledShards(ScriptedNodes nodes, int nodeId) {
+    var status = nodes.getStatus(nodes.cluster.getServers().get(nodeId));
+    return status.replicas().stream().filter(status.health()::isShardStalled).count();
+  }
+
   @Test
   void quarantineIsDeletedIfTheRebuildLacksSpace() {
     ScriptedNodes nodes = new ScriptedNodes(3, 2);

@@ -242,12 +242,12 @@ public record ClusterStatus(
     return answer != null && answer.health() != null && answer.health().isDegraded();
   }
 
-  /** Counts the shards in which {@code nodeId} is a degraded voter, and that cannot commit. */
+  /** Counts the shards in which {@code nodeId} is a stalled voter, and that cannot commit. */
   long countStalledShards(int nodeId) {
     long count = 0;
     for (NodeStatus answer : nodeStatuses.values()) {
       NodeHealth health = answer.health();
-      if (health != null && health.degradedNodeIds().contains(nodeId)) {
+      if (health != null) {
         count +=
             answer.replicas().stream()
                 .filter(
@@ -255,7 +255,7 @@ public record ClusterStatus(
                         Objects.equals(shards.get(replica.shard()).leader(), answer.nodeId()))
                 .filter(health::isShardStalled)
                 .flatMap(replica -> replica.members().stream())
-                .filter(member -> member.isVoter() && member.nodeId() == nodeId)
+                .filter(member -> member.nodeId() == nodeId && health.isStalledVoter(member))
                 .count();
       }
     }
