@@ -94,6 +94,12 @@ public final class LeaderRole implements Role {
     return member.replicaId() == state.replicaId || (replicator != null && replicator.isCaughtUp());
   }
 
+  /** Returns whether {@code member} is known to lack entries, which it may have dropped. */
+  public boolean hasLogGap(Member member) {
+    Replicator replicator = findReplicator(member.replicaId());
+    return replicator != null && replicator.hasLogGap();
+  }
+
   /** Returns whether {@code member} is another replica that could serve as leader at once. */
   public boolean isReadyToLead(Member member) {
     Replicator replicator = findReplicator(member.replicaId());

@@ -35,6 +35,7 @@ final class Replicator {
   private boolean isReadyToLead;
   private long nextIndex;
   private long syncedIndex;
+  private long rejectedIndex;
   private long readRound;
   private long lastSendNanos;
   private long lastReplyNanos;
@@ -76,6 +77,11 @@ final class Replicator {
   /** Returns whether the replica answers and has been sent every committed entry. */
   boolean isCaughtUp() {
     return !isProbing && syncedIndex > 0 && nextIndex > state.getCommitIndex() && isReachable();
+  }
+
+  /** Returns whether the replica has reported a gap in its log, and has not filled it since. */
+  boolean hasLogGap() {
+    return syncedIndex < rejectedIndex;
   }
 
   boolean hasBeenSentAllEntries() {
@@ -138,6 +144,7 @@ final class Replicator {
     if (isProbing && reply.previousIndex() != nextIndex - 1) {
       return;
     }
+    rejectedIndex = Math.min(reply.previousIndex(), log.getLastIndex());
     startProbing(Math.min(reply.previousIndex(), reply.hintIndex() + 1));
   }
 

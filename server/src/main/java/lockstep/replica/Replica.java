@@ -459,7 +459,7 @@ final class Replica {
                     new MemberStatus(
                         member.nodeId(),
                         member.isVoter(),
-                        leader != null && leader.isCaughtUp(member)))
+                        leader != null && leader.isCaughtUp(member) && !leader.hasLogGap(member)))
             .toList();
     return new ReplicaStatus(
         shard,
