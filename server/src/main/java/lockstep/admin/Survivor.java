@@ -24,7 +24,13 @@ public record Survivor(
     QUARANTINED,
     /** Loaded, but it takes no part, because the leader lacks entries that it has committed. */
     DIVERGED,
+    /** Loaded, but a peer has another history, and neither has a running majority. */
+    UNRESOLVED,
     RUNNING
+  }
+
+  public boolean isDiverged() {
+    return condition == Condition.DIVERGED || condition == Condition.UNRESOLVED;
   }
 
   public boolean isQuarantined() {

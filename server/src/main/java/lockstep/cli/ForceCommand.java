@@ -148,7 +148,7 @@ final class ForceCommand extends AdminCommand {
             .formatted(
                 switch (source.condition()) {
                   case QUARANTINED -> "quarantine";
-                  case DIVERGED -> "diverged replica";
+                  case DIVERGED, UNRESOLVED -> "diverged replica";
                   case RUNNING -> "replica";
                 },
                 source.nodeId(),

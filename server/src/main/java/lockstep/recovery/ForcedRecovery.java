@@ -52,7 +52,7 @@ public final class ForcedRecovery implements Closeable {
    */
   public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds) {
     boolean isFromDivergedReplica() {
-      return source != null && source.condition() == Survivor.Condition.DIVERGED;
+      return source != null && source.isDiverged();
     }
   }
 
@@ -141,13 +141,29 @@ public final class ForcedRecovery implements Closeable {
 
   /** The order of two histories' terms is arbitrary, so it must not favor the diverged one. */
   private static boolean isSuperseded(Survivor copy, List<Survivor> copies) {
-    return copy.condition() == Survivor.Condition.DIVERGED
+    return copy.isDiverged()
         && copies.stream()
             .filter(other -> other.condition() == Survivor.Condition.RUNNING)
             .anyMatch(other -> Epochs.areOtherHistories(copy.historyId(), other.historyId()));
   }
 
-  private void planStep(ClusterStatus.Shard shard, List<Survivor> allCopies) {
+  /** A restart erases which history had a majority, so only the operator can choose one. */
+  private static void requireResolvedFork(List<Survivor> copies) throws IOException {
+    for (Survivor copy : copies) {
+      for (Survivor other : copies) {
+        if (copy.condition() == Survivor.Condition.UNRESOLVED
+            && other.condition() != Survivor.Condition.DIVERGED
+            && Epochs.areOtherHistories(copy.historyId(), other.historyId())) {
+          throw new IOException(
+              "nothing was changed, because nodes %d and %d have different histories of shard %d, and `status` cannot tell which served last: stop the servers whose history is to be discarded, and repeat the command; see \"Diverged replicas\" in docs/recovery.md"
+                  .formatted(copy.nodeId(), other.nodeId(), copy.shard()));
+        }
+      }
+    }
+  }
+
+  private void planStep(ClusterStatus.Shard shard, List<Survivor> allCopies) throws IOException {
+    requireResolvedFork(allCopies);
     List<Survivor> copies =
         allCopies.stream().filter(copy -> !isSuperseded(copy, allCopies)).toList();
     // Equal copies are taken in rotation, which spreads the shards over the surviving nodes.

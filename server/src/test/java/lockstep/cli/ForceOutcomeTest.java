@@ -68,6 +68,21 @@ class ForceOutcomeTest {
     assertThat(planBesideDivergedReplica(1)).contains("the diverged replica on node 1");
   }
 
+  @Test
+  void refusesToChooseBetweenTwoHistoriesWithoutAMajority() throws IOException {
+    long term = Epochs.raiseLinkEpoch(1, 1);
+    Survivor unresolved = new Survivor(0, 0, 1, Survivor.Condition.UNRESOLVED, term, term, 5, VOTERS);
+    Survivor other =
+        new Survivor(0, 1, 1, Survivor.Condition.RUNNING, DIVERGED_TERM, DIVERGED_TERM, 9, VOTERS);
+    CommandOutcome outcome =
+        runForce("--dry-run", List.of(unresolved, other), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
+    assertThat(outcome.errors()).contains("nodes 0 and 1 have different histories of shard 0");
+    assertThat(outcome.exitCode()).isOne();
+
+    outcome = runForce("--dry-run", List.of(unresolved), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
+    assertThat(outcome.requireOutput()).contains("the diverged replica on node 0");
+  }
+
   /** Each history has one term, which is its id unless no loss was accepted. */
   private static String planBesideDivergedReplica(long runningTerm) throws IOException {
     long historyId = Epochs.getLinkEpoch(runningTerm) == 0 ? 0 : runningTerm;
