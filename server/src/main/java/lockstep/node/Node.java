@@ -41,7 +41,7 @@ public final class Node {
     this.environment = environment;
     storage =
         NodeStorage.open(
-            environment.disk(),
+            environment.disk(), environment.fileSystemFreeBytes(),
             new NodeStorage.Options(
                 options.clusterName(), options.nodeId(), options.walSegmentBytes()),
             environment.walExecutor(),

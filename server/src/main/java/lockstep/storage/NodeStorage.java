@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class NodeStorage implements Closeable {
    */
   public static NodeStorage open(
       Disk disk,
+      LongSupplier freeBytes,
       Options options,
       Executor walExecutor,
       Executor backgroundExecutor,
@@ -82,6 +84,7 @@ public final class NodeStorage implements Closeable {
     SegmentedWal wal =
         new SegmentedWal(
             directory.segments(),
+ freeBytes,
             metadata.incarnation(),
             metadata.getLastBoot().counter(),
             metadata.getLastBoot().recoveredPosition(),

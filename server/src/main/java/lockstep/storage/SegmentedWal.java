@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The WAL with group commit. Threads append to one batch while the WAL executor writes and syncs
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class SegmentedWal implements WriteAheadLog, Closeable {
   private final WalSegments segments;
+  private final LongSupplier freeBytes;
   private final long incarnation;
   private final long bootCounter;
   private final Executor walExecutor;
@@ -48,7 +50,7 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
 
   /** Continues the log in {@code segments}, which is durable up to {@code recoveredPosition}. */
   SegmentedWal(
-      WalSegments segments,
+      WalSegments segments, LongSupplier freeBytes,
       long incarnation,
       long bootCounter,
       long recoveredPosition,
@@ -56,6 +58,7 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
       Executor backgroundExecutor,
       Listener listener) {
     this.segments = segments;
+ this.freeBytes = freeBytes;
     this.incarnation = incarnation;
     this.bootCounter = bootCounter;
     this.walExecutor = walExecutor;
@@ -191,10 +194,16 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
 
   /** Starts preparing or releasing segments in the background, if either is due. */
   void scheduleMaintenance() {
-    boolean isDue = !segments.hasSpareSegment(syncedPosition) || canRelease();
+    boolean isDue = canPrepareSpare() || canRelease();
     if (isDue && !isStopped.get() && isMaintenanceScheduled.compareAndSet(false, true)) {
       backgroundExecutor.execute(this::maintainSegments);
     }
+  }
+
+  /** A spare segment that does not fit is left out, because a failed write stops the server. */
+  private boolean canPrepareSpare() {
+    return !segments.hasSpareSegment(syncedPosition)
+        && segments.getNewFileBytes(syncedPosition) <= freeBytes.getAsLong();
   }
 
   private boolean canRelease() {
@@ -213,7 +222,7 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
       if (canRelease()) {
         segments.releaseBefore(getReleaseLimit());
       }
-      segments.prepareSpareSegment(syncedPosition);
+      if (canPrepareSpare()) { segments.prepareSpareSegment(syncedPosition); }
     } catch (IOException failure) {
       if (!isStopped.get()) {
         walExecutor.execute(() -> stop(failure));

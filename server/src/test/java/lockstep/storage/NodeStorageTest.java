@@ -42,6 +42,20 @@ class NodeStorageTest {
   }
 
   @Test
+  void createsASpareSegmentOnlyIfItFits() throws IOException {
+    StorageFixture fixture = boot();
+    fixture.runAllTasks();
+    int fileCount = disk.listFiles().size();
+    fixture.freeBytes = SEGMENT_BYTES - 1;
+    fixture.commitRecords(SEGMENT_BYTES);
+    assertThat(disk.listFiles()).hasSize(fileCount);
+
+    fixture.freeBytes = 2L * SEGMENT_BYTES;
+    fixture.commitRecords(1);
+    assertThat(disk.listFiles()).hasSize(fileCount + 1);
+  }
+
+  @Test
   void groupsWaitingRecordsIntoOneWriteAndCoversItOnce() throws IOException {
     StorageFixture fixture = boot();
     for (int index = 0; index < 10; index++) {

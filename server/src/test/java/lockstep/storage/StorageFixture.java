@@ -25,6 +25,7 @@ final class StorageFixture implements Closeable, WriteAheadLog.Listener, NodeSto
   final WriteAheadLog wal;
   private final Random random;
   long reportedPosition;
+  long freeBytes = Long.MAX_VALUE;
 
   StorageFixture(Disk disk, Random random) throws IOException {
     this(disk, random, OPTIONS);
@@ -33,7 +34,7 @@ final class StorageFixture implements Closeable, WriteAheadLog.Listener, NodeSto
   StorageFixture(Disk disk, Random random, NodeStorage.Options options) throws IOException {
     this.random = random;
     storage =
-        NodeStorage.open(disk, options, walTasks::add, backgroundTasks::add, random, this, this);
+        NodeStorage.open(disk, () -> freeBytes, options, walTasks::add, backgroundTasks::add, random, this, this);
     wal = storage.getWal();
   }
 
