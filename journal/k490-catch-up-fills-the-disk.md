@@ -19,6 +19,8 @@ A shard that is behind a commit of the quarantine elects no leader without `forc
 **Cost.** The quarantine can go before the rebuild ends. A server whose replicas do not fit stays behind and short of disk until an operator adds space
 or stops it; its replicas are not moved. A shard that needs such a replica for its majority waits.
 
+The limit also refused [small catch-ups](k570-low-disk-follower-never-caught-up.md), and did not cover [the spare WAL segment](k572-spare-segment-filled-the-disk.md).
+
 **Tests.** In `RebuildCapacityTest`, `returningServerCatchesUpOnlyIfItsDiskHasRoom` and `quarantineIsDeletedIfTheRebuildLacksSpace` failed without the fix.
 The two `quarantineIsKept...` tests failed with their conditions removed.
 

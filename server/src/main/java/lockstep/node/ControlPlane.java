@@ -78,7 +78,8 @@ final class ControlPlane implements PeerEvents {
         new FailureDetector(loop, environment.network(), directory, this, services.timeouts());
 
     resources = new ResourceGuard(options, environment, node, services);
-    catchUpLimit = new CatchUpLimit(options, services.wal(), environment.fileSystemFreeBytes().getAsLong());
+    catchUpLimit =
+        new CatchUpLimit(options, services.wal(), environment.fileSystemFreeBytes().getAsLong());
     stallGuard =
         new StallGuard(
             environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);

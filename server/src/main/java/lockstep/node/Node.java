@@ -41,7 +41,8 @@ public final class Node {
     this.environment = environment;
     storage =
         NodeStorage.open(
-            environment.disk(), environment.fileSystemFreeBytes(),
+            environment.disk(),
+            environment.fileSystemFreeBytes(),
             new NodeStorage.Options(
                 options.clusterName(), options.nodeId(), options.walSegmentBytes()),
             environment.walExecutor(),

@@ -435,7 +435,9 @@ final class Replica {
         shard,
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
-        isDiverged ? Survivor.Condition.DIVERGED : isForkUnresolved ? Survivor.Condition.UNRESOLVED : Survivor.Condition.RUNNING,
+        isDiverged
+            ? Survivor.Condition.DIVERGED
+            : isForkUnresolved ? Survivor.Condition.UNRESOLVED : Survivor.Condition.RUNNING,
         forkDetector.getHistoryId(),
         log.getLastTerm(),
         log.getLastIndex(),

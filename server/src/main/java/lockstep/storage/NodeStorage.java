@@ -84,7 +84,7 @@ public final class NodeStorage implements Closeable {
     SegmentedWal wal =
         new SegmentedWal(
             directory.segments(),
- freeBytes,
+            freeBytes,
             metadata.incarnation(),
             metadata.getLastBoot().counter(),
             metadata.getLastBoot().recoveredPosition(),

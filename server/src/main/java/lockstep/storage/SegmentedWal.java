@@ -50,7 +50,8 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
 
   /** Continues the log in {@code segments}, which is durable up to {@code recoveredPosition}. */
   SegmentedWal(
-      WalSegments segments, LongSupplier freeBytes,
+      WalSegments segments,
+      LongSupplier freeBytes,
       long incarnation,
       long bootCounter,
       long recoveredPosition,
@@ -58,7 +59,7 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
       Executor backgroundExecutor,
       Listener listener) {
     this.segments = segments;
- this.freeBytes = freeBytes;
+    this.freeBytes = freeBytes;
     this.incarnation = incarnation;
     this.bootCounter = bootCounter;
     this.walExecutor = walExecutor;
@@ -222,7 +223,9 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
       if (canRelease()) {
         segments.releaseBefore(getReleaseLimit());
       }
-      if (canPrepareSpare()) { segments.prepareSpareSegment(syncedPosition); }
+      if (canPrepareSpare()) {
+        segments.prepareSpareSegment(syncedPosition);
+      }
     } catch (IOException failure) {
       if (!isStopped.get()) {
         walExecutor.execute(() -> stop(failure));

@@ -71,7 +71,8 @@ class ForceOutcomeTest {
   @Test
   void refusesToChooseBetweenTwoHistoriesWithoutAMajority() throws IOException {
     long term = Epochs.raiseLinkEpoch(1, 1);
-    Survivor unresolved = new Survivor(0, 0, 1, Survivor.Condition.UNRESOLVED, term, term, 5, VOTERS);
+    Survivor unresolved =
+        new Survivor(0, 0, 1, Survivor.Condition.UNRESOLVED, term, term, 5, VOTERS);
     Survivor other =
         new Survivor(0, 1, 1, Survivor.Condition.RUNNING, DIVERGED_TERM, DIVERGED_TERM, 9, VOTERS);
     CommandOutcome outcome =

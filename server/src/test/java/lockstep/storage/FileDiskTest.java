@@ -92,7 +92,14 @@ class FileDiskTest {
     try (FileDisk disk = FileDisk.open(root)) {
       NodeStorage storage =
           NodeStorage.open(
-              disk, () -> Long.MAX_VALUE, StorageFixture.OPTIONS, writer, workers, random, callbacks, callbacks);
+              disk,
+              () -> Long.MAX_VALUE,
+              StorageFixture.OPTIONS,
+              writer,
+              workers,
+              random,
+              callbacks,
+              callbacks);
       List<Future<?>> appenders = new ArrayList<>();
       for (int seed = 0; seed < 4; seed++) {
         Random appenderRandom = new Random(seed);

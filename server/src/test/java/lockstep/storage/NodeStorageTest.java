@@ -46,7 +46,7 @@ class NodeStorageTest {
     StorageFixture fixture = boot();
     fixture.runAllTasks();
     int fileCount = disk.listFiles().size();
-    fixture.freeBytes = SEGMENT_BYTES - 1;
+    fixture.freeBytes = SEGMENT_BYTES - 1L;
     fixture.commitRecords(SEGMENT_BYTES);
     assertThat(disk.listFiles()).hasSize(fileCount);
 

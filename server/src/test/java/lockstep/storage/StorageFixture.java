@@ -34,7 +34,15 @@ final class StorageFixture implements Closeable, WriteAheadLog.Listener, NodeSto
   StorageFixture(Disk disk, Random random, NodeStorage.Options options) throws IOException {
     this.random = random;
     storage =
-        NodeStorage.open(disk, () -> freeBytes, options, walTasks::add, backgroundTasks::add, random, this, this);
+        NodeStorage.open(
+            disk,
+            () -> freeBytes,
+            options,
+            walTasks::add,
+            backgroundTasks::add,
+            random,
+            this,
+            this);
     wal = storage.getWal();
   }
 

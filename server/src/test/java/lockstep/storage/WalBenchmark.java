@@ -84,7 +84,15 @@ public final class WalBenchmark implements WriteAheadLog.Listener, NodeStorage.R
         executor.awaitTermination(1, TimeUnit.MINUTES);
       }
       startNanos = System.nanoTime();
-      NodeStorage.open(disk, () -> Long.MAX_VALUE, createOptions(), task -> {}, task -> {}, new Random(), this, this)
+      NodeStorage.open(
+              disk,
+              () -> Long.MAX_VALUE,
+              createOptions(),
+              task -> {},
+              task -> {},
+              new Random(),
+              this,
+              this)
           .close();
       System.out.printf(
           "%-30s p50 %d us, p99 %d us, max %d us, %d MB/s, snapshots %d MiB/s; create %d ms,"
@@ -108,7 +116,8 @@ public final class WalBenchmark implements WriteAheadLog.Listener, NodeStorage.R
   }
 
   private NodeStorage openStorage(Disk disk) throws IOException {
-    return NodeStorage.open(disk, () -> Long.MAX_VALUE, createOptions(), writer, background, new Random(), this, this);
+    return NodeStorage.open(
+        disk, () -> Long.MAX_VALUE, createOptions(), writer, background, new Random(), this, this);
   }
 
   /** Returns the time from each batch's first append until its appender wakes up. */

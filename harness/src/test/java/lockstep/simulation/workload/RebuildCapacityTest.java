@@ -13,6 +13,7 @@ import lockstep.simulation.cluster.StatusRound;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildCapacityTest {
   private static final int SHARD_COUNT = 16;
@@ -111,6 +112,17 @@ class RebuildCapacityTest {
     nodes.cluster.getServers().get(2).setFreeDiskBytes(1L << 40);
     nodes.scheduler.runFor(10 * SECOND);
     assertThat(countStalledShards(nodes, 1)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica with under 1/32 of the reserve free drops entries, also deletions",
+      withExceptions = AssertionError.class)
+  void entriesThatFitInTheWalReachAnAlmostFullDisk() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    restartBehind(nodes, 5, 1 << 20);
+    assertThat(nodes.getReplicaStatus(nodes.cluster.getServers().get(2), 0).lastIndex())
+        .isEqualTo(nodes.getReplicaStatus(nodes.getLeader(0), 0).lastIndex());
   }
 
   /** Restarts node 2 with {@code freeBytes} of disk, after it has missed writes to shard 0. */

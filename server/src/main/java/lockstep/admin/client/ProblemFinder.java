@@ -118,7 +118,12 @@ final class ProblemFinder {
           new Problem(
               true,
               "Node %d %s. %d of its shards have no working majority, and commit no writes."
-                  .formatted(nodeId, status.isNodeDegraded(nodeId) || status.findShortage(nodeId) == null ? "is stopping, or its disk has stalled" : "is short of disk, and has not caught up", stalledShardCount),
+                  .formatted(
+                      nodeId,
+                      status.isNodeDegraded(nodeId) || status.findShortage(nodeId) == null
+                          ? "is stopping, or its disk has stalled"
+                          : "is short of disk, and has not caught up",
+                      stalledShardCount),
               "Check the storage of their servers, and start those that are down.",
               null));
     } else if (status.isNodeDegraded(nodeId)) {
