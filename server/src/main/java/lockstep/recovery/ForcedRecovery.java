@@ -143,23 +143,29 @@ public final class ForcedRecovery implements Closeable {
   private static boolean isSuperseded(Survivor copy, List<Survivor> copies) {
     return copy.isDiverged()
         && copies.stream()
-            .filter(other -> other.condition() == Survivor.Condition.RUNNING)
+            .filter(other -> other.condition().compareTo(copy.condition()) > 0)
             .anyMatch(other -> Epochs.areOtherHistories(copy.historyId(), other.historyId()));
   }
 
   /** A restart erases which history had a majority, so only the operator can choose one. */
   private static void requireResolvedFork(List<Survivor> copies) throws IOException {
-    for (Survivor copy : copies) {
-      for (Survivor other : copies) {
-        if (copy.condition() == Survivor.Condition.UNRESOLVED
-            && other.condition() != Survivor.Condition.DIVERGED
-            && Epochs.areOtherHistories(copy.historyId(), other.historyId())) {
+    List<Survivor> undecidedCopies =
+        copies.stream().filter(copy -> copy.condition() != Survivor.Condition.DIVERGED).toList();
+    for (Survivor copy : undecidedCopies) {
+      for (Survivor other : undecidedCopies) {
+        if (Epochs.areOtherHistories(copy.historyId(), other.historyId())
+            && !hasRunningMajority(copy.historyId(), copies)
+            && !hasRunningMajority(other.historyId(), copies)) {
           throw new IOException(
               "nothing was changed, because nodes %d and %d have different histories of shard %d, and `status` cannot tell which served last: stop the servers whose history is to be discarded, and repeat the command; see \"Diverged replicas\" in docs/recovery.md"
                   .formatted(copy.nodeId(), other.nodeId(), copy.shard()));
         }
       }
     }
+  }
+
+  private static boolean hasRunningMajority(long historyId, List<Survivor> copies) {
+    return canElectLeader(copies.stream().filter(copy -> copy.historyId() == historyId).toList());
   }
 
   private void planStep(ClusterStatus.Shard shard, List<Survivor> allCopies) throws IOException {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@code force} against a scripted server, which has one of the two voters of one shard. */
 class ForceOutcomeTest {
+  private static final long SERVED_TERM = Epochs.raiseLinkEpoch(1, 1);
   private static final long DIVERGED_TERM = Epochs.raiseLinkEpoch(1 << 22, 1);
   private static final Membership VOTERS =
       new Membership(List.of(new Member(0, 0, 1, true), new Member(1, 1, 1, true)), 2);
@@ -82,6 +83,45 @@ class ForceOutcomeTest {
 
     outcome = runForce("--dry-run", List.of(unresolved), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
     assertThat(outcome.requireOutput()).contains("the diverged replica on node 0");
+  }
+
+  @Test
+  void refusesToChooseBetweenRestartedReplicasThatHaveNotComparedTheirHistories()
+      throws IOException {
+    CommandOutcome outcome =
+        planForce(
+            createSurvivor(0, Survivor.Condition.RUNNING, SERVED_TERM),
+            createSurvivor(1, Survivor.Condition.RUNNING, DIVERGED_TERM));
+    assertThat(outcome.errors()).contains("nodes 0 and 1 have different histories of shard 0");
+    assertThat(outcome.exitCode()).isOne();
+  }
+
+  @Test
+  void acceptsAnUnresolvedReplicaBesideARunningMajority() throws IOException {
+    CommandOutcome outcome =
+        planForce(
+            createSurvivor(0, Survivor.Condition.RUNNING, SERVED_TERM),
+            createSurvivor(1, Survivor.Condition.RUNNING, SERVED_TERM),
+            createSurvivor(2, Survivor.Condition.UNRESOLVED, DIVERGED_TERM));
+    assertThat(outcome.requireOutput()).contains("nothing to force");
+  }
+
+  @Test
+  void prefersAnUnresolvedReplicaToADivergedOneWithHigherTerms() throws IOException {
+    CommandOutcome outcome =
+        planForce(
+            createSurvivor(0, Survivor.Condition.UNRESOLVED, SERVED_TERM),
+            createSurvivor(1, Survivor.Condition.DIVERGED, DIVERGED_TERM));
+    assertThat(outcome.requireOutput()).contains("replica on node 0");
+  }
+
+  /** Returns a copy whose history has only {@code term}. */
+  private static Survivor createSurvivor(int nodeId, Survivor.Condition condition, long term) {
+    return new Survivor(0, nodeId, 1, condition, term, term, 5, VOTERS);
+  }
+
+  private static CommandOutcome planForce(Survivor... survivors) throws IOException {
+    return runForce("--dry-run", List.of(survivors), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
   }
 
   /** Each history has one term, which is its id unless no loss was accepted. */
