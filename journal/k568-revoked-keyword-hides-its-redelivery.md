@@ -13,3 +13,6 @@ for its `ack!`, and that claim never tested for ambiguity.
 **Rejected, not built.** Forgetting the revoked delivery at that refusal. A prediction ignores the exception, so a plain `ack!` would then never be refused.
 
 **Test.** `unidentified-check-throws-while-a-revoked-keyword-has-an-equal-delivery` failed without the fix, predicted and not.
+
+**Regression.** Only a batch's first claim made those tests. Once its revoked delivery was forgotten, a batch had a spare occurrence, which claimed another taker's redelivery.
+Each guess for a checked batch now makes them. `batch-with-a-revoked-keyword-does-not-use-the-redelivery-of-another-taker` failed without that.

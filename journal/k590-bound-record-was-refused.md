@@ -14,3 +14,6 @@ encodes the object again to list them. A payload keeps the clients of its first 
 **Cost.** Building a bundle encodes such a shared object twice. A call that also reaches the root's client in another way is refused, as before.
 
 **Test.** `transaction_test.clj`: `binding-replaces-the-client-of-a-root-with-identity`. It failed without the fix for each of its five kinds of root.
+
+**Regression.** With thousands of referenced records that share one large object, encoding each again was quadratic: a first `dosync` took 9 to 12 s. After 1 MiB of such encoding,
+a reference now counts as reaching all clients of its root. `references-into-a-dynamic-root-are-encoded-in-linear-space` failed without that.

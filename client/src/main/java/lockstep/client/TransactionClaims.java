@@ -256,11 +256,11 @@ final class TransactionClaims {
 
   /** A further element of a batch can stand for the delivery of any taker. */
   private boolean claimCheckedValue(CapturedCall call, RemoteChannel<?> channel, Object value) {
-    boolean isBatchElement =
-        hasClaimedEqualValue(channel, value) && countUnclaimedOccurrences(call, channel, value) > 0;
-    return isBatchElement
-        ? claimValue(channel, value, /* isCheck= */ false)
-        : claimUnlessFinished(channel, value);
+    if (hasClaimedEqualValue(channel, value) && countUnclaimedOccurrences(call, channel, value) > 0) {
+      heldDeliveries.requireUnambiguousCheck(channel, value, caller, claimedDeliveries);
+      return claimValue(channel, value, /* isCheck= */ false);
+    }
+    return claimUnlessFinished(channel, value);
   }
 
   /** Claims up to {@code maxCount} deliveries for further checks of {@code value}. */

@@ -76,8 +76,11 @@ final class BundleBuilder implements Reachability.Listener {
   private final List<StoreMarker> stores = new ArrayList<>();
   private final Map<Var, List<StoreMarker>> dynamicRootStores = new LinkedHashMap<>();
 
-  /** The units of {@link ObjectLocation} that are the roots in {@link #dynamicRootStores}. */
-  private final Set<Integer> dynamicRootUnits = new HashSet<>();
+  /** The values of {@link #dynamicRootStores}, by the unit of {@link ObjectLocation}. */
+  private final Map<Integer, List<StoreMarker>> storesByRootUnit = new LinkedHashMap<>();
+
+  /** Once {@link #listStores} has used these up, a reference reaches all clients of its root. */
+  private long remainingScanBytes = 1 << 20;
 
   private final IdentityHashMap<Object, List<StoreMarker>> storesByObject = new IdentityHashMap<>();
   private @Nullable List<Class<?>> recordClasses;
@@ -310,7 +313,7 @@ final class BundleBuilder implements Reachability.Listener {
     writer.writeValue(root);
     if (var.isDynamic() && !writer.stores.isEmpty()) {
       dynamicRootStores.put(var, writer.stores);
-      dynamicRootUnits.add(addDefinition(var));
+      storesByRootUnit.put(addDefinition(var), writer.stores);
     }
   }
 
@@ -328,8 +331,13 @@ final class BundleBuilder implements Reachability.Listener {
             Object convertDeliveredValue(Object value) {
               return value;
             }
+
+            /** The encoding of the root has already recorded {@code value}. */
+            @Override
+            protected void onMutableValue(Object value) {}
           };
       writer.writeValue(object);
+      remainingScanBytes -= discardedOutput.getSize();
       return writer.stores;
     }
   }
@@ -446,9 +454,10 @@ final class BundleBuilder implements Reachability.Listener {
     /** A reference into the root of a dynamic Var reaches its clients despite a binding. */
     @Override
     void onBundleReference(Object value) {
-      if (dynamicRootUnits.contains(Objects.requireNonNull(findLocation(value)).unit())) {
+      List<StoreMarker> rootStores = storesByRootUnit.get(Objects.requireNonNull(findLocation(value)).unit());
+      if (rootStores != null) {
         storesByObject
-            .computeIfAbsent(value, BundleBuilder.this::listStores)
+            .computeIfAbsent(value, unused -> remainingScanBytes > 0 ? listStores(value) : rootStores)
             .forEach(this::onStore);
       }
     }

@@ -241,6 +241,25 @@
     (await-value (future (ls/dosync (dotimes [_ 2] (lsa/ack! channel task)))))
     (is (= [true 1] [(.isHeld other) (count-held channel)]))))
 
+(deftest batch-with-a-revoked-keyword-does-not-use-the-redelivery-of-another-taker
+  (doseq [predicted? [true false]]
+    (let [channel-name (create-name)
+          open-with-ticks #(doto (lsa/chan *client* channel-name 2) (lsa/put! :tick) (lsa/put! :tick))
+          counter (create-counter)
+          ^RemoteChannel deleted (open-with-ticks)
+          revoked (.take deleted)
+          _ (lsa/delete! deleted)
+          _ (is (false? (.isHeld revoked)))
+          ^RemoteChannel channel (open-with-ticks)
+          ^Delivery other (await-value (.takeAsync channel))
+          batch [(.getValue revoked) (a/<!! channel)]]
+      (is (= :lockstep/delivery-revoked
+             (catch-type (if predicted?
+                           (ls/dosync (when (lsa/held? channel (first batch))
+                                        (finish-held-values! channel counter batch)))
+                           (ls/dosync (finish-held-values! channel counter batch))))))
+      (is (= [0 true] [@counter (.isHeld other)])))))
+
 (deftest transaction-can-check-many-finished-values
   (let [channel (open-channel (map #(hash-map :parcel %) (range 300)))
         batch (vec (repeatedly 300 #(a/<!! channel)))]

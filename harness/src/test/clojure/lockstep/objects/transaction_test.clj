@@ -5,7 +5,9 @@
             [lockstep.core :as ls]
             [lockstep.objects.fixture :as fixture
              :refer [catch-error-type client create-atom create-ref generate-name]])
-  (:import (lockstep.testing TestCluster)))
+  (:import (com.sun.management ThreadMXBean)
+           (java.lang.management ManagementFactory)
+           (lockstep.testing TestCluster)))
 
 (set! *warn-on-reflection* true)
 
@@ -167,6 +169,16 @@
 (def ^:private ^:dynamic *fallback-region* nil)
 (def ^:private default-region nil)
 (def ^:private default-options (->Options 3))
+
+(deftest references-into-a-dynamic-root-are-encoded-in-linear-space
+  (let [^ThreadMXBean threads (ManagementFactory/getThreadMXBean)
+        rates (java.util.HashMap. ^java.util.Map (zipmap (range 10000) (range 10000)))
+        regions (mapv #(->Options [% rates]) (range 3000))]
+    (with-redefs [*region* {:client client :regions regions}
+                  default-region regions]
+      (let [start-bytes (.getCurrentThreadAllocatedBytes threads)]
+        (is (= [3000 3000] (ls/dosync [(count (:regions *region*)) (count default-region)])))
+        (is (< (- (.getCurrentThreadAllocatedBytes threads) start-bytes) 300e6))))))
 
 (deftest binding-replaces-the-client-of-a-root-with-identity
   (with-open [other-cluster (TestCluster/start)

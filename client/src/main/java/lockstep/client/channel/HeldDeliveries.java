@@ -361,8 +361,7 @@ public final class HeldDeliveries {
   public synchronized void requireUnambiguousCheck(
       RemoteChannel<?> channel, Object value, CallerContext caller, Set<Delivery<?>> excluded) {
     Predicate<Delivery<?>> isEligible = delivery -> !excluded.contains(delivery);
-    if (excluded.stream().noneMatch(other -> other.hasEqualValue(channel, value))
-        && !isFinished(channel, value, caller)
+    if (!isFinished(channel, value, caller)
         && findOwnDelivery(channel, value, caller, isEligible) == null) {
       guessDelivery(channel, value, caller, isEligible, /* isCheck= */ true);
     }
