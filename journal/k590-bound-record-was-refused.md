@@ -17,3 +17,6 @@ encodes the object again to list them. A payload keeps the clients of its first 
 
 **Regression.** With thousands of referenced records that share one large object, encoding each again was quadratic: a first `dosync` took 9 to 12 s. After 1 MiB of such encoding,
 a reference now counts as reaching all clients of its root. `references-into-a-dynamic-root-are-encoded-in-linear-space` failed without that.
+
+**Second regression.** A reference reported the clients in its object, but not those of its handles, so a transaction wrote to a ref of the wrong cluster.
+It now reports both. `reference-into-a-bound-root-reaches-the-cluster-of-its-handle` failed without that.

@@ -338,6 +338,7 @@ final class BundleBuilder implements Reachability.Listener {
           };
       writer.writeValue(object);
       remainingScanBytes -= discardedOutput.getSize();
+      writer.addStoresOf(writer.handles);
       return writer.stores;
     }
   }

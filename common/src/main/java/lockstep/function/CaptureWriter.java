@@ -175,13 +175,17 @@ abstract class CaptureWriter extends FunctionWriter {
         && (value instanceof Collection || value instanceof Map || value instanceof Object[])) {
       unlistedHandles.add(handles.get(start));
       List<Handle> omittedHandles = handles.subList(start, handles.size());
-      for (Handle handle : omittedHandles) {
-        StoreMarker store = handle.getStore();
-        if (store != null) {
-          onStore(store);
-        }
-      }
+      addStoresOf(omittedHandles);
       omittedHandles.clear();
+    }
+  }
+
+  final void addStoresOf(List<Handle> writtenHandles) {
+    for (Handle handle : writtenHandles) {
+      StoreMarker store = handle.getStore();
+      if (store != null) {
+        onStore(store);
+      }
     }
   }
 

@@ -180,6 +180,20 @@
         (is (= [3000 3000] (ls/dosync [(count (:regions *region*)) (count default-region)])))
         (is (< (- (.getCurrentThreadAllocatedBytes threads) start-bytes) 300e6))))))
 
+(deftest reference-into-a-bound-root-reaches-the-cluster-of-its-handle
+  (with-open [other-cluster (TestCluster/start)
+              other-client (ls/connect (.getServerList other-cluster))]
+    (let [ref-name (generate-name)
+          [local foreign] (mapv #(ls/ref % ref-name 0) [client other-client])
+          regions (conj (vec (repeatedly 20 #(->Region foreign nil))) (->Region local nil))]
+      (with-redefs [*region* regions
+                    default-region (peek regions)]
+        (binding [*region* (pop regions)]
+          (is (= :lockstep/function-rejected
+                 (catch-error-type (ls/dosync (alter (:client (first *region*)) inc)
+                                              (alter (:client default-region) inc)))))))
+      (is (= [0 0] [@local @foreign])))))
+
 (deftest binding-replaces-the-client-of-a-root-with-identity
   (with-open [other-cluster (TestCluster/start)
               other-client (ls/connect (.getServerList other-cluster))]

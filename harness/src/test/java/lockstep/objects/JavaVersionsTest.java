@@ -148,6 +148,27 @@ class JavaVersionsTest {
   }
 
   @Test
+  void newerVersionKeepsTheSortedMapOfClonesThatItsConstructorMakes() throws Exception {
+    List<JavaProgram> programs =
+        compileVersions(
+            """
+            state.create(Map.of("parcel", new Parcel(new HashMap<>(Map.of("Label", new byte[1])))));
+            System.out.print(((Parcel) state.getValue().get("parcel")).files().containsKey("LABEL"));
+            """,
+            "record Parcel(Map<String, byte[]> files) {}",
+            """
+            record Parcel(Map<String, byte[]> files) {
+              Parcel {
+                Map<String, byte[]> copy = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+                files.forEach((name, bytes) -> copy.put(name, bytes.clone()));
+                files = copy;
+              }
+            }
+            """);
+    assertThat(runVersions(programs, 0, 1)).containsExactly("false", "true");
+  }
+
+  @Test
   void versionsShareAKeyWhoseFieldWasWidened() throws Exception {
     List<JavaProgram> programs =
         compileCounters(
