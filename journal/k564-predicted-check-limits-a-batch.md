@@ -7,9 +7,11 @@ With 20 takes of the calling thread, the transaction threw `:lockstep/delivery-r
 
 **Cause.** The prediction claimed one delivery. A check after its acknowledgement could not claim the delivery of a handler, and claimed only one for each of at most eight submissions.
 
-**First attempt.** Any caller that had only guessed could claim the deliveries of handlers. `held?` was then true after the `ack!` of its only keyword (`check-after-an-acknowledgement-ignores-the-keywords-of-handlers`).
+**Attempt that was undone.** The rule below for callers that only guess makes `held?` true after the `ack!` of their only keyword. Requiring a captured sequence instead avoided that,
+but lost the tasks of a batch in a map (`predicted-check-does-not-limit-a-batch-of-handlers-in-a-map`). With the rule, each acknowledged delivery still has one effect.
 
-**Fix.** A check can claim any taker's delivery while the body's sequences have more occurrences of the object than it has claims. The client claims one delivery for each reported check.
+**Fix.** A caller that has only guessed shared objects can claim those of handlers, as it could without the prediction.
+For other callers, a check can claim any taker's delivery while the body's sequences have more occurrences of the object than it has claims. The client claims one delivery for each reported check.
 A loop reports one check for each run, so from the eighth of now 16 submissions on, a check claims up to 256.
 
 **Rejected, not built.** Claiming ahead from the first submission takes deliveries that a concurrent batch needs.

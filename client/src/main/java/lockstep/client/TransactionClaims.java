@@ -40,6 +40,7 @@ final class TransactionClaims {
   final List<Object> furtherValues = new ArrayList<>();
 
   private final HeldDeliveries heldDeliveries;
+  private final long startCount;
   private final CallerContext caller = CallerContext.captureContext();
   private final List<Delivery<?>> deliveries = new ArrayList<>(1);
   private final Set<Delivery<?>> claimedDeliveries = new HashSet<>(2);
@@ -49,6 +50,7 @@ final class TransactionClaims {
 
   TransactionClaims(HeldDeliveries heldDeliveries) {
     this.heldDeliveries = heldDeliveries;
+    startCount = heldDeliveries.getReceivedCount();
   }
 
   List<DeliveryId> listDeliveryIds() {
@@ -142,7 +144,7 @@ final class TransactionClaims {
       Delivery<?> ended = deliveries.get(~revokedIndex);
       if (!ended.isPlaceholder() && !placeholders.containsKey(ended)) {
         isChanged = true;
-        Delivery<?> replacement = heldDeliveries.replaceClaim(ended, caller, claimedDeliveries);
+        Delivery<?> replacement = heldDeliveries.replaceClaim(ended, caller, claimedDeliveries, startCount);
         if (replacement == null) {
           placeholders.put(
               ended, heldDeliveries.createPlaceholder(ended.getChannel(), ended.getValue()));

@@ -8,7 +8,8 @@
             [lockstep.core :as ls])
   (:import [java.io Closeable]
            [java.util.concurrent CompletableFuture LinkedBlockingQueue]
-           [lockstep.client.channel Delivery RemoteChannel]))
+           [lockstep.client LockstepClient]
+           [lockstep.client.channel CallerContext Delivery HeldDeliveries RemoteChannel]))
 
 (set! *warn-on-reflection* true)
 
@@ -202,13 +203,57 @@
     (await-value (await-value result))
     (is (= [5 0] [@counter (count-held channel)]))))
 
-(deftest check-after-an-acknowledgement-ignores-the-keywords-of-handlers
-  (let [channel (open-channel [:tick :tick])
+(deftest predicted-check-does-not-limit-a-batch-of-handlers-in-a-map
+  (let [channel (open-channel (repeat 5 :tick))
+        counter (create-counter)
         tasks (LinkedBlockingQueue.)
         gate (promise)]
-    (with-open [^Closeable _ (lsa/consume channel (fn [task] (.put tasks task) @gate) :concurrency 2)]
-      (let [task (last (repeatedly 2 #(.take tasks)))]
-        (try (is (false? (ls/dosync (lsa/ack! channel task) (lsa/held? channel task))))
+    (with-open [^Closeable _ (lsa/consume channel (fn [task] (.put tasks task) @gate) :concurrency 5)]
+      (let [batch (zipmap (range) (repeatedly 5 #(.take tasks)))
+            head (batch 0)]
+        (try (ls/dosync (when (lsa/held? channel head) (finish-held-values! channel counter (vals batch))))
+             (finally (deliver gate nil)))))
+    (is (= 5 @counter))))
+
+(deftest waiting-check-does-not-use-the-redelivery-after-a-nack
+  (doseq [take-task [a/<!! take-value]]
+    (let [channel (open-channel [:tick])
+          task (take-task channel)
+          results (open-full-channel)
+          check (start-parked-check channel task results)]
+      (lsa/nack! channel task)
+      (take-task channel)
+      (a/<!! results)
+      (is (false? (await-value check))))))
+
+(deftest handler-takes-effect-after-a-guess-has-finished-its-delivery
+  (let [channel (open-channel [:tick])
+        counter (create-counter)
+        results (open-full-channel)
+        transactions (LinkedBlockingQueue.)
+        first-run? (atom true)
+        gate (promise)
+        handle-value (fn [task]
+                       (.put transactions
+                             (if (compare-and-set! first-run? true false)
+                               (ls/dosync-async (when (lsa/held? channel task)
+                                                  (swap! counter inc)
+                                                  (lsa/ack! channel task)
+                                                  (lsa/put! results :done)))
+                               :idle))
+                       @gate)]
+    (with-open [^Closeable _ (lsa/consume channel handle-value :concurrency 2)]
+      (let [transaction (.take transactions)
+            _ (lsa/put! channel :tick)
+            _ (.take transactions)
+            ^HeldDeliveries held (.getHeldDeliveries (.getChannels ^LockstepClient *client*))
+            ;; A guess prefers an unclaimed delivery, so this one claims both.
+            guesses (doall (repeatedly 2 #(.claim held channel :tick (CallerContext/captureContext) #{} false)))]
+        (.ack ^Delivery (second guesses))
+        (run! #(.unclaim held %) guesses)
+        (a/<!! results)
+        (try (await-value transaction)
+             (is (= [1 0] [@counter (count-held channel)]))
              (finally (deliver gate nil)))))))
 
 (deftest value-outside-a-sequence-is-no-batch

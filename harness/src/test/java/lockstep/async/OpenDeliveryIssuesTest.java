@@ -11,11 +11,13 @@ import clojure.lang.Tuple;
 import java.io.File;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
+import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.handle.LockstepException;
 import lockstep.project.ClojureProcess;
@@ -280,5 +282,34 @@ class OpenDeliveryIssuesTest {
         """;
     IFn countRuns = (IFn) Clojure.var("clojure.core/load-string").invoke(program);
     assertThat(countRuns.invoke(channel)).isEqualTo(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an acknowledgement fails if the holder of the delivery that it guessed finishes it",
+      withExceptions = CompletionException.class)
+  void guessedAcknowledgementSurvivesThatOfAnotherHolder() throws Exception {
+    Keyword task = Keyword.intern("tick");
+    RemoteChannel<Object> channel = openChannel(client, "guessed");
+    RemoteChannel<Object> results = openChannel(client, "guessed-results");
+    results.put("filler");
+    channel.put(task);
+    Delivery<Object> first = channel.takeAsync().join();
+    channel.put(task);
+    channel.takeAsync().join();
+    String program =
+        """
+        (require 'lockstep.core 'lockstep.async)
+        (fn [tasks task results]
+          (lockstep.core/dosync-async
+           (lockstep.async/put! results :done)
+           (lockstep.async/ack! tasks task)))
+        """;
+    IFn startTransaction = (IFn) Clojure.var("clojure.core/load-string").invoke(program);
+    var transaction = (CompletableFuture<?>) startTransaction.invoke(channel, task, results);
+    Objects.requireNonNull(first).ack();
+    Objects.requireNonNull(results.take()).ack();
+    transaction.join();
+    assertThat(channel.getStatistics().heldCount()).isZero();
   }
 }

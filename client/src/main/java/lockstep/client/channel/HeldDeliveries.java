@@ -60,6 +60,7 @@ public final class HeldDeliveries {
   private final ArrayDeque<DeliveredValues.Origin> handledOrigins = new ArrayDeque<>();
 
   private long placeholderCount;
+  private volatile long receivedCount;
   private int count;
   private int purgeCount = MIN_PURGE_COUNT;
 
@@ -114,6 +115,8 @@ public final class HeldDeliveries {
   }
 
   synchronized void add(Delivery<?> delivery) {
+    delivery.receiptNumber = receivedCount + 1;
+    receivedCount = delivery.receiptNumber;
     ObjectName channel = delivery.getId().channel();
     deliveriesByChannel.computeIfAbsent(channel, name -> new DeliveryIndex()).add(delivery);
     if (delivery.hasUniqueValue) {
@@ -255,6 +258,11 @@ public final class HeldDeliveries {
     return hasNoKnownHolder(delivery) || caller.thread.equals(delivery.taker);
   }
 
+  /** Returns how many deliveries this client has received to hold. */
+  public long getReceivedCount() {
+    return receivedCount;
+  }
+
   public synchronized boolean holdsAny(ObjectName channel) {
     return deliveriesByChannel.containsKey(channel);
   }
@@ -307,7 +315,11 @@ public final class HeldDeliveries {
                 other -> caller.ownsSharedValue(other) && other.hasEqualValue(channel, value))) {
           return null;
         }
-        isEligible = isEligible.and(other -> isAvailableTo(other, caller));
+        // A caller that has only guessed shared objects may have been passed those of handlers.
+        if (excluded.stream()
+            .anyMatch(other -> other.hasUniqueValue && other.hasEqualValue(channel, value))) {
+          isEligible = isEligible.and(other -> isAvailableTo(other, caller));
+        }
       }
       delivery = guessDelivery(channel, value, caller, isEligible, isCheck);
     }
@@ -322,9 +334,11 @@ public final class HeldDeliveries {
    * Moves a claim from {@code ended}, which a check has found not to be held, to the equal delivery
    * that the caller would select now. Returns null, and keeps the claim, unless another call of
    * this client has settled {@code ended} although the caller may not have meant that one.
+   *
+   * @param startCount the {@link #getReceivedCount} at the start of the transaction
    */
   public synchronized @Nullable Delivery<?> replaceClaim(
-      Delivery<?> ended, CallerContext caller, Set<Delivery<?>> excluded) {
+      Delivery<?> ended, CallerContext caller, Set<Delivery<?>> excluded, long startCount) {
     // The call that settled it may still be in flight.
     if (ended.hasUniqueValue
         || !(ended.isFinished || (ended.claimCount > 1 && !ended.isRevoked()))) {
@@ -332,10 +346,13 @@ public final class HeldDeliveries {
     }
     RemoteChannel<?> channel = ended.getChannel();
     Predicate<Delivery<?>> isEligible = delivery -> !excluded.contains(delivery);
-    Delivery<?> own = findOwnDelivery(channel, ended.getValue(), caller, isEligible);
+    Predicate<Delivery<?>> isEarlier = isEligible.and(other -> other.receiptNumber <= startCount);
+    Delivery<?> own = findOwnDelivery(channel, ended.getValue(), caller, isEarlier);
+    // A later delivery can be the redelivery of ended, but only after a nack.
+    Predicate<Delivery<?>> isGuessable = ended.wasGivenBack ? isEarlier : isEligible;
     Delivery<?> replacement =
         own == null && ended.isGuessed
-            ? guessDelivery(channel, ended.getValue(), caller, isEligible, /* isCheck= */ true)
+            ? guessDelivery(channel, ended.getValue(), caller, isGuessable, /* isCheck= */ true)
             : own;
     if (replacement == null || replacement.isPlaceholder()) {
       return null;
