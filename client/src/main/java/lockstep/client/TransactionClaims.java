@@ -144,7 +144,8 @@ final class TransactionClaims {
       Delivery<?> ended = deliveries.get(~revokedIndex);
       if (!ended.isPlaceholder() && !placeholders.containsKey(ended)) {
         isChanged = true;
-        Delivery<?> replacement = heldDeliveries.replaceClaim(ended, caller, claimedDeliveries, startCount);
+        Delivery<?> replacement =
+            heldDeliveries.replaceClaim(ended, caller, claimedDeliveries, startCount);
         if (replacement == null) {
           placeholders.put(
               ended, heldDeliveries.createPlaceholder(ended.getChannel(), ended.getValue()));
@@ -258,7 +259,8 @@ final class TransactionClaims {
 
   /** A further element of a batch can stand for the delivery of any taker. */
   private boolean claimCheckedValue(CapturedCall call, RemoteChannel<?> channel, Object value) {
-    if (hasClaimedEqualValue(channel, value) && countUnclaimedOccurrences(call, channel, value) > 0) {
+    if (hasClaimedEqualValue(channel, value)
+        && countUnclaimedOccurrences(call, channel, value) > 0) {
       heldDeliveries.requireUnambiguousCheck(channel, value, caller, claimedDeliveries);
       return claimValue(channel, value, /* isCheck= */ false);
     }

@@ -455,10 +455,12 @@ final class BundleBuilder implements Reachability.Listener {
     /** A reference into the root of a dynamic Var reaches its clients despite a binding. */
     @Override
     void onBundleReference(Object value) {
-      List<StoreMarker> rootStores = storesByRootUnit.get(Objects.requireNonNull(findLocation(value)).unit());
+      List<StoreMarker> rootStores =
+          storesByRootUnit.get(Objects.requireNonNull(findLocation(value)).unit());
       if (rootStores != null) {
         storesByObject
-            .computeIfAbsent(value, unused -> remainingScanBytes > 0 ? listStores(value) : rootStores)
+            .computeIfAbsent(
+                value, unused -> remainingScanBytes > 0 ? listStores(value) : rootStores)
             .forEach(this::onStore);
       }
     }

@@ -264,10 +264,14 @@ final class JavaRecordFactory {
     return copy instanceof Set && original instanceof Set && hasCopiesInOrder(copy, original);
   }
 
-  /** An encoding never marks a collection as unmodifiable, and may lack the order of a wrapper or of a newer version. */
+  /**
+   * An encoding never marks a collection as unmodifiable, and may lack the order of a wrapper or of
+   * a newer version.
+   */
   private static boolean canRestoreLostProperty(Object copy, Object original) {
     return !JavaCollections.hasIdentity(copy)
-        || ((JavaCollections.hasHiddenOrder(copy) || JavaCollections.isSorted(copy)) && !JavaCollections.isSorted(original))
+        || ((JavaCollections.hasHiddenOrder(copy) || JavaCollections.isSorted(copy))
+            && !JavaCollections.isSorted(original))
         || holdsHiddenOrder(copy);
   }
 
