@@ -19,3 +19,4 @@ A loop reports one check for each run, so from the eighth of now 16 submissions 
 **Tests.** `predicted-check-does-not-limit-a-batch` and `loop-of-predicted-checks-finishes-all-deliveries-of-the-caller` failed without the fix.
 
 **Open.** A batch that is in a Var, or of which the body has only the size. See `k560-mixed-batch-of-keywords.md`.
+That `held?` is true after the `ack!` is open too, and for the deliveries of handlers it is new since 0.2.0. `passedKeywordIsNotHeldAfterItsAcknowledgement` is expected to fail.

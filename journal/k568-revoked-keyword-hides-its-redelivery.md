@@ -16,3 +16,6 @@ for its `ack!`, and that claim never tested for ambiguity.
 
 **Regression.** Only a batch's first claim made those tests. Once its revoked delivery was forgotten, a batch had a spare occurrence, which claimed another taker's redelivery.
 Each guess for a checked batch now makes them. `batch-with-a-revoked-keyword-does-not-use-the-redelivery-of-another-taker` failed without that.
+
+**Open.** Such a batch now throws, and so does not finish its held deliveries either. Answering false would let `consume` drop the tasks of a batch that handlers passed on.
+`batchWithARevokedKeywordFinishesItsHeldDelivery` is expected to fail.

@@ -312,4 +312,53 @@ class OpenDeliveryIssuesTest {
     transaction.join();
     assertThat(channel.getStatistics().heldCount()).isZero();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "a batch cannot tell its revoked keyword from the delivery of another taker",
+      withExceptions = LockstepException.class)
+  void batchWithARevokedKeywordFinishesItsHeldDelivery() throws Exception {
+    Keyword task = Keyword.intern("tick");
+    RemoteChannel<Object> deleted = openChannel(client, "revoked-batch");
+    deleted.put(task);
+    Delivery<Object> revoked = Objects.requireNonNull(deleted.take());
+    deleted.delete();
+    assertThat(revoked.isHeld()).isFalse();
+    RemoteChannel<Object> channel = openChannel(client, "revoked-batch");
+    channel.put(task);
+    channel.takeAsync().join();
+    channel.put(task);
+    String program =
+        """
+        (require 'lockstep.core 'lockstep.async)
+        (fn [tasks batch]
+          (lockstep.core/dosync
+           (doseq [task batch]
+             (when (lockstep.async/held? tasks task) (lockstep.async/ack! tasks task)))))
+        """;
+    ((IFn) Clojure.var("clojure.core/load-string").invoke(program))
+        .invoke(channel, Tuple.create(task, Objects.requireNonNull(channel.take()).getValue()));
+    assertThat(channel.getStatistics().heldCount()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a check after the acknowledgement of a passed keyword finds another equal delivery",
+      withExceptions = AssertionError.class)
+  void passedKeywordIsNotHeldAfterItsAcknowledgement() throws Exception {
+    Keyword task = Keyword.intern("tick");
+    RemoteChannel<Object> channel = openChannel(client, "passed");
+    for (int count = 0; count < 2; count++) {
+      channel.put(task);
+      channel.takeAsync().join();
+    }
+    String program =
+        """
+        (require 'lockstep.core 'lockstep.async)
+        (fn [tasks task]
+          (lockstep.core/dosync (lockstep.async/ack! tasks task) (lockstep.async/held? tasks task)))
+        """;
+    IFn checkAfterAck = (IFn) Clojure.var("clojure.core/load-string").invoke(program);
+    assertThat(checkAfterAck.invoke(channel, task)).isEqualTo(false);
+  }
 }
