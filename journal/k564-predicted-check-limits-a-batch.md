@@ -7,10 +7,11 @@ With 20 takes of the calling thread, the transaction threw `:lockstep/delivery-r
 
 **Cause.** The prediction claimed one delivery. A check after its acknowledgement could not claim the delivery of a handler, and claimed only one for each of at most eight submissions.
 
-**Attempt that was undone.** The rule below for callers that only guess makes `held?` true after the `ack!` of their only keyword. Requiring a captured sequence instead avoided that,
-but lost the tasks of a batch in a map (`predicted-check-does-not-limit-a-batch-of-handlers-in-a-map`). With the rule, each acknowledged delivery still has one effect.
+**Failed attempts.** Letting every caller that only guesses claim the deliveries of handlers made a second check and `ack!` of one task finish another handler's
+(`check-after-an-acknowledgement-ignores-the-keywords-of-handlers`). Requiring one sequence element for each delivery lost the tasks of a batch in a map
+(`predicted-check-does-not-limit-a-batch-of-handlers-in-a-map`). The two programs make the same calls, so any rule is wrong for some.
 
-**Fix.** A caller that has only guessed shared objects can claim those of handlers, as it could without the prediction.
+**Fix.** Such a caller can claim those of handlers if it captures the object in a sequence, or a run reports several further checks.
 For other callers, a check can claim any taker's delivery while the body's sequences have more occurrences of the object than it has claims. The client claims one delivery for each reported check.
 A loop reports one check for each run, so from the eighth of now 16 submissions on, a check claims up to 256.
 
@@ -19,4 +20,4 @@ A loop reports one check for each run, so from the eighth of now 16 submissions 
 **Tests.** `predicted-check-does-not-limit-a-batch` and `loop-of-predicted-checks-finishes-all-deliveries-of-the-caller` failed without the fix.
 
 **Open.** A batch that is in a Var, or of which the body has only the size. See `k560-mixed-batch-of-keywords.md`.
-That `held?` is true after the `ack!` is open too, and for the deliveries of handlers it is new since 0.2.0. `passedKeywordIsNotHeldAfterItsAcknowledgement` is expected to fail.
+That `held?` is true after the `ack!` is open too. `passedKeywordIsNotHeldAfterItsAcknowledgement` is expected to fail.

@@ -15,7 +15,8 @@ the client selects again: another delivery of the caller, or after a guess the o
 
 **Tests.** `guessed-check-survives-the-acknowledgement-of-another-holder` failed without the fix. `check-is-false-after-the-acknowledgement-of-the-callers-only-delivery` covers the check that must stay false.
 
-**Regression.** After a `nack!`, a waiting transaction selected the redelivery. It now selects only deliveries that the client had when it began, except for a guess after an `ack!`.
+**Regression.** After a `nack!`, a waiting transaction selected the redelivery. It now selects only deliveries that the caller had when it began, and guesses any but that redelivery.
+Excluding every later delivery from the guess lost a task (`guessed-check-can-use-a-later-delivery-after-the-nack-of-another-holder`).
 `waiting-check-does-not-use-the-redelivery-after-a-nack` failed without that.
 
 **Open.** An `ack!` with no check is not repeated, and throws in this race: up to 3 of 4,000 calls. No fix was tried; `guessedAcknowledgementSurvivesThatOfAnotherHolder` is expected to fail.

@@ -16,3 +16,6 @@ A voter that has rejected an append is reported as behind until it has synced th
 **Cost.** A catch-up can leave less space free. A replica that needs a larger snapshot still waits for the higher threshold.
 
 **Tests.** `smallCatchUpOnALowDiskRestoresTheMajority` and `shardIsReportedAsStalledIfItsMajorityNeedsAFullDisk` in `RebuildCapacityTest` failed without the fix.
+
+**Regression.** A follower refused new entries as soon as they came near its spare segment, if no further file fitted. They can now use that segment up to its margin.
+`CatchUpLimitTest` failed without that.

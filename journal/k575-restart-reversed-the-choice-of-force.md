@@ -16,3 +16,6 @@ The stopped server can take the majority from shards with one history, and the n
 
 **Test.** `ForceOutcomeTest.refusesToChooseBetweenTwoHistoriesWithoutAMajority` failed without the refusal.
 `refusesToChooseBetweenRestartedReplicasThatHaveNotComparedTheirHistories`, `acceptsAnUnresolvedReplicaBesideARunningMajority` and `prefersAnUnresolvedReplicaToADivergedOneWithHigherTerms` failed with the first version.
+
+**Quarantines.** A tester then found that a diverged replica was preferred, by its terms, to a quarantine with the only copy of the history that served. A quarantine has no history id,
+so the plan refuses that choice between two servers. `refusesADivergedReplicaBesideTheQuarantineOfAnotherNode` failed without that.

@@ -20,3 +20,5 @@ a reference now counts as reaching all clients of its root. `references-into-a-d
 
 **Second regression.** A reference reported the clients in its object, but not those of its handles, so a transaction wrote to a ref of the wrong cluster.
 It now reports both. `reference-into-a-bound-root-reaches-the-cluster-of-its-handle` failed without that.
+
+**Third regression.** The same held for a reference in the payload: `captured-object-of-a-bound-root-reaches-the-cluster-of-its-handle` failed.

@@ -217,7 +217,7 @@ final class TransactionClaims {
       boolean isClaimed =
           value != null
               && (isCheck
-                  ? claimCheckedValue(call, channel, value)
+                  ? claimCheckedValue(call, channel, value, checkCounts.getOrDefault(use, 0) > 1)
                   : claimValue(channel, value, /* isCheck= */ false));
       // A check of a promise channel's value is false, and needs the other kind of placeholder.
       if (!isClaimed
@@ -257,10 +257,20 @@ final class TransactionClaims {
                     && Util.equiv(delivery.getValue(), value));
   }
 
-  /** A further element of a batch can stand for the delivery of any taker. */
-  private boolean claimCheckedValue(CapturedCall call, RemoteChannel<?> channel, Object value) {
+  /**
+   * A further element of a batch can stand for the delivery of any taker. A caller that took none
+   * has a batch if it captures {@code value} in a sequence, or if {@code isRepeated}.
+   *
+   * @param isRepeated whether the run has reported several checks of {@code value}
+   */
+  private boolean claimCheckedValue(
+      CapturedCall call, RemoteChannel<?> channel, Object value, boolean isRepeated) {
     if (hasClaimedEqualValue(channel, value)
-        && countUnclaimedOccurrences(call, channel, value) > 0) {
+        && (countUnclaimedOccurrences(call, channel, value) > 0
+            || ((isRepeated
+                    || call.payloadObjects().stream()
+                        .anyMatch(other -> Util.identical(other, value)))
+                && heldDeliveries.hasOnlyGuessed(channel, value, caller, claimedDeliveries)))) {
       heldDeliveries.requireUnambiguousCheck(channel, value, caller, claimedDeliveries);
       return claimValue(channel, value, /* isCheck= */ false);
     }
@@ -276,7 +286,7 @@ final class TransactionClaims {
       Function<Object, byte[]> encoder) {
     for (int count = 0;
         count < Math.min(maxCount, MAX_CAPTURED_DELIVERY_COUNT)
-            && claimCheckedValue(call, channel, value);
+            && claimCheckedValue(call, channel, value, /* isRepeated= */ true);
         count++) {
       furtherValues.add(encoder.apply(value));
     }

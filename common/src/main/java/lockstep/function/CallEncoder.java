@@ -391,6 +391,7 @@ public final class CallEncoder {
         writer.bundleObjects = bundle.objectLocations();
         // A reference to a shared object does not report its clients, which this writer has seen.
         writer.stores.addAll(stores);
+        writer.addStoresOf(handles);
         roots.forEach(writer::getDefinitionIndex);
         writer.writeCallValues(values);
         CapturedCall repeated =

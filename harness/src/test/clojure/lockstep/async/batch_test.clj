@@ -256,6 +256,26 @@
              (is (= [1 0] [@counter (count-held channel)]))
              (finally (deliver gate nil)))))))
 
+(deftest check-after-an-acknowledgement-ignores-the-keywords-of-handlers
+  (let [channel (open-channel [:tick :tick])
+        tasks (LinkedBlockingQueue.)
+        gate (promise)]
+    (with-open [^Closeable _ (lsa/consume channel (fn [task] (.put tasks task) @gate) :concurrency 2)]
+      (let [task (last (repeatedly 2 #(.take tasks)))]
+        (try (is (false? (ls/dosync (lsa/ack! channel task) (lsa/held? channel task))))
+             (finally (deliver gate nil)))))))
+
+(deftest guessed-check-can-use-a-later-delivery-after-the-nack-of-another-holder
+  (let [^RemoteChannel channel (open-channel [:tick])
+        ^Delivery guessed (await-value (.takeAsync channel))
+        results (open-full-channel)
+        check (start-parked-check channel :tick results)]
+    (lsa/put! channel :tick)
+    (await-value (.takeAsync channel))
+    (.nack guessed)
+    (a/<!! results)
+    (is (true? (await-value check)))))
+
 (deftest value-outside-a-sequence-is-no-batch
   (doseq [value [true :tick]]
     (let [channel (open-channel [value value])

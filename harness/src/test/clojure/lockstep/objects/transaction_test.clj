@@ -194,6 +194,24 @@
                                               (alter (:client default-region) inc)))))))
       (is (= [0 0] [@local @foreign])))))
 
+(deftest captured-object-of-a-bound-root-reaches-the-cluster-of-its-handle
+  (with-open [other-cluster (TestCluster/start)
+              other-client (ls/connect (.getServerList other-cluster))]
+    (let [ref-name (generate-name)
+          [local foreign] (mapv #(ls/ref % ref-name 0) [client other-client])
+          options (java.util.ArrayList.)
+          regions (vec (repeatedly 61 #(->Region foreign options)))
+          target (->Region local options)
+          increment! (fn [region] (alter (get region :client) inc))]
+      (with-redefs [*region* (conj regions target)
+                    default-region regions]
+        (binding [*region* regions]
+          (is (= :lockstep/function-rejected
+                 (catch-error-type (ls/dosync (count default-region)
+                                              (increment! (first *region*))
+                                              (increment! target)))))))
+      (is (= [0 0] [@local @foreign])))))
+
 (deftest binding-replaces-the-client-of-a-root-with-identity
   (with-open [other-cluster (TestCluster/start)
               other-client (ls/connect (.getServerList other-cluster))]

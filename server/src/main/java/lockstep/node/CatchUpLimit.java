@@ -57,12 +57,14 @@ final class CatchUpLimit {
 
   /**
    * Returns whether {@code bytes} of entries may be logged. Uncommitted ones may free space, and
-   * their leader limits their rate, so they fail only if the next WAL file does not fit.
+   * their leader limits their rate, so they fail only if the WAL's files are full and the next does
+   * not fit.
    */
   boolean tryReserveEntryBytes(long bytes, boolean isCommitted) {
-    long newFileBytes = wal.getNewFileBytes(bytes + segmentBytes / SEGMENT_MARGIN_DIVISOR);
+    long requiredBytes = bytes + segmentBytes / SEGMENT_MARGIN_DIVISOR;
+    long newFileBytes = wal.getNewFileBytes(requiredBytes);
     if (!isCommitted) {
-      return newFileBytes <= freeBytes;
+      return newFileBytes <= freeBytes || wal.hasCapacity(requiredBytes);
     }
     // A short WAL may grow, because only a segment that it has left can be reused.
     boolean isSmall =

@@ -164,6 +164,21 @@ public final class ForcedRecovery implements Closeable {
     }
   }
 
+  /** A quarantine has no history id, so it may be the only copy of the history that served. */
+  private static void requireNoRivalQuarantine(Survivor source, List<Survivor> copies)
+      throws IOException {
+    for (Survivor copy : copies) {
+      if (source.isDiverged()
+          && copy.isQuarantined()
+          && copy.lastIndex() > 0
+          && copy.nodeId() != source.nodeId()) {
+        throw new IOException(
+            "nothing was changed, because nodes %d and %d may have different histories of shard %d, in a diverged replica and a quarantine: stop the server whose copy is to be discarded, and repeat the command; see \"Diverged replicas\" in docs/recovery.md"
+                .formatted(source.nodeId(), copy.nodeId(), copy.shard()));
+      }
+    }
+  }
+
   private static boolean hasRunningMajority(long historyId, List<Survivor> copies) {
     return canElectLeader(copies.stream().filter(copy -> copy.historyId() == historyId).toList());
   }
@@ -192,6 +207,7 @@ public final class ForcedRecovery implements Closeable {
       steps.add(new Step(shard.id(), nodeId, null, shard.replicas()));
       return;
     }
+    requireNoRivalQuarantine(best, copies);
     List<Integer> lostNodeIds =
         best.membership().getVoters().stream()
             .filter(voter -> !isRunning(voter, copies))

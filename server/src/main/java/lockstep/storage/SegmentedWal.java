@@ -186,6 +186,11 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
   }
 
   @Override
+  public boolean hasCapacity(long recordBytes) {
+    return endPosition + recordBytes <= segments.getCapacityPosition();
+  }
+
+  @Override
   public void setSpaceLow(boolean isLow) {
     segments.setSpaceLow(isLow);
     if (segments.hasSurplusFiles()) {

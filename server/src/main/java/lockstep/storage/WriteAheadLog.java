@@ -39,6 +39,9 @@ public interface WriteAheadLog {
    */
   long getNewFileBytes(long recordBytes);
 
+  /** Returns whether {@code recordBytes} fit in the segments, with the spare one. Thread-safe. */
+  boolean hasCapacity(long recordBytes);
+
   /** While {@code isLow}, at most one freed segment is kept for reuse. */
   void setSpaceLow(boolean isLow);
 

@@ -115,6 +115,19 @@ class ForceOutcomeTest {
     assertThat(outcome.requireOutput()).contains("replica on node 0");
   }
 
+  @Test
+  void refusesADivergedReplicaBesideTheQuarantineOfAnotherNode() throws IOException {
+    Survivor quarantine =
+        new Survivor(0, 0, 1, Survivor.Condition.QUARANTINED, 0, SERVED_TERM, 5, VOTERS);
+    Survivor diverged = createSurvivor(1, Survivor.Condition.DIVERGED, DIVERGED_TERM);
+    CommandOutcome outcome = planForce(quarantine, diverged);
+    assertThat(outcome.errors()).contains("nodes 1 and 0 may have different histories of shard 0");
+    assertThat(outcome.exitCode()).isOne();
+
+    assertThat(planForce(diverged).requireOutput()).contains("the diverged replica on node 1");
+    assertThat(planForce(quarantine).requireOutput()).contains("the quarantine on node 0");
+  }
+
   /** Returns a copy whose history has only {@code term}. */
   private static Survivor createSurvivor(int nodeId, Survivor.Condition condition, long term) {
     return new Survivor(0, nodeId, 1, condition, term, term, 5, VOTERS);

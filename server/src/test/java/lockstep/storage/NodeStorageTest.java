@@ -42,6 +42,14 @@ class NodeStorageTest {
   }
 
   @Test
+  void capacityIncludesTheSpareSegment() throws IOException {
+    StorageFixture fixture = boot();
+    fixture.runAllTasks();
+    assertThat(fixture.wal.hasCapacity(SEGMENT_BYTES + 1L)).isTrue();
+    assertThat(fixture.wal.hasCapacity(2L * SEGMENT_BYTES + 1)).isFalse();
+  }
+
+  @Test
   void createsASpareSegmentOnlyIfItFits() throws IOException {
     StorageFixture fixture = boot();
     fixture.runAllTasks();

@@ -86,9 +86,6 @@ public final class Delivery<T> {
   /** Its position among all deliveries to the client, from 1; guarded like {@link #claimCount}. */
   long receiptNumber;
 
-  /** Whether a caller has submitted a nack of it. */
-  volatile boolean wasGivenBack;
-
   /** Whether an unidentified caller has claimed or settled it; guarded like {@link #claimCount}. */
   boolean isGuessed;
 
@@ -297,9 +294,6 @@ public final class Delivery<T> {
             && runningProcessor != null
             && !isGuessed
             && !isAmbiguous.getAsBoolean();
-    if (!(operation instanceof Operation.Ack)) {
-      wasGivenBack = true;
-    }
     ClientRuntime runtime = channel.channels.runtime;
     PendingResult<@Nullable Void> pending = runtime.createPendingResult();
     ResultHandler handler =

@@ -315,11 +315,7 @@ public final class HeldDeliveries {
                 other -> caller.ownsSharedValue(other) && other.hasEqualValue(channel, value))) {
           return null;
         }
-        // A caller that has only guessed shared objects may have been passed those of handlers.
-        if (excluded.stream()
-            .anyMatch(other -> other.hasUniqueValue && other.hasEqualValue(channel, value))) {
-          isEligible = isEligible.and(other -> isAvailableTo(other, caller));
-        }
+        isEligible = isEligible.and(other -> isAvailableTo(other, caller));
       }
       delivery = guessDelivery(channel, value, caller, isEligible, isCheck);
     }
@@ -348,8 +344,8 @@ public final class HeldDeliveries {
     Predicate<Delivery<?>> isEligible = delivery -> !excluded.contains(delivery);
     Predicate<Delivery<?>> isEarlier = isEligible.and(other -> other.receiptNumber <= startCount);
     Delivery<?> own = findOwnDelivery(channel, ended.getValue(), caller, isEarlier);
-    // A later delivery can be the redelivery of ended, but only after a nack.
-    Predicate<Delivery<?>> isGuessable = ended.wasGivenBack ? isEarlier : isEligible;
+    Predicate<Delivery<?>> isGuessable =
+        isEligible.and(other -> other.getId().valueId() != ended.getId().valueId());
     Delivery<?> replacement =
         own == null && ended.isGuessed
             ? guessDelivery(channel, ended.getValue(), caller, isGuessable, /* isCheck= */ true)
@@ -372,6 +368,14 @@ public final class HeldDeliveries {
     Delivery<?> other =
         findOwnEqualDelivery(delivery.getChannel(), value, caller, own -> !own.equals(delivery));
     return other != null && !other.isPlaceholder();
+  }
+
+  /** Returns whether the equal deliveries in {@code claimed} are all guesses of a shared object. */
+  public synchronized boolean hasOnlyGuessed(
+      RemoteChannel<?> channel, Object value, CallerContext caller, Set<Delivery<?>> claimed) {
+    return claimed.stream()
+        .filter(delivery -> delivery.hasEqualValue(channel, value))
+        .noneMatch(delivery -> delivery.hasUniqueValue || caller.ownsDelivery(delivery));
   }
 
   /** Throws as {@link #claim} does for a check, if the caller may be a revoked holder. */
