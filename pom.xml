@@ -175,9 +175,8 @@
       </properties>
     </profile>
     <profile>
-      <!-- Source and Javadoc jars; the server module adds its archive. -Dquick turns it off. -->
+      <!-- Source and Javadoc jars; the server module adds its archive and tests it. -->
       <id>release</id>
-      <activation><property><name>!quick</name></property></activation>
       <build>
         <plugins>
           <plugin>
@@ -205,10 +204,11 @@
       </build>
     </profile>
     <profile>
-      <!-- Static analysis. -Dquick turns it off. -->
+      <!-- Format check and static analysis: mvn -Plint test-compile -->
       <id>lint</id>
-      <activation><property><name>!quick</name></property></activation>
       <build>
+        <!-- In target/, the compiler would skip the classes that a build without analysis has compiled. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -34,7 +34,7 @@ build_runtime() {
   local staging=$runtime.partial module jar class_path jar_module
   command -v mvn >/dev/null || exit_with_error "mvn is not on the PATH: install Maven 3.8 or later"
   echo "Building Lockstep..." >&2
-  (cd "$root" && mvn -B -q -Dquick -Dmaven.test.skip package) </dev/null >&2 ||
+  (cd "$root" && mvn -B -q -Dmaven.test.skip package) </dev/null >&2 ||
     exit_with_error "the build failed; see Maven's output above"
   find "$(dirname "$runtime")" -mindepth 1 -maxdepth 1 -type d -mtime +6 -exec rm -rf {} +
   rm -rf "$staging"

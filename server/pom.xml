@@ -75,7 +75,6 @@
   <profiles>
     <profile>
       <id>release</id>
-      <activation><property><name>!quick</name></property></activation>
       <build>
         <plugins>
           <plugin>
