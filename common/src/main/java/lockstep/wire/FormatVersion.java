@@ -3,7 +3,7 @@ package lockstep.wire;
 /** The version of everything that is stored: disk files, snapshots and backups. */
 public final class FormatVersion {
   /** The version that this release writes. */
-  public static final int CURRENT = 3;
+  public static final int CURRENT = 4;
 
   private static final int OLDEST = 1;
 

@@ -36,6 +36,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Timeout(180)
 class FormatFixtureTest {
+  /** The current version gets its fixture when it is released. */
+  private static final int LATEST_RELEASED_VERSION = 3;
+
   @TempDir Path directory;
 
   @BeforeAll
@@ -46,7 +49,7 @@ class FormatFixtureTest {
   }
 
   static IntStream listFormatVersions() {
-    return IntStream.rangeClosed(1, FormatVersion.CURRENT);
+    return IntStream.rangeClosed(1, LATEST_RELEASED_VERSION);
   }
 
   private static Path getFixturePath(int formatVersion) {
@@ -169,7 +172,7 @@ class FormatFixtureTest {
     int truncatedChecksum = (int) checksum.getValue();
     writer.writeFixedLong(truncatedChecksum);
     Files.write(node.resolve("node.meta"), writer.toByteArray());
-    String message = "node.meta has format version 4, and this release reads versions 1 to 3";
+    String message = "node.meta has format version 5, and this release reads versions 1 to 4";
     runCommand("adopt", node).assertFailure(1, message);
     assertThatThrownBy(
             () -> LocalCluster.start(new LocalClusterOptions(directory).setInProcess(true)))
