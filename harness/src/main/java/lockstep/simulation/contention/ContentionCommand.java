@@ -1,5 +1,6 @@
 package lockstep.simulation.contention;
 
+import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
@@ -8,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import lockstep.checker.ViolationException;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -42,6 +45,18 @@ public final class ContentionCommand implements Callable<Integer> {
   @Option(names = "--commit-ms", paramLabel = "MS", description = "Approximate time of a commit.")
   double commitMillis = 5;
 
+  @Option(
+      names = "--hop-ms",
+      paramLabel = "MS",
+      description = "In place of --commit-ms: the exact time of a packet, with an instant disk.")
+  @Nullable Double hopMillis;
+
+  @Option(
+      names = "--input-cpu-us",
+      paramLabel = "US",
+      description = "CPU time of each message that a leader handles.")
+  double inputCpuMicros;
+
   @Option(names = "--servers", paramLabel = "N", description = "Number of servers.")
   int serverCount = 5;
 
@@ -70,6 +85,12 @@ public final class ContentionCommand implements Callable<Integer> {
   int newKeysSecond;
 
   @Option(
+      names = "--stall-at",
+      paramLabel = "S",
+      description = "Send the transactions of second S all at its end; 0 is never.")
+  int stallSecond;
+
+  @Option(
       names = "--check-logs",
       description = "Check positions, aborts and coordinators in the logs. Slow at high rates.")
   boolean isChecked;
@@ -81,6 +102,12 @@ public final class ContentionCommand implements Callable<Integer> {
   public Integer call() {
     if (!(commitMillis >= 0.01 && commitMillis <= 50)) {
       throw new ParameterException(spec.commandLine(), "--commit-ms must be from 0.01 to 50");
+    }
+    if (hopMillis != null && !(hopMillis >= 0.01 && hopMillis <= 25)) {
+      throw new ParameterException(spec.commandLine(), "--hop-ms must be from 0.01 to 25");
+    }
+    if (!(inputCpuMicros >= 0 && inputCpuMicros <= 1000)) {
+      throw new ParameterException(spec.commandLine(), "--input-cpu-us must be from 0 to 1000");
     }
     if (isChecked && powerLossSecond > 0) {
       throw new ParameterException(
@@ -98,15 +125,19 @@ public final class ContentionCommand implements Callable<Integer> {
           "--shards, --clients, --in-flight and each of --rates must be at least 1");
     }
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    long inputCpuNanos = (long) (inputCpuMicros * MICROSECOND);
     ContentionRun run =
         new ContentionRun(
             seed,
             pattern,
-            (long) (commitMillis * MILLISECOND),
+            hopMillis == null
+                ? ContentionRun.Delays.createForCommit(
+                    (long) (commitMillis * MILLISECOND), inputCpuNanos)
+                : ContentionRun.Delays.createForHop(
+                    (long) (hopMillis * MILLISECOND), inputCpuNanos),
             new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount),
             isChecked);
     List<ContentionRun.Window> windows = new ArrayList<>();
-    List<Long> pendingCounts = new ArrayList<>();
     for (int rate : rates) {
       if (windows.size() + 1 == powerLossSecond) {
         run.stopServer();
@@ -114,8 +145,7 @@ public final class ContentionCommand implements Callable<Integer> {
       if (windows.size() + 1 == newKeysSecond) {
         run.replaceHotKeys();
       }
-      windows.add(run.runSecond(rate));
-      pendingCounts.add(run.getPendingCount());
+      windows.add(run.runSecond(rate, windows.size() + 1 == stallSecond));
     }
     run.finishTransactions(DRAIN_TIMEOUT);
     PrintWriter output = spec.commandLine().getOut();
@@ -127,6 +157,36 @@ public final class ContentionCommand implements Callable<Integer> {
       output.println("seed " + seed + " failed: " + violation.getMessage());
       return 1;
     }
+    printCosts(windows.get(windows.size() - 1), output);
+    printLatencies(windows, output);
+    return 0;
+  }
+
+  private static void printCosts(ContentionRun.Window window, PrintWriter output) {
+    double taskCount = Math.max(1, window.submittedCount());
+    output.println("Per transaction or task of the last second:");
+    window
+        .counts()
+        .forEach(
+            (cost, countsByType) ->
+                output.printf(
+                    Locale.ROOT,
+                    "  %-16s %8.2f  %s%n",
+                    cost.label,
+                    countsByType.values().stream().mapToLong(Long::longValue).sum() / taskCount,
+                    countsByType.entrySet().stream()
+                        .filter(type -> type.getValue() >= taskCount / 200)
+                        .map(
+                            type ->
+                                String.format(
+                                    Locale.ROOT,
+                                    "%s %.2f",
+                                    type.getKey(),
+                                    type.getValue() / taskCount))
+                        .collect(Collectors.joining(", "))));
+  }
+
+  private static void printLatencies(List<ContentionRun.Window> windows, PrintWriter output) {
     output.println("second  submitted  pending  unfinished   p50 ms   p99 ms   max ms  over 1 s");
     for (int index = 0; index < windows.size(); index++) {
       ContentionRun.Window window = windows.get(index);
@@ -137,13 +197,12 @@ public final class ContentionCommand implements Callable<Integer> {
               "%6d %10d %8d %11d %8.1f %8.1f %8.1f %9d",
               index + 1,
               window.submittedCount(),
-              pendingCounts.get(index),
+              window.pendingCount(),
               window.submittedCount() - latencies.getTotalCount(),
               latencies.getValueAtPercentile(50) / 1e3,
               latencies.getValueAtPercentile(99) / 1e3,
               latencies.getMaxValue() / 1e3,
               latencies.getCountBetweenValues(1_000_000, Long.MAX_VALUE)));
     }
-    return 0;
   }
 }

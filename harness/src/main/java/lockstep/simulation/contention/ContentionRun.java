@@ -6,67 +6,74 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.checker.SequencingChecker;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.RequestFailure;
-import lockstep.client.core.ResultHandler;
 import lockstep.node.NodeOptions;
-import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
+import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
-import lockstep.simulation.environment.SimulationFailure;
 import org.HdrHistogram.Histogram;
 
 /**
- * Open-loop load on production servers and clients in virtual time. Computation takes no time, so
- * the latencies show what the protocol alone costs.
+ * Open-loop load on production servers and clients in virtual time. Unless inputs are charged CPU
+ * time, computation takes none, and the latencies show what the protocol alone costs.
  */
 final class ContentionRun {
   /** The size of the cluster and of its load. */
   record Size(int serverCount, int shardCount, int clientCount, int maxInFlightCount) {}
 
-  /** The transactions that were submitted in one virtual second, with latencies in microseconds. */
-  record Window(long submittedCount, Histogram latencies) {}
+  /** The delays of the hardware, in nanoseconds. {@code inputCpu} is per message to a leader. */
+  record Delays(long minHop, long maxHop, long maxSync, long inputCpu) {
+    /** A round trip averages two thirds of {@code commitNanos}, and a sync the rest. */
+    static Delays createForCommit(long commitNanos, long inputCpu) {
+      long maxHop = commitNanos * 6 / 10;
+      return new Delays(maxHop / 8, maxHop, commitNanos / 4, inputCpu);
+    }
+
+    /** Only the network takes time, so a latency counts sequential hops. */
+    static Delays createForHop(long hopNanos, long inputCpu) {
+      return new Delays(hopNanos, hopNanos + 1, 20 * MICROSECOND, inputCpu);
+    }
+  }
+
+  /** The tasks that were submitted in one virtual second, with latencies in microseconds. */
+  record Window(
+      long submittedCount,
+      long pendingCount,
+      Histogram latencies,
+      Map<Cost, SortedMap<String, Long>> counts) {}
 
   private final Scheduler scheduler;
   private final SplittableRandom random;
-  private final KeyPattern pattern;
+  private final TaskDriver driver;
+  private final CostMeter meter;
   private final Size size;
   private final SimulatedCluster cluster;
-  private final List<ClientCore> clients = new ArrayList<>();
-
-  /** The counter values that each key has returned. Each must occur once. */
-  private final Map<ObjectName, BitSet> valuesByKey = new HashMap<>();
 
   /** The transactions that wait until fewer than {@link Size#maxInFlightCount} are in flight. */
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
 
   private final int initialTermCount;
-  private int keyGeneration;
+  private boolean isStalled;
   private long submittedCount;
   private long completedCount;
 
-  ContentionRun(long seed, KeyPattern pattern, long commitNanos, Size size, boolean isChecked) {
+  ContentionRun(long seed, KeyPattern pattern, Delays delays, Size size, boolean isChecked) {
     this.size = size;
-    this.pattern = pattern;
     scheduler = new Scheduler(seed, null);
     random = new SplittableRandom(seed);
-    // A round trip averages two thirds of commitNanos, and waiting for the disk the rest.
     ClusterProfile profile =
         new ClusterProfile(
             size.serverCount(),
@@ -79,21 +86,25 @@ final class ContentionRun {
             NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS,
             NodeOptions.DEFAULT_REPLACEMENT_DELAY,
             ShardOptions.DEFAULTS,
-            commitNanos * 6 / 10,
+            delays.maxHop(),
             4 << 20,
-            commitNanos / 4,
+            delays.maxSync(),
             10 * MICROSECOND);
     SimulatedNetwork network =
-        new SimulatedNetwork(scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
+        new SimulatedNetwork(
+            scheduler, delays.minHop(), delays.maxHop(), profile.socketBufferBytes());
+    meter =
+        new CostMeter(
+            new ShardStateMachineFactory(ShardOptions.DEFAULTS, new CounterEvaluator()),
+            () -> chargeCpuTime(delays.inputCpu()));
     cluster =
         new SimulatedCluster(
             scheduler,
             network,
             profile,
             30 * SECOND,
-            new SimulatedCluster.CustomMachines(
-                new ShardStateMachineFactory(ShardOptions.DEFAULTS, new CounterEvaluator()),
-                isChecked));
+            new SimulatedCluster.CustomMachines(meter, isChecked));
+    List<ClientCore> clients = new ArrayList<>();
     cluster.createCluster();
     for (int index = 0; index < size.clientCount(); index++) {
       String name = "client" + index;
@@ -107,8 +118,21 @@ final class ContentionRun {
       var unused = client.connect(ClientCore.NO_TIMEOUT);
       clients.add(client);
     }
+    driver = new TaskDriver(scheduler, random, pattern, clients);
+    driver.createChannels();
     scheduler.runFor(500 * MILLISECOND);
     initialTermCount = cluster.getLeaderActivity().getTermCount();
+  }
+
+  private void chargeCpuTime(long nanos) {
+    if (nanos > 0) {
+      for (SimulatedServer server : cluster.getServers()) {
+        SimulatedProcess process = server.getProcess();
+        if (process != null && process.isRunningTask()) {
+          process.useCpu(nanos);
+        }
+      }
+    }
   }
 
   /** Cuts the power of the server that leads the channel's shard, for the rest of the run. */
@@ -128,16 +152,23 @@ final class ContentionRun {
   }
 
   void replaceHotKeys() {
-    keyGeneration++;
+    driver.replaceHotKeys();
   }
 
-  /** Submits transactions at Poisson times for one second. The latencies fill in later. */
-  Window runSecond(int rate) {
+  /**
+   * Submits tasks at Poisson times for one second. The latencies fill in later. If {@code
+   * isStalled}, the load generator holds all of them until the next second.
+   */
+  Window runSecond(int rate, boolean isStalled) {
+    this.isStalled = isStalled;
+    var unused = meter.takeCounts();
+    startTransactions();
     Histogram latencies = new Histogram(3);
     long firstCount = submittedCount;
     scheduleSubmission(rate, scheduler.getTime() + SECOND, latencies);
     scheduler.runFor(SECOND);
-    return new Window(submittedCount - firstCount, latencies);
+    return new Window(
+        submittedCount - firstCount, getPendingCount(), latencies, meter.takeCounts());
   }
 
   private void scheduleSubmission(int rate, long endTime, Histogram latencies) {
@@ -152,7 +183,7 @@ final class ContentionRun {
     }
   }
 
-  long getPendingCount() {
+  private long getPendingCount() {
     return submittedCount - completedCount;
   }
 
@@ -160,13 +191,10 @@ final class ContentionRun {
    * Waits up to {@code timeoutNanos} for the backlog; if it drains, checks that no write is lost.
    */
   void finishTransactions(long timeoutNanos) {
+    isStalled = false;
+    startTransactions();
     if (scheduler.runUntil(() -> getPendingCount() == 0, timeoutNanos)) {
-      valuesByKey.forEach(
-          (key, values) -> {
-            if (values.nextClearBit(1) < values.length()) {
-              throw new SimulationFailure(key + " never returned " + values.nextClearBit(1));
-            }
-          });
+      driver.checkValues();
     }
   }
 
@@ -188,47 +216,23 @@ final class ContentionRun {
   }
 
   private void submitTransaction(Histogram latencies) {
-    List<ObjectName> keys = pattern.drawKeys(random, submittedCount++, keyGeneration);
-    Call call =
-        new Call(
-            null, CounterEvaluator.Increment.CODEC.encode(new CounterEvaluator.Increment(keys)));
     long startTime = scheduler.getTime();
-    ResultHandler handler =
-        new ResultHandler() {
-          @Override
-          public void handleResult(Result result) {
-            completedCount++;
-            startTransactions();
-            latencies.recordValue((scheduler.getTime() - startTime) / MICROSECOND);
-            recordValues(keys, (Result.Returned) result);
-          }
-
-          @Override
-          public void handleFailure(RequestFailure failure) {
-            scheduler.fail(new SimulationFailure("a transaction failed: " + failure));
-          }
-        };
-    ClientCore client = clients.get(random.nextInt(clients.size()));
-    Operation operation = new Operation.Transact(call, keys, List.of(), List.of());
-    backlog.add(() -> client.submit(operation, null, ClientCore.NO_TIMEOUT, handler));
+    submittedCount++;
+    backlog.add(
+        driver.drawTask(
+            () -> {
+              completedCount++;
+              startTransactions();
+              latencies.recordValue((scheduler.getTime() - startTime) / MICROSECOND);
+            }));
     startTransactions();
   }
 
   private void startTransactions() {
-    while (!backlog.isEmpty() && getPendingCount() - backlog.size() < size.maxInFlightCount()) {
+    while (!isStalled
+        && !backlog.isEmpty()
+        && getPendingCount() - backlog.size() < size.maxInFlightCount()) {
       backlog.remove().run();
-    }
-  }
-
-  private void recordValues(List<ObjectName> keys, Result.Returned result) {
-    List<Long> values = CounterEvaluator.Counts.CODEC.decode(result.value()).values();
-    for (int index = 0; index < keys.size(); index++) {
-      BitSet seenValues = valuesByKey.computeIfAbsent(keys.get(index), unused -> new BitSet());
-      int value = Math.toIntExact(values.get(index));
-      if (seenValues.get(value)) {
-        scheduler.fail(new SimulationFailure(keys.get(index) + " returned " + value + " twice"));
-      }
-      seenValues.set(value);
     }
   }
 }

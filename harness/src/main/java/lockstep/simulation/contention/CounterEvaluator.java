@@ -2,6 +2,7 @@ package lockstep.simulation.contention;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
@@ -12,10 +13,13 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.wire.Codec;
 
-/** Increments the counter in each key of a call. An absent object counts as 0. */
+/**
+ * Increments the counter in each key of a call, where an absent object counts as 0. It also
+ * acknowledges the call's deliveries, and puts on its channels.
+ */
 final class CounterEvaluator implements Evaluator {
   /** The payload of a call. */
-  record Increment(List<ObjectName> keys) {
+  record Increment(List<ObjectName> keys, List<ObjectName> putChannels) {
     static final Codec<Increment> CODEC = Codec.of(Increment.class);
   }
 
@@ -38,9 +42,18 @@ final class CounterEvaluator implements Evaluator {
 
   @Override
   public Evaluation evaluate(Call call, TransactionInput input) {
+    Increment increment = Increment.CODEC.decode(call.payload());
+    List<ObjectName> missingChannels =
+        increment.putChannels().stream()
+            .filter(
+                channel -> input.getPutAccess(channel) == TransactionInput.PutAccess.NOT_RESERVED)
+            .toList();
+    if (!missingChannels.isEmpty()) {
+      return new Evaluation.NeedsKeys(List.of(), missingChannels);
+    }
     List<Evaluation.Write> writes = new ArrayList<>();
     List<Long> values = new ArrayList<>();
-    for (ObjectName key : Increment.CODEC.decode(call.payload()).keys()) {
+    for (ObjectName key : increment.keys()) {
       StoredObject object = input.getObject(key);
       long value = 1 + (object == null ? 0 : VALUE_CODEC.decode(object.value()));
       values.add(value);
@@ -49,6 +62,11 @@ final class CounterEvaluator implements Evaluator {
               key, new StoredObject(ObjectKind.REF, VALUE_CODEC.encode(value), null, null)));
     }
     return new Evaluation.Completed(
-        writes, List.of(), List.of(), Counts.CODEC.encode(new Counts(values)));
+        writes,
+        IntStream.range(0, input.getDeliveries().size()).boxed().toList(),
+        increment.putChannels().stream()
+            .map(channel -> new Evaluation.Put(channel, new byte[] {1}))
+            .toList(),
+        Counts.CODEC.encode(new Counts(values)));
   }
 }

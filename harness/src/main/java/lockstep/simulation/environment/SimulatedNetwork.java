@@ -24,13 +24,21 @@ public final class SimulatedNetwork {
 
   final Scheduler scheduler;
   final long socketBufferBytes;
+  private final long minLatency;
   private final long maxLatency;
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<Socket> stalledSockets = new ArrayList<>();
 
   /** Creates a network in which a packet takes up to {@code maxLatency} without a fault. */
   public SimulatedNetwork(Scheduler scheduler, long maxLatency, long socketBufferBytes) {
+    this(scheduler, maxLatency / 8, maxLatency, socketBufferBytes);
+  }
+
+  /** Creates a network in which a packet takes at least {@code minLatency}. */
+  public SimulatedNetwork(
+      Scheduler scheduler, long minLatency, long maxLatency, long socketBufferBytes) {
     this.scheduler = scheduler;
+    this.minLatency = minLatency;
     this.maxLatency = maxLatency;
     this.socketBufferBytes = socketBufferBytes;
   }
@@ -97,7 +105,7 @@ public final class SimulatedNetwork {
 
   long drawLatency(Host source, Host destination) {
     SplittableRandom random = scheduler.getRandom();
-    long latency = random.nextLong(maxLatency / 8, maxLatency);
+    long latency = random.nextLong(minLatency, maxLatency);
     long extraDelay = source.extraDelay + destination.extraDelay;
     return extraDelay == 0 ? latency : latency + random.nextLong(extraDelay);
   }

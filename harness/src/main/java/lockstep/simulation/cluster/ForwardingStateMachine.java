@@ -1,0 +1,50 @@
+package lockstep.simulation.cluster;
+
+import lockstep.shard.LeaderContext;
+import lockstep.shard.ShardLeader;
+import lockstep.shard.ShardStatistics;
+import lockstep.shard.StateMachine;
+
+/** Passes every call to another state machine. A subclass overrides those that it observes. */
+public abstract class ForwardingStateMachine implements StateMachine {
+  protected final StateMachine delegate;
+
+  protected ForwardingStateMachine(StateMachine delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public void applyEntry(long index, byte[] entry) {
+    delegate.applyEntry(index, entry);
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return delegate.captureSnapshot();
+  }
+
+  @Override
+  public ShardLeader startLeading(LeaderContext context) {
+    return delegate.startLeading(context);
+  }
+
+  @Override
+  public void preloadBundles() {
+    delegate.preloadBundles();
+  }
+
+  @Override
+  public ShardStatistics getStatistics() {
+    return delegate.getStatistics();
+  }
+
+  @Override
+  public void startEpoch(int epoch) {
+    delegate.startEpoch(epoch);
+  }
+
+  @Override
+  public int findHighestEpoch() {
+    return delegate.findHighestEpoch();
+  }
+}
