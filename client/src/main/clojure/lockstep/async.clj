@@ -26,7 +26,7 @@
 (defn- open-remote-channel
   "LockstepClient/openChannel calls this, so that code that calls chan does not reach it and can ship."
   [^LockstepClient client name buffer xform ex-handler ttl]
-  (let [channel-buffer (if (= 'promise buffer) adapter/promise-buffer (adapter/convert-buffer buffer))
+  (let [channel-buffer (if (= 'promise buffer) adapter/promise-buffer (some-> buffer adapter/convert-buffer))
         handle (cond-> (.getChannel (.getChannels client) (ObjectName/of name))
                  xform (.withTransducer xform ex-handler))]
     (.openHandle (.getChannels client) handle channel-buffer ttl)))
@@ -40,15 +40,20 @@
     (check-argument (nil? excess) "an option after ex-handler" (first excess))
     (doseq [option (keys options)]
       (check-argument (= :ttl-ms option) "no option other than :ttl-ms" option))
-    (when xform (assert buffer "buffer must be supplied when transducer is"))
+    (when xform
+      (check-argument (and buffer (not= 0 buffer)) "a buffer for a channel with a transducer" buffer))
     (.openChannel client name buffer xform ex-handler (convert-ttl ttl-ms))))
 
 (defn chan
-  "Returns the channel called name, creating it unless it exists. An existing channel keeps its
-  buffer. buffer is nil (unbuffered), a size, or a fixed, dropping or sliding buffer. Inside
+  "Returns the channel called name, creating it unless it exists. buffer is a size, 0 for an
+  unbuffered channel, or a fixed, dropping or sliding buffer. Throws IllegalArgumentException if the
+  channel exists with another kind of buffer, or another size of a dropping or sliding one. Without
+  buffer, or with nil, it accepts any existing channel, and creates an unbuffered one. Inside
   ls/dosync it creates nothing, and a put on an absent channel throws :lockstep/not-found.
 
-  The transducer xform runs in this process, on the puts made through the returned handle.
+  The transducer xform runs in this process, on the puts made through the returned handle. It must
+  be composed of map, filter, remove, keep, mapcat, cat and replace. The outputs of a put are stored
+  together; if one is invalid, or they exceed 4 MiB, the put throws and has no effect.
   ex-handler is as in clojure.core.async/chan.
 
   The option :ttl-ms, after any of the arguments, is the time after which a new channel is deleted;

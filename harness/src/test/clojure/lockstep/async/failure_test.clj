@@ -84,67 +84,6 @@
     (is (= :lockstep/unavailable (await-value outcome)))
     (is (= [:first nil true] [(a/poll! channel) (a/poll! channel) (lsa/put! channel :third)]))))
 
-(deftest closing-puts-the-inputs-that-a-transducer-holds
-  (doseq [close-channel! [(fn [_]) a/close!]]
-    (let [name (create-name)
-          channel (lsa/auto-ack (lsa/chan *client* name 1))]
-      (with-open [producer (connect-client)]
-        (let [pairs (lsa/chan producer name 1 (partition-all 2))]
-          (is (= [true true true] (mapv #(a/>!! pairs %) [1 2 3])))
-          (close-channel! (lsa/chan producer name))))
-      (is (= [[1 2] [3] nil] (repeatedly 3 #(a/poll! channel)))))))
-
-(deftest early-termination-puts-the-final-outputs-of-other-handles
-  (let [name (create-name)
-        batches (lsa/chan *client* name 1 (partition-all 3))
-        limited (lsa/chan *client* name 1 (take 1))
-        channel (lsa/auto-ack (lsa/chan *client* name))]
-    (is (= [true true true false]
-           [(a/>!! batches 1) (a/>!! batches 2) (a/>!! limited :last) (a/>!! batches 3)]))
-    (is (= [:last [1 2] nil] (repeatedly 3 #(take-value channel))))))
-
-(deftest final-outputs-have-the-delay-of-the-last-input
-  (doseq [close-channel! [(fn [_]) a/close!]]
-    (let [name (create-name)
-          channel (lsa/auto-ack (lsa/chan *client* name 4))]
-      (with-open [producer (connect-client)]
-        (doto (lsa/chan producer name 4 (partition-all 2))
-          (lsa/put! 1 {:delay-ms 3600000})
-          close-channel!))
-      (is (nil? (a/poll! channel)))
-      (is (= 1 (:delayed (lsa/get-stats channel)))))))
-
-(deftest final-outputs-have-the-key-of-the-last-accepted-input
-  (let [name (create-name)
-        channel (lsa/chan *client* name 4)]
-    (with-open [producer (connect-client)]
-      (let [pairs (lsa/chan producer name 4 (partition-all 2))]
-        (run! #(lsa/put! pairs % {:key :account}) [1 2 3])
-        (is (thrown? IllegalArgumentException (lsa/put! pairs 4 {:key 1.5})))))
-    (let [first-pair (take-value channel)]
-      (is (= [[1 2] nil] [first-pair (a/poll! channel)]))
-      (lsa/ack! channel first-pair)
-      (is (= [3] (a/poll! channel))))))
-
-(deftest closing-the-client-puts-final-outputs-after-a-cancelled-or-pending-put
-  (doseq [cancel? [true false]]
-    (let [name (create-name)
-          channel (lsa/auto-ack (lsa/chan *client* name 1))]
-      (with-open [producer (connect-client)]
-        (let [pairs (lsa/chan producer name 1 (partition-all 2))
-              plain (lsa/chan producer name)
-              _ (run! #(a/>!! pairs %) [1 2 3])
-              [^Thread thread outcome] (start-blocked-thread #(lsa/put! plain :blocked))]
-          (when cancel?
-            (.interrupt thread)
-            (await-value outcome))))
-      (is (= [[1 2] [3] nil] (repeatedly 3 #(a/poll! channel))) (str "cancel? " cancel?)))))
-
-(deftest deleting-a-channel-discards-the-inputs-of-its-transducers
-  (let [name (create-name)]
-    (doto (lsa/chan *client* name 1 (partition-all 2)) (a/>!! :deleted) lsa/delete!)
-    (is (nil? (take-value (doto (lsa/chan *client* name 1) a/close!))))))
-
 (deftest alts-throws-if-do-alts-drops-the-metadata-of-its-callback
   (let [client (connect-client)
         source (lsa/chan client (create-name))
@@ -196,17 +135,9 @@
        (wait-until #(some (partial re-find #"dropped its value") @messages))
        (is (false? (a/put! channel :refused)))))))
 
-(deftest a-completed-transducer-does-not-make-an-open-channel-look-closed
-  (let [name (create-name)
-        channel (lsa/chan *client* name 4 (take 1))]
-    (is (= [true false] [(a/>!! channel 1) (a/>!! channel 2)]))
-    (lsa/delete! channel)
-    (lsa/chan *client* name 4)
-    (is (thrown-with-msg? IllegalStateException #"transducer of this handle" (a/>!! channel 3)))))
-
 (deftest all-outputs-of-a-transducer-enter-a-buffer-with-room-for-one
   (doseq [put [a/offer! a/>!! #(first (a/alts!! [[%1 %2]] :default :full))]
-          values [[1 2 3] (mapv #(str % (String. (char-array 1500000 \x))) (range 5))]]
+          values [[1 2 3] (mapv #(str % (String. (char-array 800000 \x))) (range 5))]]
     (let [name (create-name)]
       (with-open [producer (connect-client)]
         (let [channel (lsa/chan producer name 2 cat)]

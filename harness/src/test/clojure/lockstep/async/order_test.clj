@@ -129,7 +129,7 @@
       (lsa/delete! channel))))
 
 (deftest close-keeps-the-puts-that-wait-in-the-client
-  (doseq [[xform put-count] [[nil 9001] [(filter odd?) 18001] [(partition-all 2) 18001]]]
+  (doseq [[xform put-count] [[nil 9001] [(filter odd?) 18001]]]
     (let [channel-name (create-name)
           channel (lsa/chan *client* channel-name 1 xform)
           plain (lsa/chan *client* channel-name)
@@ -146,17 +146,3 @@
       (is (true? (= (into [] (or xform identity) (range put-count)) @values)))
       (wait-until #(= put-count (count @results)))
       (is (= #{true} (set @results))))))
-
-(deftest outputs-of-a-step-stay-adjacent-beyond-the-request-window
-  (let [channel-name (create-name)
-        padding (.repeat "x" 1000000)
-        expand (mapcat (fn [label] (map #(vector label % padding) (range 24))))
-        input (lsa/auto-ack (lsa/chan *client* channel-name 100))
-        outputs {:plain (lsa/chan *client* channel-name 100 expand)
-                 :accumulated (lsa/chan *other-client* channel-name 100
-                                        (comp (partition-all 1) cat expand))}
-        puts (mapv (fn [[label output]] (a/thread (a/>!! output label))) outputs)
-        values (vec (repeatedly 48 #(pop (take-value input))))]
-    (is (= [true true] (map take-value puts)))
-    (is (= (set (for [label (keys outputs)] (map #(vector label %) (range 24))))
-           (set (partition 24 values))))))

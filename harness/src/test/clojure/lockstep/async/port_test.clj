@@ -161,7 +161,7 @@
     (is (nil? (lsa/ack! channel :first)))))
 
 (deftest transducers-behave-as-in-core-async
-  (doseq [xform [(comp (filter odd?) (map inc)) (partition-all 4) (take 3) (mapcat range)
+  (doseq [xform [(comp (filter odd?) (map inc)) (remove odd?) (keep #{1 2}) (replace {1 :one}) (mapcat range)
                  (map #(/ 6 (- % 3)))]]
     (let [run (fn [channel]
                 (let [accepted (mapv #(if (even? %) (a/>!! channel %) (a/offer! channel %)) (range 7))]
@@ -189,14 +189,6 @@
     (is (.isAutoAck ^lockstep.value.Handle (take-value remote-requests)))
     (is (= :lockstep/function-rejected
            (catch-type (a/>!! requests (lsa/chan *client* (create-name) 1 (map inc))))))))
-
-(deftest final-outputs-of-a-transducer-outlive-the-client
-  (let [channel-name (create-name)]
-    (with-open [producer (lockstep.async.fixtures/connect-client)]
-      (let [channel (lsa/chan producer channel-name 1 (partition-all 2))]
-        (run! #(a/>!! channel %) [1 2 3])
-        (a/close! channel)))
-    (is (= [[1 2] [3]] (take-value (a/into [] (lsa/auto-ack (lsa/chan *client* channel-name))))))))
 
 (deftest a-transaction-acknowledges-and-puts-all-or-nothing
   (let [input (lsa/chan *client* (create-name) 4)

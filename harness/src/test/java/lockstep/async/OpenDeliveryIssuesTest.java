@@ -2,13 +2,11 @@ package lockstep.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import clojure.java.api.Clojure;
 import clojure.lang.IFn;
 import clojure.lang.Keyword;
 import clojure.lang.Tuple;
-import java.io.File;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,7 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The known issues of deliveries and transducers. */
+/** The known issues of deliveries. */
 class OpenDeliveryIssuesTest {
   private static TestCluster cluster;
   private static LockstepClient client;
@@ -50,44 +48,6 @@ class OpenDeliveryIssuesTest {
 
   private static RemoteChannel<Object> openChannel(LockstepClient owner, String name) {
     return owner.getChannels().openChannel(name, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "the inputs that a stateful transducer holds are lost if its process ends without closing"
-              + " the client",
-      withExceptions = AssertionError.class)
-  void putThroughAStatefulTransducerIsDurable() throws Exception {
-    ClojureProcess.runMain(
-        ClojureProcess.TEST_CLASS_PATH,
-        "-e",
-        """
-        (require '[lockstep.core :as ls] '[lockstep.async :as lsa])
-        (lsa/put! (lsa/chan (ls/connect "%s") "pairs" 1 (partition-all 2)) :first)
-        (.halt (Runtime/getRuntime) 0)
-        """
-            .formatted(cluster.getServerList()));
-    RemoteChannel<Object> channel = openChannel(otherClient, "pairs");
-    channel.close();
-    assertThat(channel.take()).isNotNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "earlier inputs are lost with an invalid output that a transducer has computed from them",
-      withExceptions = AssertionError.class)
-  void invalidOutputDiscardsNoEarlierInput() throws Exception {
-    IFn transducer =
-        (IFn)
-            Clojure.var("clojure.core/eval")
-                .invoke(Clojure.read("(comp (partition-all 2) (map frequencies))"));
-    RemoteChannel<Object> channel = openChannel(client, "counts").withTransducer(transducer, null);
-    channel.put("valid");
-    var unused = catchThrowable(() -> channel.put(new File("invalid")));
-    channel.close();
-    assertThat(channel.take()).isNotNull();
   }
 
   @Test

@@ -49,33 +49,16 @@ final class ChannelWriter {
   private final Channels channels;
   private final ClientRuntime runtime;
   private final ObjectName name;
-  final @Nullable TransformedPuts transducer;
+  final @Nullable PutTransducer transducer;
 
   /** Whether the channel was closed when this handle last heard. It may have been recreated. */
-  private final AtomicBoolean wasClosed;
+  private final AtomicBoolean wasClosed = new AtomicBoolean();
 
   ChannelWriter(Channels channels, ObjectName name, @Nullable PutTransducer transducer) {
-    this(channels, name, transducer, new AtomicBoolean());
-  }
-
-  private ChannelWriter(
-      Channels channels, ObjectName name, @Nullable PutTransducer state, AtomicBoolean wasClosed) {
     this.channels = channels;
     this.runtime = channels.runtime;
     this.name = name;
-    this.wasClosed = wasClosed;
-    if (state == null) {
-      transducer = null;
-    } else {
-      // The registry must not keep this writer reachable.
-      ChannelWriter plainWriter = new ChannelWriter(channels, name, null, wasClosed);
-      transducer =
-          channels.transducers.addTransducer(
-              name,
-              this,
-              (lock, watcher) ->
-                  new TransformedPuts(channels, plainWriter, name, lock, watcher, state));
-    }
+    this.transducer = transducer;
   }
 
   /** Returns whether this handle has seen the channel closed, and the shard confirms that. */
@@ -99,7 +82,7 @@ final class ChannelWriter {
     }
   }
 
-  byte[] encode(Object value, PutOptions options) {
+  private byte[] encode(@Nullable Object value, PutOptions options) {
     requireValue(value);
     byte[] encoded = runtime.encodeValue(value, this::describePut);
     if (!options.isDefault()) {
@@ -127,7 +110,7 @@ final class ChannelWriter {
   }
 
   /**
-   * Waits for a put. An interrupt withdraws it, unless it has passed through a transducer.
+   * Waits for a put. An interrupt withdraws it.
    *
    * @param acceptsRefusal see {@link RefusalListener}
    */
@@ -167,12 +150,15 @@ final class ChannelWriter {
     requireValue(value);
     requireAdmission(isCallerWaiting);
     channels.parkedClauses.removeInactive(name);
-    if (transducer == null) {
-      return submit(new Operation.Put(name, encode(value, options)), createHandler(listener));
-    }
-    transducer.putValue(value, options, listener);
-    // The outputs may hold the values of earlier puts.
-    return () -> {};
+    Operation put =
+        transducer == null
+            ? new Operation.Put(name, encode(value, options))
+            : new Operation.PutAll(name, transformInput(transducer, value, options), 0, false);
+    return submit(put, createHandler(listener));
+  }
+
+  private List<byte[]> transformInput(PutTransducer transducer, Object input, PutOptions options) {
+    return transducer.transformInput(input, output -> encode(output, options));
   }
 
   /**
@@ -186,16 +172,17 @@ final class ChannelWriter {
     return pending.await();
   }
 
-  Cancellable submit(Operation operation, ResultHandler handler) {
+  private Cancellable submit(Operation operation, ResultHandler handler) {
     return channels.core.submit(operation, null, ClientCore.NO_TIMEOUT, handler);
   }
 
-  /** Checks and encodes {@code value} now, for a later put in reserved room. */
+  /** Prepares a put in reserved room. A transducer runs only then, as it does in core.async. */
   ReservedPut prepareReservedPut(Object value) {
     requireValue(value);
     requireAdmission(/* isCallerWaiting= */ true);
     if (transducer != null) {
-      return new ReservedPut(null, transducer.prepareReservedPut(value));
+      return new ReservedPut(
+          null, (reservation, listener) -> putOutputs(transducer, value, reservation, listener));
     }
     byte[] encoded = encode(value, PutOptions.DEFAULTS);
     return new ReservedPut(
@@ -207,10 +194,17 @@ final class ChannelWriter {
     submit(new Operation.Put(name, encoded), createHandler(listener));
   }
 
-  /** Closes the channel after the early termination of a transducer. */
-  void closeInBackground(boolean flushesPuts) {
-    wasClosed.set(true);
-    submit(new Operation.CloseChannel(name, flushesPuts), createHandler(this::reportIfFailed));
+  private void putOutputs(
+      PutTransducer transducer, Object input, PutReservation reservation, PutListener listener) {
+    try {
+      List<byte[]> outputs = transformInput(transducer, input, PutOptions.DEFAULTS);
+      reservation.submit(
+          sequence -> new Operation.PutAll(name, outputs, sequence, false),
+          createHandler(listener));
+    } catch (RuntimeException | Error e) {
+      reservation.cancel();
+      throw e;
+    }
   }
 
   /** Ends a put that has no caller to tell that its value is not in the channel. */
@@ -233,7 +227,7 @@ final class ChannelWriter {
     }
   }
 
-  void reportError(Throwable error) {
+  private void reportError(Throwable error) {
     runtime.getPortExecutor().execute(() -> UncaughtErrors.reportError(error));
   }
 
@@ -355,22 +349,11 @@ final class ChannelWriter {
     return isClosed;
   }
 
-  /** Puts the final outputs of this client's transducers, and closes the channel. */
   PendingResult<@Nullable Void> close() {
     channels.parkedClauses.removeInactive(name);
-    return channels.transducers.callExclusively(
-        name,
-        () -> {
-          boolean hasOtherOutputs = channels.transducers.flushChannel(name, transducer);
-          return submitClose(
-              (transducer != null && transducer.completeTransducer()) || hasOtherOutputs);
-        });
-  }
-
-  private PendingResult<@Nullable Void> submitClose(boolean flushesPuts) {
     wasClosed.set(true);
     return execute(
-        new Operation.CloseChannel(name, flushesPuts),
+        new Operation.CloseChannel(name),
         () -> "closing " + Handles.describe(ObjectKind.CHANNEL, name),
         Delivery::ignoreResult);
   }

@@ -1,10 +1,8 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
@@ -28,9 +26,6 @@ public final class Channels {
   final ParkedClauses parkedClauses;
   final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
-  final TransducerRegistry transducers =
-      new TransducerRegistry(name -> new CloseWatcher(this, name));
-  final Map<Integer, Semaphore> closeWatcherPermitsByShard = new ConcurrentHashMap<>();
   final Object token = new Object();
 
   /** Measures, in nanoseconds, how long a {@link ClauseOffer} has waited. Tests replace it. */
@@ -58,20 +53,26 @@ public final class Channels {
     return new RemoteChannel<>(this, name, new ChannelWriter(this, name, null), false);
   }
 
-  /** Creates the channel unless it exists, in which case it keeps its buffer. */
-  public <T> RemoteChannel<T> openChannel(String name, ChannelBuffer buffer) {
+  /**
+   * Creates the channel unless it exists. A null {@code buffer} accepts that of an existing
+   * channel, and creates an unbuffered one.
+   *
+   * @throws IllegalArgumentException if the channel exists with another kind of buffer, or with
+   *     another size of a dropping or sliding one
+   */
+  public <T> RemoteChannel<T> openChannel(String name, @Nullable ChannelBuffer buffer) {
     return openChannel(name, buffer, null);
   }
 
   /** Also sets a {@link RemoteChannel#setTtl TTL}. A channel that exists keeps its own. */
   public <T> RemoteChannel<T> openChannel(
-      String name, ChannelBuffer buffer, @Nullable Duration ttl) {
+      String name, @Nullable ChannelBuffer buffer, @Nullable Duration ttl) {
     return openHandle(getChannel(ObjectName.of(name)), buffer, ttl);
   }
 
   /** Creates the channel of a handle unless it exists, and returns that handle. */
   public <T> RemoteChannel<T> openHandle(
-      RemoteChannel<T> channel, ChannelBuffer buffer, @Nullable Duration ttl) {
+      RemoteChannel<T> channel, @Nullable ChannelBuffer buffer, @Nullable Duration ttl) {
     channel.create(buffer, TimeToLive.of(ttl));
     return channel;
   }
@@ -104,13 +105,9 @@ public final class Channels {
     ClientRuntime.throwIfRefused(isClosed ? RequestFailure.CLIENT_CLOSED : null, subject);
   }
 
-  /**
-   * Puts the transducers' final outputs, and stops all consumers without waiting for their
-   * handlers.
-   */
+  /** Stops all consumers without waiting for their handlers. */
   public void close() {
     isClosed = true;
-    transducers.flushAllChannels();
     consumers.forEach(ChannelConsumer::handleClientClose);
     heldDeliveries.close();
   }

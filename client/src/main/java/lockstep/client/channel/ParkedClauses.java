@@ -78,12 +78,6 @@ final class ParkedClauses {
     getClauses(channel).reserve(clause);
   }
 
-  /** Returns the parked puts on {@code channel}, oldest first. Some may be inactive. */
-  synchronized List<PutClause> listPuts(ObjectName channel) {
-    ChannelClauses clauses = clausesByChannel.get(channel);
-    return clauses == null ? List.of() : List.copyOf(clauses.puts.keySet());
-  }
-
   private ChannelClauses getClauses(ObjectName channel) {
     sweepDelayNanos = MIN_SWEEP_DELAY_NANOS;
     scheduleSweep();

@@ -17,9 +17,6 @@ final class PutClause {
   private final Channels channels;
   private final RemoteChannel<?> channel;
 
-  /** Null without a transducer, because {@link #reservedPut} then has the encoded value. */
-  private final @Nullable Object transducerInput;
-
   private final ChannelWriter.ReservedPut reservedPut;
   final PortHandler handler;
   private int offerCount;
@@ -31,7 +28,6 @@ final class PutClause {
     this.channels = channel.channels;
     this.channel = channel;
     this.reservedPut = channel.writer.prepareReservedPut(value);
-    this.transducerInput = channel.writer.transducer == null ? null : value;
     this.handler = handler;
   }
 
@@ -85,31 +81,6 @@ final class PutClause {
     } else if (handler.isActive()) {
       channels.parkedClauses.addPut(channel.getName(), this);
     }
-  }
-
-  /**
-   * Selects this parked clause and puts its value, if it is an active clause of {@code transducer}.
-   * Returns false instead of waiting for a stalled poll of the same {@code alts!}.
-   */
-  boolean trySelectWithoutRoom(TransformedPuts transducer) {
-    if (transducerInput == null
-        || !transducer.equals(channel.writer.transducer)
-        || !handler.getGate().enterLocalClause(/* canSuspend= */ true, () -> {})) {
-      return false;
-    }
-    PortCallback callback;
-    try {
-      callback = ShardProbes.commitIfActive(handler);
-    } finally {
-      handler.getGate().exitLocalClause();
-    }
-    if (callback == null) {
-      return false;
-    }
-    callBack(
-        startPut(listener -> transducer.putSelectedValue(transducerInput, null, listener)),
-        callback);
-    return true;
   }
 
   private @Nullable Selection trySelect(ReserveOutcome outcome, boolean isParked) {

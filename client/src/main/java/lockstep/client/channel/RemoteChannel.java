@@ -6,6 +6,7 @@ import clojure.lang.Util;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -94,6 +95,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
    * Returns a handle whose puts pass through the Clojure {@code transducer}, in this process.
    *
    * @param exceptionHandler gets what the transducer throws; a result other than null is put
+   * @throws IllegalArgumentException unless {@code transducer} is composed of {@code map}, {@code
+   *     filter}, {@code remove}, {@code keep}, {@code mapcat}, {@code cat} and {@code replace}
    */
   public RemoteChannel<T> withTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
     ChannelWriter transducing =
@@ -125,7 +128,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return channels.store;
   }
 
-  void create(ChannelBuffer buffer, TimeToLive ttl) {
+  void create(@Nullable ChannelBuffer requested, TimeToLive ttl) {
+    ChannelBuffer buffer =
+        requested == null ? new ChannelBuffer(ChannelBuffer.Kind.UNBUFFERED, 0) : requested;
     Operation creation =
         ttl.isLimited()
             ? new Operation.CreateExpiringChannel(name, buffer, ttl)
@@ -134,9 +139,36 @@ public final class RemoteChannel<T> implements ChannelHandle {
         creation,
         "creating ",
         result -> {
-          isPromise = ((Result.ChannelOpened) result).buffer().kind() == ChannelBuffer.Kind.PROMISE;
+          ChannelBuffer existing = ((Result.ChannelOpened) result).buffer();
+          if (requested != null) {
+            requireSameBehavior(existing, requested);
+          }
+          isPromise = existing.kind() == ChannelBuffer.Kind.PROMISE;
           return this;
         });
+  }
+
+  /** The size of a fixed buffer decides only when a put waits, so a deploy may change it. */
+  private void requireSameBehavior(ChannelBuffer existing, ChannelBuffer requested) {
+    if (existing.kind() != requested.kind()
+        || (existing.kind() != ChannelBuffer.Kind.FIXED && existing.size() != requested.size())) {
+      throw new IllegalArgumentException(
+          this
+              + " already exists with "
+              + describeBuffer(existing)
+              + ", so it cannot be opened with "
+              + describeBuffer(requested)
+              + "; omit the buffer to use the channel as it is, or drain and delete it first");
+    }
+  }
+
+  private static String describeBuffer(ChannelBuffer buffer) {
+    return switch (buffer.kind()) {
+      case UNBUFFERED -> "no buffer (the default of lsa/chan)";
+      case PROMISE -> "a promise buffer";
+      case FIXED, DROPPING, SLIDING ->
+          "a " + buffer.kind().name().toLowerCase(Locale.ROOT) + " buffer of " + buffer.size();
+    };
   }
 
   /** {@code decoder} also gives the result of an outcome that is resolved later. */
@@ -152,11 +184,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
     // A later delivery may belong to a channel that has been created again.
     HeldDeliveries held = channels.getHeldDeliveries();
     List<Delivery<?>> deliveries = held.listDeliveries(name);
-    List<TransformedPuts> transducers = channels.transducers.listTransducers(name);
     Function<Result, @Nullable Void> decoder =
         result -> {
           deliveries.forEach(held::dropUnlessClaimed);
-          transducers.forEach(TransformedPuts::discardInputs);
           return null;
         };
     execute(new Operation.DeleteChannel(name), "deleting ", decoder);
@@ -207,7 +237,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return writer.putAndWait(value, options, /* acceptsRefusal= */ false);
   }
 
-  /** Like {@link #put}. Puts from one thread reach the channel in order. */
+  /** Like {@link #put}. The puts of one client reach the channel in order. */
   public CompletableFuture<Boolean> putAsync(T value) {
     return putAsync(value, PutOptions.DEFAULTS);
   }

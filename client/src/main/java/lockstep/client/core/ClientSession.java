@@ -2,10 +2,8 @@ package lockstep.client.core;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import lockstep.protocol.BundleId;
@@ -299,8 +297,7 @@ final class ClientSession {
       return;
     }
     RequestWindow expiredWindow = reset();
-    Set<Long> carriedPutIds = new HashSet<>();
-    expiredWindow.listUnsent().forEach(request -> carryOver(request, carriedPutIds));
+    expiredWindow.listUnsent().forEach(this::carryOver);
     String message = "the session on shard " + shard.index + " ended before the result arrived";
     expiredWindow.getUnanswered().forEach(request -> request.failAsUnresolvable(message));
     watches.handleSessionExpired();
@@ -320,45 +317,17 @@ final class ClientSession {
   }
 
   /** Moves an unsent request to the next session, unless it refers to state of the last one. */
-  private void carryOver(Request request, Set<Long> carriedPutIds) {
+  private void carryOver(Request request) {
     if (request.operation instanceof Operation.AddDemand
         || request.operation instanceof Operation.CancelDemand
         || request.operation instanceof Operation.CancelReservation) {
       request.fail(RequestFailure.createUnavailable("the session ended"));
       return;
-    } else if (request.operation instanceof Operation.PutPart part
-        && part.index() > 0
-        && !carriedPutIds.contains(part.putId())) {
-      request.failAsUnresolvable("the session ended between the parts of the put");
-      return;
     }
     if (request.operation instanceof Operation.PutReserved put) {
       request.operation = new Operation.PutReserved(put.channel(), 0, put.value());
     } else if (request.operation instanceof Operation.PutAll put) {
-      request.operation =
-          new Operation.PutAll(put.channel(), put.values(), 0, put.isContinuation());
-    } else if (request.operation instanceof Operation.PutAccumulated put) {
-      request.operation =
-          new Operation.PutAccumulated(
-              put.channel(),
-              put.values(),
-              0,
-              put.isContinuation(),
-              put.channelId(),
-              put.flushesOutputs());
-    } else if (request.operation instanceof Operation.PutPart put) {
-      carriedPutIds.add(put.putId());
-      request.operation =
-          new Operation.PutPart(
-              put.channel(),
-              put.values(),
-              0,
-              put.isContinuation(),
-              put.isAccumulated(),
-              put.channelId(),
-              put.putId(),
-              put.index(),
-              put.isLast());
+      request.operation = new Operation.PutAll(put.channel(), put.values(), 0, false);
     }
     window.add(request);
   }
@@ -468,9 +437,7 @@ final class ClientSession {
     }
     if (!areParkedRequestsAbandoned) {
       areParkedRequestsAbandoned = true;
-      window.getUnanswered().stream()
-          .filter(request -> request.canPark && !request.isAwaitedOnClose())
-          .forEach(this::abandon);
+      window.getUnanswered().stream().filter(request -> request.canPark).forEach(this::abandon);
     }
     if (window.getUnanswered().isEmpty()) {
       sendClose();

@@ -36,7 +36,6 @@ final class ParkingQueue {
   private enum Kind {
     WRITE,
     AWAIT,
-    AWAIT_CLOSE,
     TRANSACTION
   }
 
@@ -72,8 +71,6 @@ final class ParkingQueue {
           : new Lane(Kind.TRANSACTION, transact.putChannels().get(0));
     } else if (request.operation instanceof Operation.AwaitNotice await) {
       return new Lane(Kind.AWAIT, await.channel());
-    } else if (request.operation instanceof Operation.AwaitClose await) {
-      return new Lane(Kind.AWAIT_CLOSE, await.channel());
     }
     return request.operation instanceof Operation.ChannelOperation operation
             && (request.canPark || (DeferredWrites.isWrite(operation) && !operation.isPut()))

@@ -22,15 +22,10 @@ final class QueuedCloses {
 
   /** Keeps {@code write}, which was just submitted, from waiting for room that it does not need. */
   void handleWrite(Request write) {
-    // A close without a timeout belongs to a transducer's step, and takes effect with its put.
     boolean hasTimeout = write.deadline != ClientScheduler.NEVER;
     if (write.operation instanceof Operation.CloseChannel close) {
       if (hasTimeout && session.getWindow().isLastQueuedWrite(write)) {
         session.putBarriers.runIfBlocked(write, () -> unblockClose(write, close));
-      }
-    } else if (followsFinalOutputs(write.operation)) {
-      if (session.getWindow().isLastQueuedWrite(write)) {
-        session.putBarriers.runIfBlocked(write, () -> flushPutsBefore(write));
       }
     } else if (hasTimeout && write.operation instanceof Operation.PutAll put && !put.isPut()) {
       if (session.getWindow().isLastQueuedWrite(write)) {
@@ -41,31 +36,8 @@ final class QueuedCloses {
     }
   }
 
-  /** Returns whether the close of this client, or another's of the channel, awaits it. */
-  private static boolean followsFinalOutputs(Operation operation) {
-    return operation instanceof Operation.PutAccumulated accumulated
-        ? accumulated.flushesOutputs()
-        : operation instanceof Operation.PutAll put
-            && put.reservationSequence() == Operation.AwaitClose.RESERVATION_SEQUENCE;
-  }
-
-  private void flushPutsBefore(Request request) {
-    session.submitInternal(
-        new Operation.FlushPuts(request.getChannel()),
-        ClientScheduler.NEVER,
-        ClientSession.IGNORING_HANDLER);
-    if (!session.isClosing()) {
-      session.putBarriers.runIfBlocked(request, () -> flushPutsBefore(request));
-    }
-  }
-
   private void unblockClose(Request request, Operation.CloseChannel close) {
     ObjectName channel = close.channel();
-    if (close.flushesPuts()) {
-      // Its result promises that the puts outlive this client, so all of them must be sent first.
-      flushPutsBefore(request);
-      return;
-    }
     Request earlierFinish = finishRequests.get(channel);
     if (earlierFinish != null && earlierFinish.isUnsent()) {
       // If that close has failed, the puts since then precede this one.

@@ -357,10 +357,6 @@ final class Request extends ClientCommand implements Cancellable {
     return handler != null && handler.acceptsRefusal();
   }
 
-  boolean isAwaitedOnClose() {
-    return handler != null && handler.isAwaitedOnClose();
-  }
-
   boolean isHandlerPending() {
     return handler != null;
   }
@@ -439,7 +435,7 @@ final class Request extends ClientCommand implements Cancellable {
         && put.succeededPut == null
         && canPark
         && operation.isPut()
-        && (result instanceof Result.Done || result instanceof Result.ChannelIdentified)) {
+        && result instanceof Result.Done) {
       deferredResult = result;
       put.succeededPut = this;
     } else {

@@ -21,14 +21,6 @@ public interface ResultHandler extends FailureHandler {
   }
 
   /**
-   * Returns whether a closing client waits for this put instead of abandoning it. The put must not
-   * wait for room.
-   */
-  default boolean isAwaitedOnClose() {
-    return false;
-  }
-
-  /**
    * Returns the channels on which a transaction follows the pending puts of its thread, or null if
    * its operation lists them.
    */

@@ -301,13 +301,9 @@ class QueuedPutsTest {
     }
   }
 
-  private List<Operation> closeFullChannel(boolean flushesPuts) {
+  private List<Operation> closeFullChannel() {
     queueOnePut();
-    client.submit(
-        new Operation.CloseChannel(CHANNEL, flushesPuts),
-        null,
-        TimeUnit.SECONDS.toNanos(10),
-        handler);
+    client.submit(new Operation.CloseChannel(CHANNEL), null, TimeUnit.SECONDS.toNanos(10), handler);
     assertThat(leader.drainOperations()).containsExactly(BARRIER);
     leader.reply(3, DONE);
     return leader.drainOperations();
@@ -315,7 +311,7 @@ class QueuedPutsTest {
 
   @Test
   void closeDoesNotWaitForRoom() {
-    assertThat(closeFullChannel(false)).containsExactly(new Operation.StartClose(CHANNEL));
+    assertThat(closeFullChannel()).containsExactly(new Operation.StartClose(CHANNEL));
     leader.reply(4, DONE);
     assertThat(submitOperation(new Operation.Put(CHANNEL, new byte[1]))).containsExactly(BARRIER);
     leader.reply(5, new Result.Closed());
@@ -323,13 +319,5 @@ class QueuedPutsTest {
     leader.reply(1, DONE);
     assertThat(leader.drainOperations())
         .hasExactlyElementsOfTypes(Operation.Put.class, Operation.FinishClose.class);
-  }
-
-  @Test
-  void closeWithFinalOutputsFlushesThePutsBeforeThem() {
-    assertThat(closeFullChannel(true)).containsExactly(new Operation.FlushPuts(CHANNEL), BARRIER);
-    List.of(1L, 2L, 4L, 5L).forEach(sequence -> leader.reply(sequence, DONE));
-    assertThat(leader.drainOperations())
-        .hasExactlyElementsOfTypes(Operation.Put.class, Operation.CloseChannel.class);
   }
 }

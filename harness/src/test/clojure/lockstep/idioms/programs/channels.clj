@@ -156,15 +156,6 @@
     (a/onto-chan! channel (range 6))
     (drain-channel channel)))
 
-(defprogram batching-transducer-flushes-on-close
-  (let [channel (make-chan 1 (comp (dedupe) (partition-all 3)))]
-    (a/onto-chan! channel [1 1 2 3 3 4 5])
-    (drain-channel channel)))
-
-(defprogram terminating-transducer-closes-channel
-  (let [channel (make-chan 5 (take 2))]
-    [(mapv #(a/>!! channel %) [:a :b :c]) (drain-channel channel)]))
-
 (defprogram transducer-exception-handler
   (let [channel (make-chan 5 (map #(/ 6 %)) (fn [failure] {:error (ex-message failure)}))]
     (a/onto-chan! channel [1 0 4])
