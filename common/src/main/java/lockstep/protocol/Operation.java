@@ -111,12 +111,27 @@ public sealed interface Operation {
 
   /** Creates the channel unless it exists. Result: {@link Result.ChannelOpened}. */
   sealed interface ChannelCreation extends ChannelOperation {
-    ChannelBuffer buffer();
+    @Nullable ChannelBuffer buffer();
+  }
+
+  /**
+   * Creates the channel unless it exists; one that exists keeps its own TTL. Result: {@link
+   * Result.ChannelOpened}, or {@code FUNCTION_REJECTED} if {@code buffer} conflicts with it.
+   *
+   * @param buffer null accepts any existing buffer, and creates an unbuffered channel
+   */
+  @Tag(72)
+  record CreateChannel(ObjectName channel, @Nullable ChannelBuffer buffer, TimeToLive ttl)
+      implements ChannelCreation {
+    public CreateChannel(ObjectName channel, @Nullable ChannelBuffer buffer) {
+      this(channel, buffer, TimeToLive.UNLIMITED);
+    }
   }
 
   /** Creates a channel that does not expire. */
   @Tag(10)
-  record CreateChannel(ObjectName channel, ChannelBuffer buffer) implements ChannelCreation {}
+  record CreateLastingChannel(ObjectName channel, ChannelBuffer buffer)
+      implements ChannelCreation {}
 
   /** A channel that exists keeps its own TTL. */
   @Tag(70)

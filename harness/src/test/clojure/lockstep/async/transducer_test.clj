@@ -86,7 +86,7 @@
             channel (open channel-name existing)]
         (is (= channel (open channel-name existing) (open channel-name nil) (lsa/chan *client* channel-name)))
         (doseq [requested (remove #{existing} buffers)]
-          (is (thrown-with-msg? IllegalArgumentException #"already exists with .*; omit the buffer"
+          (is (thrown-with-msg? lockstep.handle.LockstepException #"already exists with .*; omit the buffer"
                                 (open channel-name requested))))))))
 
 (deftest existing-fixed-buffer-keeps-its-size

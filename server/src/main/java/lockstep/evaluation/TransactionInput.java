@@ -40,7 +40,10 @@ public interface TransactionInput {
     NOT_RESERVED,
 
     /** The channel is full, so the run commits only if it acknowledges a value of that channel. */
-    OPEN_FOR_REQUEUE;
+    OPEN_FOR_REQUEUE,
+
+    /** The channel has no buffer, so a put fails. */
+    UNBUFFERED;
 
     public boolean isOpen() {
       return this == OPEN || this == OPEN_FOR_REQUEUE;

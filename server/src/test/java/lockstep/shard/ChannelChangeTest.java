@@ -89,7 +89,7 @@ class ChannelChangeTest {
 
   @Test
   void noPutSucceedsAfterOneFoundTheChannelExpired() {
-    owner.call(new Operation.CreateExpiringChannel(channel, BUFFER, new TimeToLive(300)));
+    owner.call(new Operation.CreateChannel(channel, BUFFER, new TimeToLive(300)));
     assertThat(runPutsAround(() -> fixture.advanceTime(Duration.ofSeconds(1))))
         .isEqualTo("a=true b=false ");
   }

@@ -318,23 +318,6 @@ class ChannelTest {
   }
 
   @Test
-  void reservationOnUnbufferedChannelWaitsForTaker() {
-    createChannel(ChannelBuffer.Kind.UNBUFFERED, 0);
-    assertThat(producer.call(new Operation.Reserve(channel, false))).isEqualTo(WOULD_BLOCK);
-    assertThat(producer.call(new Operation.Reserve(channel, true))).isNull();
-    long reservation = producer.lastSequence;
-    assertThat(worker.call(new Operation.AwaitNotice(channel, 1))).isNull();
-    assertThat(producer.results.get(reservation)).isInstanceOf(Result.ChannelOpened.class);
-    fixture.checkReplicas();
-    otherWorker.call(new Operation.CloseChannel(channel));
-    assertThat(producer.call(new Operation.PutReserved(channel, reservation, new byte[1])))
-        .isNull();
-    assertThat(worker.results.get(1L)).isInstanceOf(Result.Notified.class);
-    assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
-    assertThat(producer.results.get(producer.lastSequence)).isEqualTo(DONE);
-  }
-
-  @Test
   void reservationEndsWithItsClient() {
     createChannel(ChannelBuffer.Kind.FIXED, 1);
     assertThat(worker.call(new Operation.Reserve(channel, false))).isEqualTo(DONE);

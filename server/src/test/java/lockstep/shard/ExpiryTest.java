@@ -160,8 +160,8 @@ class ExpiryTest {
 
   @Test
   void expiredChannelEndsItsWaitingTakes() {
-    owner.call(new Operation.CreateExpiringChannel(name, BUFFER, new TimeToLive(1000)));
-    owner.call(new Operation.CreateExpiringChannel(name, BUFFER, new TimeToLive(1)));
+    owner.call(new Operation.CreateChannel(name, BUFFER, new TimeToLive(1000)));
+    owner.call(new Operation.CreateChannel(name, BUFFER, new TimeToLive(1)));
     owner.append("v", name);
     owner.demand(name, 1);
     advanceMillis(1000);

@@ -70,14 +70,14 @@ class PutAdmissionTest {
   }
 
   @Test
-  void transactionWaitsForEarlierPutsAndForATaker() {
-    createChannel(Kind.UNBUFFERED, 0);
+  void transactionWaitsForEarlierPutsAndForRoom() {
+    createChannel(Kind.FIXED, 1);
     List.of("1", "2", "3").forEach(value -> producer.put(channel, value));
     long transaction = putInTransaction("4");
-    assertThat(takeValues(3)).containsExactly("1", "2", "3");
+    assertThat(takeValues(2)).containsExactly("1", "2");
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(producer.results).doesNotContainKey(transaction);
-    assertThat(takeValues(1)).endsWith("4");
+    assertThat(takeValues(2)).endsWith("3", "4");
   }
 
   @Test
@@ -87,26 +87,6 @@ class PutAdmissionTest {
     producer.put(channel, "8");
     putInTransaction("9");
     assertThat(takeValues(9)).hasSize(9).isSorted();
-  }
-
-  @Test
-  void transactionServesAWaitingAltsTake() {
-    createChannel(Kind.UNBUFFERED, 0);
-    long await = worker.send(new Operation.AwaitNotice(channel, 1));
-    long transaction = putInTransaction("a");
-    assertThat(worker.results.get(await)).isInstanceOf(Result.Notified.class);
-    assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
-    assertThat(producer.getReturned(transaction)).isEqualTo("committed");
-  }
-
-  @Test
-  void transactionServesATakerThatOnlyPolls() {
-    createChannel(Kind.UNBUFFERED, 0);
-    putInTransaction("a");
-    assertThat(
-            List.of(
-                worker.call(new Operation.Poll(channel)), worker.call(new Operation.Poll(channel))))
-        .hasAtLeastOneElementOfType(Result.Taken.class);
   }
 
   @Test
@@ -134,7 +114,7 @@ class PutAdmissionTest {
     createChannel(Kind.UNBUFFERED, 0);
     createDueValue();
     worker.call(new Operation.AwaitNotice(channel, 1));
-    assertThat(producer.call(new Operation.Reserve(channel, false))).isEqualTo(WOULD_BLOCK);
+    assertThat(producer.results.get(offerValue())).isEqualTo(WOULD_BLOCK);
   }
 
   @Test
@@ -167,25 +147,6 @@ class PutAdmissionTest {
     assertThat(producer.results.get(offer)).isEqualTo(WOULD_BLOCK);
   }
 
-  @Test
-  void transactionOnTwoUnbufferedChannelsNeedsNoTakerOnBothAtOnce() {
-    createChannel(Kind.UNBUFFERED, 0);
-    ObjectName other = fixture.createName("other", 0);
-    producer.call(new Operation.CreateChannel(other, new ChannelBuffer(Kind.UNBUFFERED, 0)));
-    producer.put(channel, "1");
-    producer.transact(
-        List.of(),
-        List.of(),
-        List.of(other, channel),
-        run -> run.put(other, "3") + " " + run.put(channel, "2"));
-    fixture.advanceTime(Duration.ofSeconds(1));
-    takeValues(2);
-    fixture.advanceTime(Duration.ofSeconds(1));
-    assertThat(worker.getDeliveredValues()).containsExactly("1", "2");
-    worker.demand(other, 1);
-    assertThat(worker.getDeliveredValues()).containsExactly("1", "2", "3");
-  }
-
   @ParameterizedTest
   @CsvSource({"DROPPING,c", "SLIDING,d"})
   void bufferKeepsOneMoreValueForEachWaitingAltsTake(Kind kind, String lastValue) {
@@ -204,30 +165,6 @@ class PutAdmissionTest {
   }
 
   @Test
-  void reservedPutNeedsATakeThatWins() {
-    createChannel(Kind.UNBUFFERED, 0);
-    long await = worker.send(new Operation.AwaitNotice(channel, 1));
-    long reservation = producer.send(new Operation.Reserve(channel, false));
-    worker.abandon(await);
-    assertThat(producer.call(new Operation.PutReserved(channel, reservation, new byte[1])))
-        .isEqualTo(WOULD_BLOCK);
-  }
-
-  @Test
-  void reservedPutKeepsItsAltsTakeUntilThatHasLost() {
-    createChannel(Kind.UNBUFFERED, 0);
-    worker.send(new Operation.AwaitNotice(channel, 1));
-    long reservation = producer.send(new Operation.Reserve(channel, true));
-    long nextReservation = producer.send(new Operation.Reserve(channel, true));
-    long put = producer.send(new Operation.PutReserved(channel, reservation, new byte[1]));
-    fixture.settle();
-    fixture.checkReplicas();
-    assertThat(producer.results).doesNotContainKeys(put, nextReservation);
-    worker.call(new Operation.ReleaseNotices(channel));
-    assertThat(producer.results.get(put)).isEqualTo(WOULD_BLOCK);
-  }
-
-  @Test
   void overtakenCloseRefusesTheLaterPutsOfItsSession() {
     createChannel(Kind.FIXED, 4);
     producer.call(new Operation.StartClose(channel));
@@ -242,8 +179,7 @@ class PutAdmissionTest {
   @Test
   void unfinishedCloseUsesNoRoom() {
     createChannel(Kind.UNBUFFERED, 0);
-    worker.send(new Operation.AwaitClose(channel));
-    fixture.settle();
+
     producer.send(new Operation.StartClose(channel));
     long put = producer.send(new Operation.Put(channel, new byte[1]));
     fixture.settle();
@@ -265,24 +201,5 @@ class PutAdmissionTest {
     producer.connection.close();
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.Closed());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"UNBUFFERED,0", "FIXED,1"})
-  void takeThatHasMadeRoomForAPutCannotBeUndone(Kind kind, int size) {
-    createChannel(kind, size);
-    List.of("1", "2").forEach(value -> producer.put(channel, value));
-    takeValues(1);
-    assertThat(worker.call(Operation.UndoDeliveries.of(List.of(worker.deliveries.get(0).id()))))
-        .isEqualTo(WOULD_BLOCK);
-  }
-
-  @Test
-  void transactionAmongLaterPutsNeedsATaker() {
-    createChannel(Kind.UNBUFFERED, 0);
-    putInTransaction("1");
-    List.of("2", "3").forEach(value -> producer.put(channel, value));
-    takeValues(1);
-    assertThat(fixture.shards.get(0).getStatistics().bufferedValueCount()).isZero();
   }
 }

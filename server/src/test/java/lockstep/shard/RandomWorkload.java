@@ -62,9 +62,7 @@ final class RandomWorkload {
     int size = random.nextInt(4);
     watcher.call(
         new Operation.CreateChannel(
-            channel,
-            new ChannelBuffer(
-                size == 0 ? ChannelBuffer.Kind.UNBUFFERED : ChannelBuffer.Kind.FIXED, size)));
+            channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, Math.max(size, 1))));
     watcher.append("", keys.get(0));
     watcher.call(new Operation.Watch(keys.get(0)));
     workers.addAll(List.of(fixture.connect(0), fixture.connect(0)));

@@ -180,6 +180,7 @@ final class ScriptedEvaluator implements Evaluator {
       return switch (input.getPutAccess(channel)) {
         case OPEN, OPEN_FOR_REQUEUE -> puts.add(new Evaluation.Put(channel, value.getBytes(UTF_8)));
         case CLOSED, NOT_FOUND -> false;
+        case UNBUFFERED -> fail(FailureKind.FUNCTION_REJECTED).isEmpty();
         case NOT_RESERVED -> unreservedChannels.add(channel);
       };
     }

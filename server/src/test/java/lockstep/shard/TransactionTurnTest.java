@@ -35,8 +35,8 @@ class TransactionTurnTest {
   }
 
   private static void createFullChannel(TestClient client, ObjectName name, int size) {
-    Kind kind = size == 0 ? Kind.UNBUFFERED : Kind.FIXED;
-    client.call(new Operation.CreateChannel(name, new ChannelBuffer(kind, size)));
+
+    client.call(new Operation.CreateChannel(name, new ChannelBuffer(Kind.FIXED, size)));
     for (int count = 0; count < size; count++) {
       client.put(name, "buffered");
     }
@@ -76,7 +76,7 @@ class TransactionTurnTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,0", "0,1", "0,3", "1,0", "1,1", "1,3"})
+  @CsvSource({"0,1", "0,3", "1,1", "1,3"})
   void takeMakesRoomForTheTransactionBeforeLaterPuts(int origin, int size) {
     createFullChannel(producer, channel, size);
     long transaction = startTransactionBeforePuts(origin);
@@ -86,37 +86,6 @@ class TransactionTurnTest {
     assertThat(countBufferedValues(0)).isEqualTo(size);
     worker.demand(channel, size + 2);
     assertThat(worker.getDeliveredValues()).endsWith("transaction", "later", "last");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void pollOfAnUnbufferedChannelGetsTheValueOfTheTransaction(int origin) {
-    createFullChannel(producer, channel, 0);
-    startTransactionBeforePuts(origin);
-    assertThat(pollValue()).isEqualTo("transaction");
-    assertThat(pollValue()).isEqualTo("later");
-    assertThat(countBufferedValues(0)).isZero();
-  }
-
-  @Test
-  void altsTakeThatLosesIsNoTaker() {
-    createFullChannel(producer, channel, 0);
-    worker.send(new Operation.AwaitNotice(channel, 1));
-    long transaction = startTransaction(1, List.of(), channel);
-    worker.call(new Operation.ReleaseNotices(channel));
-    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.Done());
-    assertThat(origins.get(1).results).doesNotContainKey(transaction);
-    assertThat(pollValue()).isEqualTo("transaction");
-  }
-
-  @Test
-  void predictionOfASecondChannelDoesNotReplaceTheTaker() {
-    createFullChannel(producer, channel, 0);
-    List<ObjectName> prediction = List.of(channel, fixture.createName("other", 0));
-    producer.transact(List.of(), List.of(), prediction, run -> "" + run.put(channel, "a"));
-    fixture.advanceTime(Duration.ofSeconds(1));
-    assertThat(countBufferedValues(0)).isZero();
-    assertThat(pollValue()).isEqualTo("a");
   }
 
   @Test
@@ -156,52 +125,6 @@ class TransactionTurnTest {
     }
     worker.demand(channel, 3);
     assertThat(worker.getDeliveredValues()).containsExactly("buffered", "earlier", "transaction");
-  }
-
-  @Test
-  void putOnAnUnbufferedChannelDoesNotOverfillAnother() {
-    ObjectName other = fixture.createName("other", 0);
-    createFullChannel(producer, other, 0);
-    createFullChannel(producer, channel, 1);
-    long transaction = startTransaction(0, List.of(), other, channel);
-    assertThat(origins.get(0).results).doesNotContainKey(transaction);
-    assertThat(fixture.shards.get(0).getStatistics().bufferedValueCount()).isEqualTo(1);
-    worker.demand(channel, 1);
-    assertThat(fixture.shards.get(0).getStatistics().bufferedValueCount()).isEqualTo(2);
-    worker.demand(other, 1);
-    assertThat(origins.get(0).getReturned(transaction)).isEqualTo("committed");
-  }
-
-  @Test
-  void pollMeetsATransactionBehindAWaitingAltsPut() {
-    createFullChannel(producer, channel, 0);
-    producer.send(new Operation.Reserve(channel, true));
-    startTransaction(1, List.of(), channel);
-    assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
-  }
-
-  private long withdrawTakeBeforeTheCommit() {
-    createFullChannel(producer, channel, 0);
-    startTransactionBeforePuts(1);
-    fixture.holdMessages(envelope -> true);
-    worker.demand(channel, 1);
-    return worker.send(new Operation.ReduceDemand(channel, 1));
-  }
-
-  @Test
-  void withdrawalWaitsForTheTransactionThatItsTakeHasMet() {
-    long withdrawal = withdrawTakeBeforeTheCommit();
-    fixture.releaseMessages();
-    assertThat(worker.getDeliveredValues()).containsExactly("transaction");
-    assertThat(worker.results.get(withdrawal)).isEqualTo(new Result.DemandReduced(0));
-  }
-
-  @Test
-  void laterRequestDoesNotOvertakeAWithdrawal() {
-    long withdrawal = withdrawTakeBeforeTheCommit();
-    worker.demand(channel, 1);
-    assertThat(worker.results.get(withdrawal)).isEqualTo(new Result.DemandReduced(1));
-    fixture.releaseMessages();
   }
 
   @Test
@@ -281,16 +204,6 @@ class TransactionTurnTest {
   }
 
   @Test
-  void repeatedPeekFindsATransactionBehindAWaitingAltsPut() {
-    createFullChannel(producer, channel, 0);
-    producer.send(new Operation.Reserve(channel, true));
-    startTransaction(1, List.of(), channel);
-    worker.call(new Operation.Peek(channel));
-    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.Done());
-    assertThat(pollValue()).isEqualTo("transaction");
-  }
-
-  @Test
   void transactionsWithTurnsInOppositeOrderDoNotDeadlock() {
     ObjectName other = fixture.createName("other", 0);
     createFullChannel(producer, channel, 1);
@@ -309,38 +222,42 @@ class TransactionTurnTest {
 
   @Test
   void abandonedTransactionEndsItsTurnAtOnce() {
-    createFullChannel(producer, channel, 0);
+    createFullChannel(producer, channel, 1);
     origins.get(1).abandon(startTransactionBeforePuts(1));
     fixture.settle();
     worker.demand(channel, 1);
-    assertThat(worker.getDeliveredValues()).containsExactly("later");
+    assertThat(producer.unanswered).as("the last put").hasSize(1);
+    worker.demand(channel, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "later");
   }
 
   @Test
-  void transactionOfALostShardDelaysTakersOnlyBriefly() {
-    createFullChannel(producer, channel, 0);
+  void transactionOfALostShardKeepsItsRoomOnlyBriefly() {
+    createFullChannel(producer, channel, 1);
     startTransactionBeforePuts(1);
     fixture.holdMessages(envelope -> true);
-    long poll = worker.send(new Operation.Poll(channel));
-    worker.demand(channel, 1);
+    assertThat(pollValue()).isEqualTo("buffered");
+    assertThat(countBufferedValues(0)).isZero();
     fixture.advanceTime(Duration.ofSeconds(3));
-    assertThat(worker.results.get(poll)).isInstanceOf(Result.Taken.class);
-    assertThat(worker.getDeliveredValues()).hasSize(1);
+    assertThat(countBufferedValues(0)).isOne();
     fixture.releaseMessages();
     fixture.advanceTime(Duration.ofSeconds(1));
-    assertThat(countBufferedValues(0)).isZero();
-    assertThat(pollValue()).isEqualTo("transaction");
+    worker.demand(channel, 3);
+    assertThat(worker.getDeliveredValues()).containsExactly("later", "last", "transaction");
   }
 
   @Test
   void newLeaderKeepsNoRoomForATransactionThatHasEnded() {
-    createFullChannel(producer, channel, 0);
+    createFullChannel(producer, channel, 1);
     long transaction = startTransactionBeforePuts(1);
     fixture.failOver(0);
     origins.get(1).abandon(transaction);
     worker.reconnect();
+    producer.reconnect();
     worker.demand(channel, 1);
-    assertThat(worker.getDeliveredValues()).containsExactly("later");
+    assertThat(producer.unanswered).as("the last put").hasSize(1);
+    worker.demand(channel, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("buffered", "later");
   }
 
   @ParameterizedTest

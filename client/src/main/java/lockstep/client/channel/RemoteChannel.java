@@ -6,7 +6,6 @@ import clojure.lang.Util;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -128,47 +127,16 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return channels.store;
   }
 
-  void create(@Nullable ChannelBuffer requested, TimeToLive ttl) {
-    ChannelBuffer buffer =
-        requested == null ? new ChannelBuffer(ChannelBuffer.Kind.UNBUFFERED, 0) : requested;
-    Operation creation =
-        ttl.isLimited()
-            ? new Operation.CreateExpiringChannel(name, buffer, ttl)
-            : new Operation.CreateChannel(name, buffer);
+  void create(@Nullable ChannelBuffer buffer, TimeToLive ttl) {
     execute(
-        creation,
+        new Operation.CreateChannel(name, buffer, ttl),
         "creating ",
         result -> {
           ChannelBuffer existing = ((Result.ChannelOpened) result).buffer();
-          if (requested != null) {
-            requireSameBehavior(existing, requested);
-          }
+
           isPromise = existing.kind() == ChannelBuffer.Kind.PROMISE;
           return this;
         });
-  }
-
-  /** The size of a fixed buffer decides only when a put waits, so a deploy may change it. */
-  private void requireSameBehavior(ChannelBuffer existing, ChannelBuffer requested) {
-    if (existing.kind() != requested.kind()
-        || (existing.kind() != ChannelBuffer.Kind.FIXED && existing.size() != requested.size())) {
-      throw new IllegalArgumentException(
-          this
-              + " already exists with "
-              + describeBuffer(existing)
-              + ", so it cannot be opened with "
-              + describeBuffer(requested)
-              + "; omit the buffer to use the channel as it is, or drain and delete it first");
-    }
-  }
-
-  private static String describeBuffer(ChannelBuffer buffer) {
-    return switch (buffer.kind()) {
-      case UNBUFFERED -> "no buffer (the default of lsa/chan)";
-      case PROMISE -> "a promise buffer";
-      case FIXED, DROPPING, SLIDING ->
-          "a " + buffer.kind().name().toLowerCase(Locale.ROOT) + " buffer of " + buffer.size();
-    };
   }
 
   /** {@code decoder} also gives the result of an outcome that is resolved later. */

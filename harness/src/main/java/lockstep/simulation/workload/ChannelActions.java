@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
@@ -19,7 +18,6 @@ import lockstep.client.core.ResultHandler;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
 import lockstep.client.core.Withdrawable;
-import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
@@ -154,12 +152,17 @@ final class ChannelActions {
         id,
         List.of(new Effect.Put(channel.id(), HistoryRecorder.convertToValue(channel, id), false)),
         "a reservation on " + channel.name());
-    AtomicBoolean canBeRefused = new AtomicBoolean(!canPark);
+
     ResultHandler handler =
         context.createHandler(
             id,
             ClientCore.NO_TIMEOUT,
-            result -> recordPutResult(id, channel, !canBeRefused.get(), result));
+            result ->
+                recordPutResult(
+                    id,
+                    channel,
+                    canPark,
+                    isRefusedAsUnbuffered(channel, result) ? new Result.NotApplied() : result));
     context.core.reserve(
         channel.name(),
         canPark,
@@ -167,11 +170,7 @@ final class ChannelActions {
         new PutReservation.Handler() {
           @Override
           public void handleGranted(PutReservation reservation) {
-            // Only an unbuffered reservation can lose its room, which is a take.
-            canBeRefused.set(
-                reservation.isUnbuffered()
-                    && (channel.isTemporary()
-                        || channel.buffer().kind() == ChannelBuffer.Kind.UNBUFFERED));
+
             context.loop.schedule(
                 scheduler.drawLogUniform(MICROSECOND, 100 * MILLISECOND),
                 () -> {
@@ -208,6 +207,10 @@ final class ChannelActions {
         context.drawTimeout(),
         result ->
             recordPlainResult(id, isAbsent(channel, result) ? new Result.NotApplied() : result));
+  }
+
+  static boolean isRefusedAsUnbuffered(Channel channel, Result result) {
+    return channel.canBeUnbuffered() && hasFailure(result, FailureKind.FUNCTION_REJECTED);
   }
 
   static boolean isAbsent(Channel channel, Result result) {

@@ -76,7 +76,7 @@ final class LifecycleActions {
     if (key < 0) {
       submitOperation(
           isCreation
-              ? new Operation.CreateExpiringChannel(name, BUFFER, ttl)
+              ? new Operation.CreateChannel(name, BUFFER, ttl)
               : new Operation.SetChannelTtl(name, ttl),
           onResult);
       return;

@@ -249,6 +249,8 @@ final class ProgramRun {
           puts.add(new Evaluation.Put(put.channel(), encodePut(put.effect())));
       case CLOSED -> refusedValues.add(put.effect().value());
       case NOT_FOUND -> throw new EarlyExit(FailureKind.NOT_FOUND, "no channel " + put.channel());
+      case UNBUFFERED ->
+          throw new EarlyExit(FailureKind.FUNCTION_REJECTED, "no buffer in " + put.channel());
       case NOT_RESERVED ->
           throw new EarlyExit(new Evaluation.NeedsKeys(List.of(), List.of(put.channel())));
     }

@@ -187,7 +187,8 @@ final class TransactionBuilder {
   private boolean isExpected(Result.Failed failure, boolean isRefused) {
     return switch (failure.kind()) {
       case THROWN -> isThrowing || id % ProgramRun.REJECTED_WRITER_DIVISOR == 0;
-      case FUNCTION_REJECTED -> isRefused;
+      case FUNCTION_REJECTED ->
+          isRefused || putChannels.stream().anyMatch(Channel::canBeUnbuffered);
       case DELIVERY_REVOKED -> !deliveries.isEmpty();
       case NOT_FOUND ->
           steps.stream().anyMatch(Program.SetTtl.class::isInstance)

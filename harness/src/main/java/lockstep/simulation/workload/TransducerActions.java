@@ -101,8 +101,7 @@ final class TransducerActions {
     context.recordInvocation(id, List.of(), description);
     Consumer<Result> onResult =
         result -> {
-          if (!(result instanceof Result.ChannelOpened
-              && description instanceof Operation.CreateChannel)) {
+          if (!(description instanceof Operation.CreateChannel)) {
             checkResult(id, channel, result);
           }
         };
@@ -113,6 +112,7 @@ final class TransducerActions {
     if (!(result instanceof Result.Done
         || result instanceof Result.Closed
         || result instanceof Result.NotApplied
+        || ChannelActions.isRefusedAsUnbuffered(channel, result)
         || ChannelActions.isAbsent(channel, result))) {
       throw ClientContext.createUnexpectedResult(id, result);
     }

@@ -51,6 +51,10 @@ final class WorkloadProfile {
       return id < 0;
     }
 
+    boolean canBeUnbuffered() {
+      return isTemporary() || buffer.kind() == ChannelBuffer.Kind.UNBUFFERED;
+    }
+
     boolean isLossless() {
       return !isTemporary()
           && (buffer.kind() == ChannelBuffer.Kind.FIXED

@@ -16,6 +16,7 @@ import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
 import lockstep.handle.Procedure;
 import lockstep.handle.PutOptions;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
@@ -251,6 +252,11 @@ final class ChannelEffects {
         return false;
       }
       case NOT_FOUND -> throw Handles.createNotFoundException(channel, null);
+      case UNBUFFERED ->
+          throw LockstepException.fromFailure(
+              FailureKind.FUNCTION_REJECTED,
+              ChannelBuffer.describeUnbufferedRefusal(
+                  channel.getName(), "a put in a transaction or a dead letter"));
       case NOT_RESERVED -> {
         if (!unreservedChannels.contains(channel.getName())) {
           unreservedChannels.add(channel.getName());

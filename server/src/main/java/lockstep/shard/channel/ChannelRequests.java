@@ -1,8 +1,10 @@
 package lockstep.shard.channel;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
@@ -49,12 +51,15 @@ public final class ChannelRequests {
 
   private Result applyToAbsentChannel(Session session, Operation.ChannelOperation operation) {
     if (operation instanceof Operation.ChannelCreation create) {
-      table.channels.put(
-          create.channel(), new Channel(create.channel(), ++table.lastId, create.buffer()));
+      ChannelBuffer buffer = requireNonNullElse(create.buffer(), ChannelBuffer.UNBUFFERED);
+      table.channels.put(create.channel(), new Channel(create.channel(), ++table.lastId, buffer));
+      if (create instanceof Operation.CreateChannel creation) {
+        table.expiries.setTtl(creation.channel(), creation.ttl());
+      }
       if (create instanceof Operation.CreateExpiringChannel expiring) {
         table.expiries.setTtl(expiring.channel(), expiring.ttl());
       }
-      return new Result.ChannelOpened(create.buffer());
+      return new Result.ChannelOpened(buffer);
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, operation.channel());
     }
@@ -129,12 +134,25 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.SetChannelTtl setTtl) {
       table.expiries.setTtl(channel.name, setTtl.ttl());
       return DONE;
+    } else if (operation instanceof Operation.CreateChannel creation) {
+      return openChannel(channel, creation.buffer());
     } else if (operation instanceof Operation.ChannelCreation) {
       return new Result.ChannelOpened(channel.buffer);
     } else if (operation instanceof Operation.GetStatistics) {
       return new Result.Statistics(table.createStatistics(channel));
     }
     throw new IllegalStateException("unknown operation " + operation.getClass().getSimpleName());
+  }
+
+  private static Result openChannel(Channel channel, @Nullable ChannelBuffer buffer) {
+    if (buffer == null || !buffer.conflictsWith(channel.buffer)) {
+      return new Result.ChannelOpened(channel.buffer);
+    }
+    return new Result.Failed(
+        FailureKind.FUNCTION_REJECTED,
+        ("channel %s already exists with %s, so it cannot be opened with %s; omit the buffer to use the"
+                + " channel as it is, or drain and delete it, and create it again")
+            .formatted(channel.name, channel.buffer.describe(), buffer.describe()));
   }
 
   private @Nullable Result closeChannel(
@@ -224,7 +242,11 @@ public final class ChannelRequests {
 
   private @Nullable Result reserveRoom(
       Channel channel, Session session, long sequence, Operation.Reserve reserve) {
-    if (channel.isClosed) {
+    if (channel.isUnbuffered() && table.getLogFormatVersion() > 3) {
+      return new Result.Failed(
+          FailureKind.FUNCTION_REJECTED,
+          ChannelBuffer.describeUnbufferedRefusal(channel.name, "a put in alts!"));
+    } else if (channel.isClosed) {
       return CLOSED;
     } else if (!canAdmitWrite(channel, true)) {
       return reserve.canPark() ? parkRequest(channel, session, sequence, reserve) : WOULD_BLOCK;
