@@ -1,7 +1,9 @@
 package lockstep.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +12,8 @@ import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.TestCluster;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +41,7 @@ class WithdrawnTakeTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"cancel", "complete", "completeExceptionally", "completeOnTimeout"})
-  void takeKeepsAValueThatWasOvertaken(String method) throws Exception {
+  void takeKeepsAValueThatWasUnderWay(String method) throws Exception {
     try (TestCluster cluster =
             TestCluster.start(options -> options.setNodeCount(1).setShardCount(1));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
@@ -69,6 +73,30 @@ class WithdrawnTakeTest {
       assertThat(take).isDone();
       assertThat(take.get().getValue()).isInstanceOf(HookedTask.class);
       assertThat(take.get().isHeld()).isTrue();
+    }
+  }
+
+  @Test
+  void completionsThatCannotWaitAreRefused() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.start(options -> options.setNodeCount(1).setShardCount(1));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<Object> channel =
+          client.getChannels().openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 2));
+      CompletableFuture<Delivery<Object>> take = channel.takeAsync();
+      List<ThrowingCallable> completions =
+          List.of(
+              () -> take.obtrudeValue(null),
+              () -> take.obtrudeException(new IllegalStateException()),
+              () -> take.completeAsync(() -> null),
+              () -> take.completeAsync(() -> null, Runnable::run));
+      for (ThrowingCallable completion : completions) {
+        assertThatThrownBy(completion)
+            .isInstanceOf(UnsupportedOperationException.class)
+            .hasMessageContaining("call cancel");
+      }
+      channel.put("task");
+      assertThat(take.get().getValue()).isEqualTo("task");
     }
   }
 }

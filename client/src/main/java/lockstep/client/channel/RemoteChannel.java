@@ -20,8 +20,6 @@ import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.ResultHandler;
-import lockstep.client.core.TakeHandler;
-import lockstep.client.core.Withdrawable;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
@@ -254,25 +252,25 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return "a take from " + this;
   }
 
-  /** Takes a value. The timeout or an interrupt withdraws the take. */
+  /** Takes a value. The timeout or an interrupt cancels the take, unless a value is under way. */
   TakeOutcome awaitTake(Duration timeout) throws InterruptedException {
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    Withdrawable take = startTake(outcome::complete);
+    Cancellable take = startTake(outcome::complete);
     try {
       return outcome.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
-      take.withdraw(Withdrawable.Mode.ACCEPT);
+      take.cancel();
       return outcome.join();
     } catch (InterruptedException e) {
-      take.withdraw(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
-      if (!(outcome.join() instanceof TakeOutcome.Taken taken)) {
+      take.cancel();
+      if (outcome.join() instanceof TakeOutcome.Empty) {
         throw e;
       }
       Thread.currentThread().interrupt();
-      return taken;
+      return outcome.join();
     } catch (ExecutionException e) {
       throw new IllegalStateException("a take outcome is never exceptional", e);
     }
@@ -286,7 +284,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return TakeFuture.startTake(this);
   }
 
-  Withdrawable startTake(Consumer<TakeOutcome> receiver) {
+  Cancellable startTake(Consumer<TakeOutcome> receiver) {
     LocalTransaction.checkClusterAccess(this);
     channels.parkedClauses.removeInactive(name);
     return channels.core.take(name, TakeOutcome.createHandler(receiver));
@@ -299,31 +297,27 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   @Nullable Delivery<T> pollWithoutTaker() {
     LocalTransaction.checkClusterAccess(this);
-    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
-    startPoll(channels.runtime.getTimeoutNanos(), TakeOutcome.createHandler(outcome::complete));
-    return accept(outcome.join());
+    return accept(startPoll().join());
   }
 
-  Cancellable startPoll(long timeoutNanos, TakeHandler handler) {
+  CompletableFuture<TakeOutcome> startPoll() {
     channels.parkedClauses.removeInactive(name);
-    return channels.core.poll(name, timeoutNanos, handler);
+    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
+    channels.core.poll(
+        name, channels.runtime.getTimeoutNanos(), TakeOutcome.createHandler(outcome::complete));
+    return outcome;
   }
 
   /** Hands what a take got to the application. A value that cannot be decoded is given back. */
   @Nullable Delivery<T> accept(TakeOutcome outcome) {
-    Delivery<T> delivery = acceptWithoutAutoAck(outcome);
-    return delivery == null ? null : acknowledgeIfAutoAck(delivery);
-  }
-
-  @Nullable Delivery<T> acceptWithoutAutoAck(TakeOutcome outcome) {
     if (outcome instanceof TakeOutcome.Failed failed) {
-      throw ClientRuntime.createException(failed.failure(), describeTake());
+      throw channels.runtime.createException(failed.failure(), describeTake(), result -> null);
     }
     if (!(outcome instanceof TakeOutcome.Taken taken)) {
       return null;
     }
     try {
-      return createDelivery(taken, /* isHandled= */ false);
+      return decode(taken);
     } catch (RuntimeException | Error e) {
       submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), UNDECODABLE_VALUE_DELAY));
       throw e;

@@ -5,11 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import lockstep.client.core.Cancellable;
 import lockstep.client.runtime.UncaughtErrors;
-import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +27,6 @@ final class TakeClause {
 
   /** The position among the parked takes of its channel. 0 until {@link ParkedClauses} sets it. */
   volatile long number;
-
-  /** The value of a poll that had timed out. It is removed under the lock of the call. */
-  private final AtomicReference<@Nullable LateValue> lateValue = new AtomicReference<>();
-
-  private record LateValue(TakeOutcome.Taken taken, Runnable onSettled) {}
 
   /** The clause won with what {@code result} returns or throws. */
   private record Selection(Supplier<@Nullable Object> result, PortCallback callback) {}
@@ -70,7 +62,6 @@ final class TakeClause {
    * the number of polls that the shard is known to have answered.
    */
   static int resumeAll(List<TakeClause> clauses) {
-    clauses.forEach(TakeClause::selectLateValue);
     int answeredCount = 0;
     for (Attempt attempt : pollLocked(clauses)) {
       Selection selection = attempt.selection;
@@ -84,53 +75,9 @@ final class TakeClause {
 
   /** Ends a parked clause with an outcome that has no value. */
   void end(TakeOutcome outcome) {
-    selectLateValue();
     PortCallback callback = ShardProbes.commitIfActive(handler);
     if (callback != null) {
       finish(new Selection(() -> ChannelPort.acceptValue(channel, outcome), callback));
-    }
-  }
-
-  private Cancellable startPoll(CompletableFuture<TakeOutcome> outcome) {
-    return channel.startPoll(
-        ShardProbes.TIMEOUT_NANOS,
-        TakeOutcome.createHandler(outcome::complete, this::tryKeepLateValue));
-  }
-
-  /** A clause that still waits keeps the value, which could otherwise return behind later ones. */
-  private boolean tryKeepLateValue(TakeOutcome.Taken taken, Runnable onSettled) {
-    if (number == 0
-        || !handler.isActive()
-        || !lateValue.compareAndSet(null, new LateValue(taken, onSettled))) {
-      return false;
-    }
-    channel.channels.runtime.getPortExecutor().execute(this::selectLateValue);
-    return true;
-  }
-
-  private void selectLateValue() {
-    if (lateValue.get() == null) {
-      return;
-    }
-    Selection selection = null;
-    handler.getLock().lock();
-    LateValue late = lateValue.getAndSet(null);
-    try {
-      TakeOutcome.Taken taken = late == null ? null : late.taken();
-      if (taken != null && handler.isActive() && !taken.epoch().hasEnded()) {
-        selection = selectValue(taken);
-      } else if (taken != null) {
-        channel.submitUnanswered(
-            new Operation.Nack(taken.delivered().id(), /* isFailure= */ false));
-      }
-    } finally {
-      if (late != null) {
-        late.onSettled().run();
-      }
-      handler.getLock().unlock();
-    }
-    if (selection != null) {
-      finish(selection);
     }
   }
 
@@ -164,7 +111,7 @@ final class TakeClause {
           attempts.add(new Attempt(clause));
         }
       }
-      attempts.forEach(attempt -> attempt.awaitLocked(attempts));
+      attempts.forEach(Attempt::awaitLocked);
       return attempts;
     } finally {
       List<Runnable> restarts = new ArrayList<>(0);
@@ -176,62 +123,39 @@ final class TakeClause {
     }
   }
 
-  private static boolean isReadyWithoutValue(TakeOutcome outcome) {
-    return outcome instanceof TakeOutcome.Drained
-        || (outcome instanceof TakeOutcome.Failed failed && failed.isOverLimit());
-  }
-
   /** One poll for a clause. */
   private static final class Attempt {
     final TakeClause clause;
-    private CompletableFuture<TakeOutcome> future = new CompletableFuture<>();
-    private Cancellable poll;
+    private CompletableFuture<TakeOutcome> future;
     @Nullable Selection selection;
-    private boolean isCancelled;
 
     Attempt(TakeClause clause) {
       this.clause = clause;
-      poll = clause.startPoll(future);
+      future = clause.channel.startPoll();
     }
 
-    /** A poll that is still unsent has taken nothing, so it need not hold up a ready clause. */
-    void cancelIfOtherClauseIsReady() {
-      if (!isCancelled && clause.handler.getGate().hasSuspendedClause()) {
-        isCancelled = true;
-        poll.cancel();
-      }
-    }
-
-    void awaitLocked(List<Attempt> batch) {
-      while (!awaitPoll(batch) && !clause.handler.getGate().hasSuspendedClause()) {
-        future = new CompletableFuture<>();
-        poll = clause.startPoll(future);
+    void awaitLocked() {
+      while (!awaitPoll() && !clause.handler.getGate().hasSuspendedClause()) {
+        future = clause.channel.startPoll();
       }
     }
 
     /** Returns false if the poll got a value that cannot be decoded. */
-    private boolean awaitPoll(List<Attempt> batch) {
-      TakeOutcome outcome;
-      while ((outcome = ShardProbes.await(future, ShardProbes.ACTIVITY_CHECK_INTERVAL_NANOS))
-          == null) {
-        batch.forEach(Attempt::cancelIfOtherClauseIsReady);
-      }
+    private boolean awaitPoll() {
+      TakeOutcome outcome = future.join();
       if (outcome instanceof TakeOutcome.Taken taken) {
         selection = clause.selectValue(taken);
         return selection != null;
-      } else if (isReadyWithoutValue(outcome)) {
+      } else if (!(outcome instanceof TakeOutcome.Empty)) {
         selection =
             new Selection(
-                () -> ChannelPort.acceptValue(clause.channel, future.join()),
-                clause.handler.commit());
-      } else if (outcome instanceof TakeOutcome.Failed) {
-        clause.channel.channels.probes.markUnresponsive(clause.channel.getName());
+                () -> ChannelPort.acceptValue(clause.channel, outcome), clause.handler.commit());
       }
       return true;
     }
 
     boolean wasAnswered() {
-      return !isCancelled && !(future.join() instanceof TakeOutcome.Failed);
+      return !(future.join() instanceof TakeOutcome.Failed);
     }
   }
 }

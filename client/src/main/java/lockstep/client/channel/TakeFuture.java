@@ -1,36 +1,26 @@
 package lockstep.client.channel;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import lockstep.client.core.ClientCore;
-import lockstep.client.core.RequestFailure;
-import lockstep.client.core.ResultHandler;
-import lockstep.client.core.Withdrawable;
+import java.util.function.Supplier;
+import lockstep.client.core.Cancellable;
 import lockstep.client.runtime.ResultFuture;
-import lockstep.protocol.Operation;
-import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The future of {@link RemoteChannel#takeAsync}. The application can end it only once the take is
- * known to hold no value, since giving one back could reorder the channel. A timeout takes effect
- * then. Any other completion blocks until then, and returns false if the take keeps its value.
+ * The future of {@link RemoteChannel#takeAsync}. The application can end it only once the shard has
+ * removed the take, since giving a value back would reorder the channel. A timeout takes effect
+ * then. Any other completion blocks until then, and returns false if the take has a result instead.
  *
  * <p>Public, so that reflective calls from Clojure find the overriding methods.
  */
 public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
   private final RemoteChannel<T> channel;
   private final CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
-  private final Withdrawable take;
-
-  /** The caller that sets this, a withdrawal or the outcome, completes {@link #wasWithdrawn}. */
-  private final AtomicBoolean isClaimed = new AtomicBoolean();
-
-  private final CompletableFuture<Boolean> wasWithdrawn = new CompletableFuture<>();
-  private volatile @Nullable Runnable timeoutAction;
+  private final Cancellable take;
+  private volatile Runnable timeoutAction = () -> {};
 
   private TakeFuture(RemoteChannel<T> channel) {
     super(
@@ -42,8 +32,7 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
 
   static <T> TakeFuture<T> startTake(RemoteChannel<T> channel) {
     TakeFuture<T> future = new TakeFuture<>(channel);
-    var unused = future.whenComplete((delivery, error) -> future.abandonIfUnclaimed());
-    var unusedCompletion =
+    var unused =
         future.outcome.thenAccept(
             result ->
                 future.scheduleCompletion(
@@ -51,104 +40,41 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
     return future;
   }
 
-  /** Handles {@link #completeAsync} and the obtrusion methods, which cannot wait. */
-  private void abandonIfUnclaimed() {
-    if (isClaimed.compareAndSet(false, true)) {
-      take.withdraw(Withdrawable.Mode.ABANDON);
-      wasWithdrawn.complete(true);
-    }
-  }
-
   private void finishTake(TakeOutcome result) {
-    if (isClaimed.get() && !claimOutcome()) {
+    if (result instanceof TakeOutcome.Empty) {
+      timeoutAction.run();
       return;
     }
-    Delivery<T> delivery;
     try {
-      delivery = channel.acceptWithoutAutoAck(result);
+      super.complete(channel.accept(result));
     } catch (RuntimeException | Error e) {
-      if (claimOutcome()) {
-        super.completeExceptionally(e);
-      }
-      return;
+      super.completeExceptionally(e);
     }
-    if (claimOutcome()) {
-      super.complete(delivery == null ? null : channel.acknowledgeIfAutoAck(delivery));
-    } else if (delivery != null) {
-      channel.channels.getHeldDeliveries().markAcknowledged(delivery);
-    }
-  }
-
-  /** Returns false, after applying a pending timeout, if the take was withdrawn. */
-  private boolean claimOutcome() {
-    if (isClaimed.compareAndSet(false, true)) {
-      wasWithdrawn.complete(false);
-    }
-    if (!wasWithdrawn.join()) {
-      return true;
-    }
-    Runnable action = timeoutAction;
-    if (action != null) {
-      action.run();
-    }
-    return false;
   }
 
   /** Does not block, because all futures of the process share one timer thread. */
   private void startTimeout(Runnable action) {
     timeoutAction = action;
-    if (isClaimed.compareAndSet(false, true)) {
-      take.withdraw(Withdrawable.Mode.ACCEPT);
-      var unused =
-          outcome.thenAccept(result -> wasWithdrawn.complete(result instanceof TakeOutcome.Empty));
-    }
+    take.cancel();
   }
 
-  /** Waits until the take holds no value, or this future is done. */
-  private void awaitWithdrawal() {
-    if (isClaimed.compareAndSet(false, true)) {
-      take.withdraw(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
-      if (outcome.join() instanceof TakeOutcome.Taken taken
-          && !taken.delivered().id().isPromised()) {
-        undoDelivery(taken);
-      } else {
-        wasWithdrawn.complete(true);
-      }
-    }
-    if (!wasWithdrawn.join()) {
+  /** Waits until the take is cancelled, or this future has the take's result. */
+  private void awaitCancellation() {
+    take.cancel();
+    if (!(outcome.join() instanceof TakeOutcome.Empty)) {
       handle((delivery, error) -> true).join();
     }
   }
 
-  /** Tries to return a value that may have arrived before the withdrawal. */
-  private void undoDelivery(TakeOutcome.Taken taken) {
-    channel.channels.core.submit(
-        Operation.UndoDeliveries.of(List.of(taken.delivered().id())),
-        null,
-        ClientCore.NO_TIMEOUT,
-        new ResultHandler() {
-          @Override
-          public void handleResult(Result result) {
-            wasWithdrawn.complete(result instanceof Result.Done || taken.epoch().hasEnded());
-          }
-
-          /** The session has ended, and with it the delivery. */
-          @Override
-          public void handleFailure(RequestFailure failure) {
-            wasWithdrawn.complete(true);
-          }
-        });
-  }
-
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
-    awaitWithdrawal();
+    awaitCancellation();
     return super.cancel(mayInterruptIfRunning);
   }
 
   @Override
   public boolean complete(@Nullable Delivery<T> value) {
-    awaitWithdrawal();
+    awaitCancellation();
     return super.complete(value);
   }
 
@@ -158,7 +84,7 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
       startTimeout(() -> super.completeExceptionally(error));
       return false;
     }
-    awaitWithdrawal();
+    awaitCancellation();
     return super.completeExceptionally(error);
   }
 
@@ -170,5 +96,30 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
     var unused = timer.thenRun(() -> startTimeout(() -> super.complete(value)));
     var unusedCleanup = whenComplete((delivery, error) -> timer.cancel(false));
     return this;
+  }
+
+  /** The overload without an executor calls this one. */
+  @Override
+  public CompletableFuture<@Nullable Delivery<T>> completeAsync(
+      Supplier<? extends @Nullable Delivery<T>> supplier, Executor executor) {
+    throw createRefusal("completeAsync");
+  }
+
+  @Override
+  public void obtrudeValue(@Nullable Delivery<T> value) {
+    throw createRefusal("obtrudeValue");
+  }
+
+  @Override
+  public void obtrudeException(Throwable error) {
+    throw createRefusal("obtrudeException");
+  }
+
+  private static UnsupportedOperationException createRefusal(String methodName) {
+    return new UnsupportedOperationException(
+        methodName
+            + " on the future of takeAsync could discard a value that is under way; call cancel,"
+            + " complete or completeExceptionally, and handle the future's result if that returns"
+            + " false");
   }
 }

@@ -1,6 +1,5 @@
 package lockstep.client.channel;
 
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.TakeHandler;
@@ -27,19 +26,7 @@ sealed interface TakeOutcome {
 
   /** Returns a handler that passes the outcome to {@code receiver}, on the event loop. */
   static TakeHandler createHandler(Consumer<TakeOutcome> receiver) {
-    return createHandler(receiver, (taken, onSettled) -> false);
-  }
-
-  /** {@code lateReceiver} implements {@link TakeHandler#tryKeepLateDelivery}. */
-  static TakeHandler createHandler(
-      Consumer<TakeOutcome> receiver, BiPredicate<Taken, Runnable> lateReceiver) {
     return new TakeHandler() {
-      @Override
-      public boolean tryKeepLateDelivery(
-          DeliveredValue delivered, TakerEpoch epoch, Runnable onSettled) {
-        return lateReceiver.test(new Taken(delivered, epoch), onSettled);
-      }
-
       @Override
       public void handleDelivery(DeliveredValue delivered, TakerEpoch epoch) {
         receiver.accept(new Taken(delivered, epoch));

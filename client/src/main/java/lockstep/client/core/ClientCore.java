@@ -110,8 +110,7 @@ public final class ClientCore {
     String excess = describeExcess(operation, bundle);
     if (excess != null) {
       commands.refuse(request, excess);
-    } else if (operation instanceof Operation.Settlement
-        || operation instanceof Operation.UndoDeliveries) {
+    } else if (operation instanceof Operation.Settlement) {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
     } else if (operation.isPut() || operation instanceof Operation.BatchPut) {
@@ -153,20 +152,19 @@ public final class ClientCore {
         new PageRead(commands, request, timeoutNanos, handler), request.prefix().length);
   }
 
-  /** Takes one value, waiting without a timeout. Takes on one channel are served in order. */
-  public Withdrawable take(ObjectName channel, TakeHandler handler) {
+  /**
+   * Takes one value, waiting without a timeout. Takes on one channel are served in order. A
+   * cancellation waits for the shard if the take was sent, and the take may get a value instead.
+   */
+  public Cancellable take(ObjectName channel, TakeHandler handler) {
     Take take = new Take(commands, channel, handler);
     commands.addTake(take);
     return take;
   }
 
-  /**
-   * Takes one value if the channel has one. A cancellation ends only a poll that has not been sent.
-   */
-  public Cancellable poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
-    Poll poll = new Poll(commands, channel, timeoutNanos, handler);
-    commands.addTake(poll);
-    return poll;
+  /** Takes one value if the channel has one. After an unknown outcome, any value is redelivered. */
+  public void poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
+    commands.addTake(new Poll(commands, channel, timeoutNanos, handler));
   }
 
   /** Reserves room for one value; waits for room only if {@code canPark}. */

@@ -241,7 +241,7 @@ final class Request extends ClientCommand implements Cancellable {
       ClientSession putSession = shard.findSession();
       int nextIndex = index + 1;
       if (putSession != null) {
-        putSession.takers.flushTakes(channel);
+        putSession.takers.sendDemand();
       }
       if (putSession != null
           && (!failsFast || shard.isReachable())
@@ -262,11 +262,6 @@ final class Request extends ClientCommand implements Cancellable {
       return;
     }
     ClientSession target = shard.getSession();
-    if (operation.isPut()
-        || operation instanceof Operation.DeleteChannel
-        || (operation instanceof Operation.Reserve && canPark)) {
-      target.takers.flushTakes(getChannel());
-    }
     if (operation instanceof Operation.DeleteChannel
         || operation instanceof Operation.GetStatistics
         || operation instanceof Operation.Peek) {
@@ -275,26 +270,14 @@ final class Request extends ClientCommand implements Cancellable {
     }
     if (operation.isPut()) {
       target.pendingPuts.addPut(this);
-    } else if (operation instanceof Operation.Nack nack && !nack.isFailure()) {
-      target.takers.prepareGiveBack(nack.channel());
     }
+    target.submit(this);
     if (operation instanceof Operation.Offer
         || (operation instanceof Operation.Reserve && !canPark)) {
-      // The offer must see the takes that precede it.
-      target.takers.followWithdrawals(
-          this,
-          getChannel(),
-          WithdrawnTakes::delaysTakes,
-          () -> {
-            target.submit(this);
-            target.queuedCloses.handleWrite(this);
-            target.putBarriers.refuseIfFull(this);
-          });
-    } else {
-      target.submit(this);
-      if (DeferredWrites.isWrite(operation)) {
-        target.queuedCloses.handleWrite(this);
-      }
+      target.queuedCloses.handleWrite(this);
+      target.putBarriers.refuseIfFull(this);
+    } else if (DeferredWrites.isWrite(operation)) {
+      target.queuedCloses.handleWrite(this);
     }
   }
 

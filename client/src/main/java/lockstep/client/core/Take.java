@@ -1,32 +1,32 @@
 package lockstep.client.core;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
-/** A take that waits for a value. */
-final class Take extends ClientCommand implements Withdrawable {
+/** A take that waits for a value. Once its demand is sent, only the shard's answer cancels it. */
+final class Take extends ClientCommand implements Cancellable {
+  enum State {
+    /** It has not joined the {@link Takers}. */
+    STARTING,
+    WAITING,
+    /** It was cancelled after its demand was sent, and the shard has not been told. */
+    CANCELLED,
+    /** The shard was asked to remove its demand. It still gets a value that is under way. */
+    WITHDRAWING,
+    ENDED
+  }
+
   private final CommandQueue commands;
-
-  /** Null once it has been called. */
-  private @Nullable TakeHandler handler;
-
-  final ObjectName channel;
+  private final TakeHandler handler;
   private @Nullable Takers takers;
+  final ObjectName channel;
+  State state = State.STARTING;
 
-  /** The session's requests from this sequence number on were sent after the take started. */
-  long firstSequence;
-
-  @Nullable Mode withdrawalMode;
-  private List<Runnable> successors = List.of();
-
-  /** What the handler got, which its caller can still abandon. */
-  private UnseenValues.@Nullable Match result;
+  /** The request that carries this take's unit of demand, or null while it has none. */
+  @Nullable Request demandRequest;
 
   Take(CommandQueue commands, ObjectName channel, TakeHandler handler) {
     super(ClientScheduler.NEVER);
@@ -38,18 +38,14 @@ final class Take extends ClientCommand implements Withdrawable {
   @Override
   void start(Router router) {
     ClientSession session = router.getShard(channel).getSession();
-    session.putBarriers.startInOrder(
-        this,
-        channel,
-        () ->
-            session.takers.followWithdrawals(
-                this, channel, WithdrawnTakes::delaysTakes, () -> joinTakers(session)));
+    session.putBarriers.startInOrder(this, channel, () -> joinTakers(session));
   }
 
   private void joinTakers(ClientSession session) {
     if (session.isClosing()) {
       fail(RequestFailure.CLIENT_CLOSED);
-    } else if (isPending()) {
+    } else if (state == State.STARTING) {
+      state = State.WAITING;
       takers = session.takers;
       takers.add(this);
     }
@@ -61,69 +57,17 @@ final class Take extends ClientCommand implements Withdrawable {
         () -> {
           if (takers == null) {
             complete(TakeHandler::handleEmpty);
-          } else if (isPending()) {
+          } else if (state == State.WAITING) {
             takers.cancel(this);
           }
         });
   }
 
-  @Override
-  public void withdraw(Mode mode) {
-    commands.addAction(
-        () -> {
-          if (takers == null) {
-            complete(TakeHandler::handleEmpty);
-          } else if (isPending() && withdrawalMode == null) {
-            withdrawalMode = mode;
-            takers.withdraw(this);
-          }
-          if (mode == Mode.ABANDON) {
-            abandonResult();
-          }
-        });
-  }
-
-  private void abandonResult() {
-    complete(TakeHandler::handleEmpty);
-    if (takers != null
-        && result != null
-        && !result.delivery().id().isPromised()
-        && !result.epoch().hasEnded()) {
-      takers.unseenValues.undoMatches(List.of(result));
-    }
-    result = null;
-  }
-
-  void deliverValue(DeliveredValue delivery, TakerEpoch epoch) {
-    result = new UnseenValues.Match(null, delivery, epoch);
-    if (isPending()) {
-      complete(takeHandler -> takeHandler.handleDelivery(delivery, epoch));
-    } else {
-      abandonResult();
-    }
-  }
-
-  /** Runs {@code action} once this pending take has ended. */
-  void runAfterCompletion(Runnable action) {
-    if (successors.isEmpty()) {
-      successors = new ArrayList<>(List.of(action));
-    } else {
-      successors.add(action);
-    }
-  }
-
-  boolean isPending() {
-    return handler != null;
-  }
-
   /** Makes {@code handlerCall}, unless the take has ended. */
   void complete(Consumer<TakeHandler> handlerCall) {
-    TakeHandler pendingHandler = handler;
-    handler = null;
-    if (pendingHandler != null) {
-      commands.complete(this, () -> handlerCall.accept(pendingHandler));
-      successors.forEach(Runnable::run);
-      successors = List.of();
+    if (state != State.ENDED) {
+      state = State.ENDED;
+      commands.complete(this, () -> handlerCall.accept(handler));
     }
   }
 

@@ -113,7 +113,7 @@ class QueuedPutsTest {
   @Test
   void delayedPollTimesOutAndDelayedTakeCanBeWithdrawn() {
     queueOnePut();
-    client.take(CHANNEL, handler).withdraw(Withdrawable.Mode.ACCEPT);
+    client.take(CHANNEL, handler).cancel();
     client.poll(CHANNEL, TimeUnit.MILLISECONDS.toNanos(100), handler);
     cluster.advanceMillis(200);
     assertThat(handler.events).containsExactly("empty", RequestFailure.Kind.UNAVAILABLE);

@@ -6,7 +6,6 @@ import static lockstep.client.core.ScriptedCluster.SESSION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,10 +22,8 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
@@ -52,10 +49,6 @@ class TakersTest {
 
   private static Operation createGiveBack(long valueId) {
     return new Operation.Nack(new DeliveryId(CHANNEL, valueId, 1), false);
-  }
-
-  private static Operation createUndo(long valueId) {
-    return Operation.UndoDeliveries.of(List.of(new DeliveryId(CHANNEL, valueId, 1)));
   }
 
   @Test
@@ -173,18 +166,6 @@ class TakersTest {
     assertThat(follower.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
   }
 
-  @Test
-  void givesBackAValueThatArrivesForACancelledTake() {
-    Cancellable take = client.take(CHANNEL, handler);
-    leader.acceptAttach();
-    leader.drain();
-    take.cancel();
-    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
-    leader.send(createDelivered(1));
-    assertThat(leader.drainOperations()).containsExactly(createGiveBack(1));
-    assertThat(handler.events).containsExactly("empty");
-  }
-
   /** Leaves request 2, which withdraws a take, unanswered. */
   private void withdrawTake() {
     Cancellable take = client.take(CHANNEL, new RecordingHandler());
@@ -206,34 +187,6 @@ class TakersTest {
         .startsWith(new Operation.AddDemand(CHANNEL, 1, 1));
     leader.reply(2, new Result.DemandReduced(1));
     assertThat(leader.drainOperations()).isEmpty();
-  }
-
-  @Test
-  void countsDemandThatADeliveryUsedBeforeItsWithdrawalOnce() {
-    withdrawTake();
-    client.take(CHANNEL, handler);
-    leader.drain();
-    leader.send(createDelivered(1));
-    leader.reply(2, new Result.DemandReduced(0));
-    assertThat(handler.events).containsExactly("value 1");
-    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
-  }
-
-  @Test
-  void aValueUnderWayDoesNotOvertakeOneThatWasGivenBack() {
-    Cancellable first = client.take(CHANNEL, new RecordingHandler());
-    Cancellable second = client.take(CHANNEL, new RecordingHandler());
-    leader.acceptAttach();
-    leader.reply(1, DONE);
-    first.cancel();
-    second.cancel();
-    leader.drain();
-    leader.send(createDelivered(1));
-    client.take(CHANNEL, handler);
-    cluster.advanceMillis(0);
-    leader.send(createDelivered(2));
-    assertThat(handler.events).isEmpty();
-    assertThat(leader.drainOperations()).endsWith(createGiveBack(1), createGiveBack(2));
   }
 
   @Test
@@ -282,10 +235,11 @@ class TakersTest {
     client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), handler);
     leader.acceptAttach();
     cluster.advanceMillis(1500);
-    assertThat(handler.events).containsExactly(UNAVAILABLE);
+    assertThat(handler.events).containsExactly(RequestFailure.Kind.OUTCOME_UNKNOWN);
     leader.drain();
     leader.reply(1, new Result.Taken(createValue(4, 1)));
     assertThat(leader.drainOperations()).containsExactly(createGiveBack(4));
+    assertThat(handler.failure.resolution()).isCompletedWithValue(new Result.NotApplied());
   }
 
   /** Leaves request 1, a poll that has timed out, unanswered. */
@@ -296,116 +250,7 @@ class TakersTest {
     leader.drain();
   }
 
-  @Test
-  void passesTheValueOfAWithdrawnPollToTheNextPoll() {
-    expirePoll();
-    client.poll(CHANNEL, NO_TIMEOUT, handler);
-    assertThat(leader.drainOperations()).isEmpty();
-    leader.reply(1, new Result.Taken(createValue(4, 1)));
-    assertThat(leader.drainOperations())
-        .containsExactly(createGiveBack(4), new Operation.Poll(CHANNEL));
-    leader.reply(2, DONE);
-    leader.reply(3, new Result.Taken(createValue(4, 1)));
-    assertThat(handler.events).containsExactly("value 4");
-  }
-
-  @Test
-  void pollInFlightDoesNotOvertakeTheValueOfAPollThatTimedOut() {
-    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), new RecordingHandler());
-    client.poll(CHANNEL, NO_TIMEOUT, handler);
-    leader.acceptAttach();
-    cluster.advanceMillis(1500);
-    leader.drain();
-    leader.reply(1, new Result.Taken(createValue(4, 1)));
-    leader.reply(2, new Result.Taken(createValue(5, 1)));
-    // The second poll may receive value 4, or give value 5 back and poll again.
-    assertThat(handler.events).isSubsetOf("value 4");
-  }
-
-  /** Leaves three polls unanswered. Only request {@code expiredSequence} has timed out. */
-  private void expireOneOfThreePolls(int expiredSequence) {
-    for (int sequence = 1; sequence <= 3; sequence++) {
-      boolean expires = sequence == expiredSequence;
-      client.poll(
-          CHANNEL,
-          TimeUnit.SECONDS.toNanos(expires ? 1 : 2),
-          expires ? new RecordingHandler() : handler);
-    }
-    leader.acceptAttach();
-    cluster.advanceMillis(1500);
-    leader.drain();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void pollsInFlightStartAgainAfterAllValuesHaveReturned(boolean areRepliesReversed) {
-    expireOneOfThreePolls(1);
-    for (int sequence : areRepliesReversed ? List.of(3, 2, 1) : List.of(1, 2, 3)) {
-      leader.reply(sequence, new Result.Taken(createValue(sequence, 1)));
-    }
-    assertThat(leader.drainOperations())
-        .hasSize(5)
-        .contains(createGiveBack(1), createGiveBack(2), createGiveBack(3))
-        .endsWith(new Operation.Poll(CHANNEL), new Operation.Poll(CHANNEL));
-    leader.reply(7, new Result.Taken(createValue(1, 1)));
-    leader.reply(8, new Result.Taken(createValue(2, 1)));
-    assertThat(handler.events).containsExactly("value 1", "value 2");
-  }
-
-  @Test
-  void pollInFlightDoesNotReportTheEndBeforeALateValue() {
-    expireOneOfThreePolls(1);
-    leader.reply(1, new Result.Taken(createValue(1, 1)));
-    leader.reply(2, new Result.Closed());
-    leader.reply(3, new Result.Closed());
-    leader.reply(5, new Result.Taken(createValue(1, 1)));
-    leader.reply(6, new Result.Closed());
-    assertThat(handler.events).containsExactly("value 1", "drained");
-  }
-
-  @Test
-  void onlyLaterPollsWaitForAnExpiredOneThatGetsNothing() {
-    expireOneOfThreePolls(2);
-    leader.reply(1, new Result.Taken(createValue(1, 1)));
-    leader.reply(3, new Result.Taken(createValue(2, 1)));
-    assertThat(handler.events).containsExactly("value 1");
-    leader.reply(2, new Result.WouldBlock());
-    assertThat(leader.drainOperations()).isEmpty();
-    assertThat(handler.events).containsExactly("value 1", "value 2");
-  }
-
-  @Test
-  void pollThatTimesOutBehindAnExpiredOneGivesItsValueBack() {
-    expireOneOfThreePolls(2);
-    leader.reply(1, new Result.WouldBlock());
-    leader.reply(3, new Result.Taken(createValue(2, 1)));
-    cluster.advanceMillis(600);
-    assertThat(handler.events).containsExactly("empty", UNAVAILABLE);
-    assertThat(leader.drainOperations()).containsExactly(createGiveBack(2));
-  }
-
-  @Test
-  void pollBehindAnExpiredOneDropsTheValueOfAnEndedSession() {
-    expireOneOfThreePolls(2);
-    leader.reply(1, new Result.WouldBlock());
-    leader.reply(3, new Result.Taken(createValue(2, 1)));
-    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
-    leader.acceptAttach(SESSION_ID + 1, 1);
-    assertThat(leader.drainOperations()).containsExactly(new Operation.Poll(CHANNEL));
-    assertThat(handler.events).containsExactly("empty");
-  }
-
-  @Test
-  void takeDoesNotOvertakeTheValueOfAPollThatTimedOut() {
-    expirePoll();
-    client.take(CHANNEL, handler);
-    assertThat(leader.drainOperations()).isEmpty();
-    leader.reply(1, new Result.Taken(createValue(4, 1)));
-    assertThat(leader.drainOperations())
-        .containsExactly(createGiveBack(4), new Operation.AddDemand(CHANNEL, 1, 1));
-  }
-
-  private void putBehindDeferredTake() {
+  private void putBehindTakeAndExpiredPoll() {
     expirePoll();
     Operation put = new Operation.Put(CHANNEL, new byte[1]);
     client.take(CHANNEL, handler);
@@ -415,7 +260,7 @@ class TakersTest {
   }
 
   @Test
-  void putOfAnotherThreadDoesNotOvertakeADeferredTake() {
+  void putOfAnotherThreadDoesNotOvertakeATakeBehindAnExpiredPoll() {
     expirePoll();
     Operation put = new Operation.Put(CHANNEL, new byte[1]);
     client.take(CHANNEL, handler);
@@ -437,7 +282,7 @@ class TakersTest {
 
   @ParameterizedTest
   @MethodSource("listOperationsThatSeeTakes")
-  void operationDoesNotOvertakeADeferredTake(Operation operation) {
+  void operationDoesNotOvertakeATakeBehindAnExpiredPoll(Operation operation) {
     expirePoll();
     client.take(CHANNEL, handler);
     client.submit(operation, null, NO_TIMEOUT, new RecordingHandler());
@@ -446,10 +291,7 @@ class TakersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction starts the deferred takes only of its predicted channels",
-      withExceptions = AssertionError.class)
-  void transactionWithAnUnpredictedPutDoesNotOvertakeADeferredTake() {
+  void transactionWithAnUnpredictedPutDoesNotOvertakeATakeBehindAnExpiredPoll() {
     expirePoll();
     client.take(CHANNEL, handler);
     Operation transaction =
@@ -463,11 +305,8 @@ class TakersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a put cannot start a take that waits for the withdrawal of an abandoned one",
-      withExceptions = AssertionError.class)
-  void putDoesNotOvertakeATakeBehindAnAbandonedTake() {
-    startWithdrawal(Withdrawable.Mode.ABANDON);
+  void putDoesNotOvertakeATakeBehindACancelledTake() {
+    startWithdrawal();
     client.take(CHANNEL, handler);
     client.submit(new Operation.Put(CHANNEL, new byte[1]), null, NO_TIMEOUT, handler);
     List<Operation> operations = new ArrayList<>(leader.drainOperations());
@@ -479,35 +318,10 @@ class TakersTest {
 
   @Test
   void putDoesNotOvertakeATakeBehindAnUnansweredPoll() {
-    putBehindDeferredTake();
+    putBehindTakeAndExpiredPoll();
     leader.reply(1, new Result.WouldBlock());
     leader.send(createDelivered(1));
     assertThat(handler.events).containsExactly("value 1");
-  }
-
-  @Test
-  void takeThatAPutHasStartedGivesItsValueBackAfterALateOne() {
-    putBehindDeferredTake();
-    leader.reply(1, new Result.Taken(createValue(4, 1)));
-    leader.send(new ServerMessage.Delivered(0, SESSION_ID, 1, createValue(5, 1)));
-    assertThat(leader.drainOperations())
-        .containsExactly(CANCEL_DEMAND, createGiveBack(4), createGiveBack(5));
-    leader.reply(4, DONE);
-    assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
-    assertThat(handler.events).isEmpty();
-  }
-
-  @Test
-  void takesBehindAnUnansweredPollEndByTimeoutWithdrawalAndClose() {
-    expirePoll();
-    client.take(CHANNEL, handler).withdraw(Withdrawable.Mode.ACCEPT);
-    client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), handler);
-    client.take(CHANNEL, handler);
-    cluster.advanceMillis(1500);
-    assertThat(handler.events).containsExactly("empty", UNAVAILABLE);
-    var unused = client.close();
-    cluster.advanceMillis(3000);
-    assertThat(handler.events).containsExactly("empty", UNAVAILABLE, UNAVAILABLE);
   }
 
   @Test
@@ -519,30 +333,19 @@ class TakersTest {
     assertThat(leader.drainOperations()).containsExactly(new Operation.AddDemand(CHANNEL, 1, 1));
   }
 
-  @Test
-  void cancelsOnlyAPollThatWasNotSent() {
-    client.poll(CHANNEL, NO_TIMEOUT, handler).cancel();
-    Cancellable sentPoll = client.poll(CHANNEL, NO_TIMEOUT, handler);
-    leader.acceptAttach();
-    sentPoll.cancel();
-    assertThat(leader.drainOperations()).containsExactly(new Operation.Poll(CHANNEL));
-    leader.reply(1, new Result.Taken(createValue(4, 1)));
-    assertThat(handler.events).containsExactly("empty", "value 4");
-  }
-
-  /** Leaves request 2, which withdraws a take in {@code mode}, unanswered. */
-  private void startWithdrawal(Withdrawable.Mode mode) {
-    Withdrawable take = client.take(CHANNEL, handler);
+  /** Leaves request 2, which withdraws a take, unanswered. */
+  private void startWithdrawal() {
+    Cancellable take = client.take(CHANNEL, handler);
     leader.acceptAttach();
     leader.reply(1, DONE);
     leader.drain();
-    take.withdraw(mode);
+    take.cancel();
     assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
   }
 
   @Test
   void takeThatTimesOutGetsTheValueUnderWay() {
-    startWithdrawal(Withdrawable.Mode.ACCEPT);
+    startWithdrawal();
     leader.send(createDelivered(1));
     leader.reply(2, new Result.DemandReduced(0));
     assertThat(handler.events).containsExactly("value 1");
@@ -551,54 +354,31 @@ class TakersTest {
 
   @Test
   void withdrawnTakeEndsWhenTheShardConfirms() {
-    startWithdrawal(Withdrawable.Mode.ACCEPT);
+    startWithdrawal();
     assertThat(handler.events).isEmpty();
     leader.reply(2, new Result.DemandReduced(1));
     assertThat(handler.events).containsExactly("empty");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void interruptedTakeKeepsOnlyAValueThatWasOvertaken(boolean isOvertaken) {
-    startWithdrawal(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
-    leader.send(createDelivered(1));
-    assertThat(leader.drainOperations()).containsExactly(createUndo(1));
-    leader.reply(2, new Result.DemandReduced(0));
-    leader.reply(3, isOvertaken ? new Result.WouldBlock() : DONE);
-    assertThat(handler.events).containsExactly(isOvertaken ? "value 1" : "empty");
-    assertThat(leader.drainOperations()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"ACCEPT", "ACCEPT_IF_OVERTAKEN"})
-  void withdrawnTakeGetsAnOvertakenValueFromALateShard(Withdrawable.Mode mode) {
-    startWithdrawal(mode);
+  @Test
+  void cancelledTakeGetsItsValueFromALateShard() {
+    startWithdrawal();
     cluster.advanceMillis(2000);
     assertThat(handler.events).isEmpty();
     leader.send(createDelivered(1));
-    leader.reply(3, new Result.WouldBlock());
     assertThat(handler.events).containsExactly("value 1");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void valueOfAWithdrawnTakeCausesNoDemandWithoutATake(int reducedCount) {
-    client.take(CHANNEL, new RecordingHandler());
-    startWithdrawal(Withdrawable.Mode.ACCEPT);
-    leader.send(createDelivered(1));
-    assertThat(leader.drainOperations()).isEmpty();
-    leader.reply(2, new Result.DemandReduced(reducedCount));
-    assertThat(leader.drainOperations())
-        .isEqualTo(Collections.nCopies(reducedCount, new Operation.AddDemand(CHANNEL, 1, 1)));
-  }
-
   @Test
-  void abandonedTakeGivesAnOvertakenValueBack() {
-    startWithdrawal(Withdrawable.Mode.ABANDON);
-    assertThat(handler.events).containsExactly("empty");
+  void valueUnderWayGoesToTheTakeBeforeACancelledOne() {
+    RecordingHandler earlierHandler = new RecordingHandler();
+    client.take(CHANNEL, earlierHandler);
+    startWithdrawal();
     leader.send(createDelivered(1));
-    leader.reply(3, new Result.WouldBlock());
-    assertThat(leader.drainOperations()).containsExactly(createUndo(1), createGiveBack(1));
+    leader.reply(2, new Result.DemandReduced(1));
+    assertThat(earlierHandler.events).containsExactly("value 1");
+    assertThat(handler.events).containsExactly("empty");
+    assertThat(leader.drainOperations()).isEmpty();
   }
 
   @ParameterizedTest
@@ -608,7 +388,7 @@ class TakersTest {
     if (!isDemandMerged) {
       cluster.advanceMillis(0);
     }
-    client.take(CHANNEL, handler).withdraw(Withdrawable.Mode.ACCEPT);
+    client.take(CHANNEL, handler).cancel();
     cluster.advanceMillis(0);
     assertThat(handler.events).containsExactly("empty");
     leader.acceptAttach();
@@ -617,20 +397,10 @@ class TakersTest {
 
   @Test
   void closingTheClientEndsAnUnansweredWithdrawal() {
-    startWithdrawal(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
+    startWithdrawal();
     var unused = client.close();
     cluster.advanceMillis(3000);
-    assertThat(handler.events).containsExactly("empty");
-  }
-
-  @Test
-  void pollDoesNotOvertakeTheValueOfAnAbandonedTake() {
-    startWithdrawal(Withdrawable.Mode.ABANDON);
-    client.poll(CHANNEL, NO_TIMEOUT, handler);
-    assertThat(leader.drainOperations()).isEmpty();
-    leader.send(createDelivered(1));
-    assertThat(leader.drainOperations())
-        .containsExactly(createUndo(1), new Operation.Poll(CHANNEL));
+    assertThat(handler.events).containsExactly(UNAVAILABLE);
   }
 
   @Test
@@ -680,10 +450,9 @@ class TakersTest {
     assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
 
     leader.reply(2, new Result.DemandReduced(0));
-    assertThat(leader.drainOperations()).containsExactly(REDUCE_DEMAND);
-    leader.reply(3, new Result.DemandReduced(0));
     assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
-    leader.reply(4, DONE);
+    leader.reply(3, DONE);
+    assertThat(handler.events).containsExactly("empty");
     assertThat(leader.drainOperations()).isEmpty();
   }
 
@@ -713,40 +482,14 @@ class TakersTest {
     assertThat(leader.drainOperations()).containsExactly(CANCEL_DEMAND);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"ACCEPT_IF_OVERTAKEN", "ABANDON"})
-  void laterTakeDoesNotInheritAValueThatMayHaveBeenOvertaken(Withdrawable.Mode mode) {
-    startWithdrawal(mode);
+  @Test
+  void laterTakeDoesNotInheritAValueThatMayHaveBeenOvertaken() {
+    startWithdrawal();
     RecordingHandler laterHandler = new RecordingHandler();
     client.take(CHANNEL, laterHandler);
     leader.drain();
     leader.send(createDelivered(1));
     assertThat(laterHandler.events).isEmpty();
-    assertThat(leader.drainOperations()).startsWith(createUndo(1));
-  }
-
-  @Test
-  void offerSeesATakeThatFollowsAnAbandonedOne() {
-    startWithdrawal(Withdrawable.Mode.ABANDON);
-    client.take(CHANNEL, handler);
-    client.submit(new Operation.Offer(CHANNEL, new byte[0]), null, NO_TIMEOUT, handler);
-    cluster.advanceMillis(0);
-    leader.reply(2, new Result.DemandReduced(1));
-    assertThat(leader.drainOperations())
-        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Offer.class);
-  }
-
-  @Test
-  void takeThatIsAbandonedBehindAnUndoGivesItsValueBack() {
-    startWithdrawal(Withdrawable.Mode.ACCEPT_IF_OVERTAKEN);
-    leader.send(createDelivered(1));
-    Withdrawable later = client.take(CHANNEL, handler);
-    leader.drain();
-    leader.send(createDelivered(2));
-    later.withdraw(Withdrawable.Mode.ABANDON);
-    leader.drain();
-    leader.reply(3, new Result.WouldBlock());
-    assertThat(handler.events).containsExactly("empty", "value 1");
-    assertThat(leader.drainOperations()).containsExactly(createUndo(2));
+    assertThat(handler.events).containsExactly("value 1");
   }
 }

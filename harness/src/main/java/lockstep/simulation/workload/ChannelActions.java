@@ -5,19 +5,17 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
+import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.PutReservation;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
-import lockstep.client.core.Withdrawable;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
@@ -36,9 +34,6 @@ final class ChannelActions {
   private final TakerExpiryCounter expiries;
   private final Scheduler scheduler;
   private final List<Take> waitingTakes = new ArrayList<>();
-
-  /** The channels on which a take may use the demand of an earlier, cancelled one. */
-  private final Set<Channel> channelsWithCancelledTake = new HashSet<>();
 
   private long holdEndTime;
   private boolean isDraining = true;
@@ -286,17 +281,8 @@ final class ChannelActions {
     if (!waitingTakes.isEmpty()) {
       Take take = scheduler.drawElement(waitingTakes);
       take.isCancelled = true;
-      channelsWithCancelledTake.add(take.channel);
-      recordCancellation(take.channel);
       if (take.request != null) {
-        Withdrawable.Mode[] modes = Withdrawable.Mode.values();
-        int modeIndex = (int) (take.id % (modes.length + 1));
-        if (modeIndex < modes.length) {
-          take.isAbandoned = modes[modeIndex] == Withdrawable.Mode.ABANDON;
-          take.request.withdraw(modes[modeIndex]);
-        } else {
-          take.request.cancel();
-        }
+        take.request.cancel();
       }
     }
   }
@@ -400,9 +386,8 @@ final class ChannelActions {
     private final boolean isPoll;
     private final boolean isRepeated;
     private final long timeout;
-    private @Nullable Withdrawable request;
+    private @Nullable Cancellable request;
     private boolean isCancelled;
-    private boolean isAbandoned;
 
     Take(Channel channel, boolean isPoll, boolean isRepeated, long timeout) {
       this.channel = channel;
@@ -425,14 +410,11 @@ final class ChannelActions {
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
       finishTake(0);
-      if (isAbandoned) {
-        return;
-      }
       long value = ProgramRun.LONG_CODEC.decode(Envelope.unwrapValue(delivery.value()));
       context.history.addEvent(
           new HistoryEvent.Delivered(
               context.clientId,
-              channelsWithCancelledTake.contains(channel) ? 0 : requestTime,
+              requestTime,
               scheduler.takeTimestamp(),
               channel.id(),
               value,
