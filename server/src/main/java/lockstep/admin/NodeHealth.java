@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it
  * @param rebuildingShardCount the shards that are reachable, and lack a voter until its replica is
  *     rebuilt, here or on another node
+ * @param unchosenFileCount its files with copies that a forced recovery did not choose
  * @param shortages those of this node and of its live peers
  * @param spareDiskBytes space that data may still use before writes are refused
  * @param replicaDiskBytes space that the placement of replicas may still use
@@ -33,6 +34,7 @@ public record NodeHealth(
     List<Integer> degradedNodeIds,
     List<Integer> oneWayNodeIds,
     int rebuildingShardCount,
+    int unchosenFileCount,
     List<Shortage> shortages,
     long spareDiskBytes,
     long replicaDiskBytes,

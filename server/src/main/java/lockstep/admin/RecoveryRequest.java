@@ -49,7 +49,7 @@ public sealed interface RecoveryRequest {
    *
    * @param epoch above every epoch that the cluster has used
    * @param source one of the node's survivors, or null for an empty shard
-   * @param unixSeconds the time of the command, which orders two recoveries with one epoch
+   * @param unixSeconds the time of the command, which distinguishes two recoveries with one epoch
    */
   @Tag(6)
   record Force(int shard, int epoch, @Nullable Survivor source, long unixSeconds)

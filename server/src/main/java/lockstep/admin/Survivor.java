@@ -1,6 +1,7 @@
 package lockstep.admin;
 
 import lockstep.raft.Membership;
+import lockstep.shard.link.Epochs;
 
 /**
  * A copy of a shard on one node.
@@ -22,15 +23,35 @@ public record Survivor(
   /** From the least to the most trustworthy. */
   public enum Condition {
     QUARANTINED,
-    /** Loaded, but it takes no part, because the leader lacks entries that it has committed. */
+    /** Loaded, but it takes no part, because another replica has a different history. */
     DIVERGED,
-    /** Loaded, but a peer has another history, and neither has a running majority. */
-    UNRESOLVED,
     RUNNING
   }
 
   public boolean isDiverged() {
-    return condition == Condition.DIVERGED || condition == Condition.UNRESOLVED;
+    return condition == Condition.DIVERGED;
+  }
+
+  /** Returns whether the order of this log and that of {@code other} may be arbitrary. */
+  public boolean conflictsWith(Survivor other) {
+    return isDiverged()
+        || other.isDiverged()
+        || Epochs.getRecoveryId(membership.nextReplicaId())
+            != Epochs.getRecoveryId(other.membership.nextReplicaId())
+        || Epochs.areOtherHistories(historyId, other.historyId);
+  }
+
+  /** Describes the copy to an operator. */
+  public String formatDescription() {
+    return "the %s on node %d, at log index %d"
+        .formatted(
+            switch (condition) {
+              case QUARANTINED -> "quarantine";
+              case DIVERGED -> "diverged replica";
+              case RUNNING -> "replica";
+            },
+            nodeId,
+            lastIndex);
   }
 
   public boolean isQuarantined() {

@@ -2,13 +2,13 @@ package lockstep.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import lockstep.admin.Survivor;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.recovery.ForcedRecovery;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,13 +18,13 @@ import picocli.CommandLine.Option;
     description = {
       "Recover the shards that have lost a majority of their replicas for good, or that wait",
       "after a restart for a server that will not return.",
-      "It can lose acknowledged writes. If the servers can come back, start them instead."
+      "It is final, and can lose acknowledged writes. If the servers can come back, start them instead."
     })
 final class ForceCommand extends AdminCommand {
   private static final String LOSS_WARNING =
       """
       What may be lost on these shards:
-        - Acknowledged writes, puts and acks that only the lost replicas had stored.
+        - Acknowledged writes, puts and acks that the chosen copy lacks. The choice is final.
         - The atomicity of cross-shard transactions among them: their other parts stay applied.
         - All sessions. Requests in progress get an unknown outcome, and held values are delivered again.
       """;
@@ -40,12 +40,20 @@ final class ForceCommand extends AdminCommand {
       description = "Also restart, without any data, the shards of which no copy survives.")
   boolean allowsEmptyShards;
 
+  @Option(
+      names = "--from-node",
+      split = ",",
+      paramLabel = "NODE_ID",
+      description =
+          "Where copies have different histories, continue from the first of these nodes that has one.")
+  List<Integer> historyNodeIds = new ArrayList<>();
+
   @Override
   void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
     if (isDryRun == acceptsDataLoss) {
       throw new IllegalArgumentException("specify either --dry-run or --accept-data-loss");
     }
-    try (ForcedRecovery recovery = ForcedRecovery.plan(admin)) {
+    try (ForcedRecovery recovery = ForcedRecovery.plan(admin, historyNodeIds)) {
       List<ForcedRecovery.Step> steps = recovery.getSteps();
       long emptyCount = steps.stream().filter(step -> step.source() == null).count();
       int waitingCount = recovery.getWaitingShards().size();
@@ -80,13 +88,7 @@ final class ForceCommand extends AdminCommand {
         status.shards().size()
             - status.countShardsWithLeader()
             - steps.size()
-            - waitingShards.size()
-            - recovery.getDeferredShardCount();
-    if (recovery.getDeferredShardCount() > 0) {
-      output.printf(
-          "The plan covers only shards with a diverged replica. %d others resume when their servers start.%n",
-          recovery.getDeferredShardCount());
-    }
+            - waitingShards.size();
     if (skippedCount > 0) {
       output.printf(
           "%d shards without a leader are left alone: they have a majority, or a server saw their"
@@ -119,39 +121,17 @@ final class ForceCommand extends AdminCommand {
     for (ForcedRecovery.Step step : steps) {
       String lostNodes =
           step.lostNodeIds().stream().map(String::valueOf).collect(Collectors.joining(","));
-      output.printf("%-6d %-12s %s%n", step.shard(), lostNodes, describeSource(step.source()));
+      Survivor source = step.source();
+      output.printf(
+          "%-6d %-12s %s%n",
+          step.shard(),
+          lostNodes,
+          source == null ? "nothing: no copy survives" : source.formatDescription());
     }
     output.println();
     output.print(LOSS_WARNING);
-    for (int nodeId : status.nodeStatuses().keySet()) {
-      List<Integer> discardedShards =
-          steps.stream()
-              .filter(step -> step.nodeId() != nodeId)
-              .map(ForcedRecovery.Step::shard)
-              .filter(status.findDivergedShards(nodeId)::contains)
-              .toList();
-      if (!discardedShards.isEmpty()) {
-        output.printf(
-            "  - The writes that only node %d has, in its diverged replicas of shards %s. To keep those instead, see \"Diverged replicas\" in docs/recovery.md.%n",
-            nodeId, discardedShards);
-      }
-    }
     if (emptyCount > 0) {
       output.printf("  - Every atom, ref and channel of the %d shards with no copy.%n", emptyCount);
     }
-  }
-
-  private static String describeSource(@Nullable Survivor source) {
-    return source == null
-        ? "nothing: no copy survives"
-        : "the %s on node %d, at log index %d"
-            .formatted(
-                switch (source.condition()) {
-                  case QUARANTINED -> "quarantine";
-                  case DIVERGED, UNRESOLVED -> "diverged replica";
-                  case RUNNING -> "replica";
-                },
-                source.nodeId(),
-                source.lastIndex());
   }
 }

@@ -61,6 +61,7 @@ final class ClusterNode implements ShardLoops {
             new RoutingTable(descriptor),
             storage.getWal(),
             storage.getSnapshots(),
+            storage.getUnchosenFiles(),
             environment.stateMachineFactory(),
             new RaftTimeouts(options.failureTimeout().toNanos()),
             options.logCacheBytes(),

@@ -16,7 +16,9 @@ import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerEvents;
 import lockstep.raft.Member;
 import lockstep.replica.NodeServices;
+import lockstep.replica.ReplicaContext;
 import lockstep.replica.ShardHost;
+import lockstep.shard.link.Epochs;
 import lockstep.storage.NodeStorage;
 import lockstep.transport.EventLoop;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ final class ControlPlane implements PeerEvents {
 
   private static final int TICKS_PER_MAINTENANCE = 2;
   private static final int TICKS_PER_WAL_TICK = 4;
+  private static final int TICKS_PER_FILE_COUNT = 40;
   private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
 
   private final EventLoop loop;
@@ -113,6 +116,9 @@ final class ControlPlane implements PeerEvents {
     if (tick % TICKS_PER_WAL_TICK == 0) {
       services.wal().handleTick();
       deleteQuarantineIfHealed();
+    }
+    if (tick % TICKS_PER_FILE_COUNT == 0 && services.unchosenFiles().getFileCount() > 0) {
+      runInBackground(services.unchosenFiles()::countFiles);
     }
     boolean isRoundDue = tick % FailureDetector.TICKS_PER_TIMEOUT == 0;
     balancer.handleTick(syncDelay.sampleDelay(), isRoundDue);
@@ -324,19 +330,37 @@ final class ControlPlane implements PeerEvents {
                         && (node.getHost(route.shard()).isSettledFor(route)
                             || (isSpaceNeeded && hasMajorityElsewhere(route))))) {
       hasQuarantine = false;
-      LOGGER.info(
-          "{}; deleting the quarantined files",
-          isSpaceNeeded
-              ? "the rebuild lacks disk space, and every shard has a majority"
-              : "every replica has been rebuilt");
-      backgroundExecutor.execute(
-          () -> {
-            try {
-              storage.deleteQuarantine();
-            } catch (IOException e) {
-              node.getLifecycle().handleIoFailure(e);
-            }
-          });
+      if (isQuarantineOlderThanForce()) {
+        LOGGER.warn("the quarantine precedes a forced recovery; renaming its files to unchosen-*");
+        runInBackground(storage::keepQuarantineAsUnchosen);
+      } else {
+        LOGGER.info(
+            "{}; deleting the quarantined files",
+            isSpaceNeeded
+                ? "the rebuild lacks disk space, and every shard has a majority"
+                : "every replica has been rebuilt");
+        runInBackground(storage::deleteQuarantine);
+      }
     }
+  }
+
+  /** Such a quarantine may have acknowledged writes that the shard has continued without. */
+  private boolean isQuarantineOlderThanForce() {
+    return services.quarantinedCommits().entrySet().stream()
+        .anyMatch(
+            commit ->
+                Epochs.getLinkEpoch(commit.getValue().term())
+                    < Epochs.getLinkEpoch(services.routes().getRoute(commit.getKey()).term()));
+  }
+
+  private void runInBackground(ReplicaContext.IoAction action) {
+    backgroundExecutor.execute(
+        () -> {
+          try {
+            action.run();
+          } catch (IOException e) {
+            node.getLifecycle().handleIoFailure(e);
+          }
+        });
   }
 }

@@ -13,6 +13,7 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.raft.Membership;
 import lockstep.raft.RaftLog;
 import lockstep.replica.QuarantinedReplica;
 import lockstep.replica.ShardHost;
@@ -76,7 +77,7 @@ final class ForceTarget {
                 node.getOptions().nodeId(),
                 storage.getIncarnation(),
                 Survivor.Condition.QUARANTINED,
-                /* historyId= */ 0,
+                replica.computeHistoryId(),
                 log.getLastTerm(),
                 log.getLastIndex(),
                 log.getMembership(log.getLastIndex())),
@@ -113,9 +114,18 @@ final class ForceTarget {
                 return RecoverySession.refuse(refusal);
               }
               LOGGER.warn("shard {}: carrying out {}", shard, request);
+              Survivor source = request.source();
+              Membership former =
+                  source != null
+                      ? source.membership()
+                      : cluster.getServices().routes().getRoute(shard).membership();
               return cluster
                   .getHost(shard)
-                  .startEpoch(request.epoch(), request.unixSeconds(), state.orElse(null));
+                  .startEpoch(
+                      request.epoch(),
+                      request.unixSeconds(),
+                      state.orElse(null),
+                      former.listAllNodeIds());
             },
             owner::execute)
         .thenApply(unused -> new AdminReply.Done());
@@ -129,7 +139,7 @@ final class ForceTarget {
       return "shard " + shard + " has a leader again, and needs no forced recovery";
     } else if (request.epoch() <= host.getEpoch() || request.epoch() > Epochs.MAX_EPOCH) {
       return "epoch " + request.epoch() + " is not available: is another `force` running?";
-    } else if (!host.canStartEpoch()
+    } else if (!host.canReplaceReplica()
         || (source != null && !source.isQuarantined() && !source.equals(host.describeSurvivor()))) {
       return "the replica of shard " + shard + " is busy or has changed: repeat the command";
     }

@@ -101,6 +101,7 @@ final class StatusCollector {
         liveNodeIds.stream().filter(directory::isDegraded).toList(),
         directory.getPeers().stream().filter(Peer::isOneWay).map(Peer::getNodeId).toList(),
         countRebuildingShards(cluster, directory),
+        cluster.getServices().unchosenFiles().getFileCount(),
         directory.findShortages(),
         Math.max(0, resources.getDiskSpace().spareBytes()),
         resources.getReplicaDiskBytes(),

@@ -9,11 +9,43 @@ import org.jspecify.annotations.Nullable;
  * The replicas of a shard. Each method that returns a membership changes at most one voter, as
  * single-server changes require (Ongaro's thesis, section 4.1).
  *
- * @param members in order of preference for leadership, at most one per node
+ * @param slots the {@link #members}, and then a placeholder for each lost node
  */
-public record Membership(List<Member> members, long nextReplicaId) {
+public record Membership(List<Member> slots, long nextReplicaId) {
+  /** Marks the slot of a node that lost its replica in a forced recovery, and is no member. */
+  private static final long LOST_INCARNATION = -1;
+
+  /** Returns the replicas in order of preference for leadership, at most one per node. */
+  public List<Member> members() {
+    int count = slots.size();
+    while (count > 0 && slots.get(count - 1).incarnation() == LOST_INCARNATION) {
+      count--;
+    }
+    return count == slots.size() ? slots : slots.subList(0, count);
+  }
+
+  /** Returns the nodes of the members, and the lost nodes. */
+  public List<Integer> listAllNodeIds() {
+    return slots.stream().map(Member::nodeId).toList();
+  }
+
+  /** Records those of {@code nodeIds} that have no member as the lost nodes. */
+  public Membership withLostNodes(List<Integer> nodeIds) {
+    Stream<Member> placeholders =
+        nodeIds.stream()
+            .filter(nodeId -> findMemberOnNode(nodeId) == null)
+            .map(nodeId -> new Member(0, nodeId, LOST_INCARNATION, false));
+    return new Membership(Stream.concat(members().stream(), placeholders).toList(), nextReplicaId);
+  }
+
+  /** Replaces the members, and keeps the lost nodes that still have none. */
+  private Membership withMembers(List<Member> members, long nextId) {
+    return new Membership(members, nextId)
+        .withLostNodes(listAllNodeIds().subList(members().size(), slots.size()));
+  }
+
   public @Nullable Member findMember(long replicaId) {
-    for (Member member : members) {
+    for (Member member : members()) {
       if (member.replicaId() == replicaId) {
         return member;
       }
@@ -22,7 +54,7 @@ public record Membership(List<Member> members, long nextReplicaId) {
   }
 
   public @Nullable Member findMemberOnNode(int nodeId) {
-    for (Member member : members) {
+    for (Member member : members()) {
       if (member.nodeId() == nodeId) {
         return member;
       }
@@ -41,12 +73,12 @@ public record Membership(List<Member> members, long nextReplicaId) {
   }
 
   public List<Member> getVoters() {
-    return members.stream().filter(Member::isVoter).toList();
+    return members().stream().filter(Member::isVoter).toList();
   }
 
   /** Returns whether {@code replicaId} is preferred as the leader to {@code otherReplicaId}. */
   boolean precedes(long replicaId, long otherReplicaId) {
-    return members.stream()
+    return members().stream()
         .takeWhile(member -> member.replicaId() != otherReplicaId)
         .anyMatch(member -> member.replicaId() == replicaId);
   }
@@ -62,7 +94,7 @@ public record Membership(List<Member> members, long nextReplicaId) {
 
   /** Adds a learner under a new id. It replaces the member that the node has, if any. */
   public Membership withLearner(int nodeId, long incarnation) {
-    List<Member> result = new ArrayList<>(members);
+    List<Member> result = new ArrayList<>(members());
     Member learner = new Member(nextReplicaId, nodeId, incarnation, false);
     Member previous = findMemberOnNode(nodeId);
     if (previous == null) {
@@ -70,24 +102,24 @@ public record Membership(List<Member> members, long nextReplicaId) {
     } else {
       result.set(result.indexOf(previous), learner);
     }
-    return new Membership(List.copyOf(result), nextReplicaId + 1);
+    return withMembers(result, nextReplicaId + 1);
   }
 
   public Membership withPromotion(Member learner) {
     Member voter = new Member(learner.replicaId(), learner.nodeId(), learner.incarnation(), true);
-    return new Membership(
-        members.stream().map(member -> member.equals(learner) ? voter : member).toList(),
+    return withMembers(
+        members().stream().map(member -> member.equals(learner) ? voter : member).toList(),
         nextReplicaId);
   }
 
   public Membership withoutMember(Member removed) {
-    return new Membership(
-        members.stream().filter(member -> !member.equals(removed)).toList(), nextReplicaId);
+    return withMembers(
+        members().stream().filter(member -> !member.equals(removed)).toList(), nextReplicaId);
   }
 
   public Membership withPreferredLeader(Member preferred) {
-    List<Member> result = new ArrayList<>(withoutMember(preferred).members);
+    List<Member> result = new ArrayList<>(withoutMember(preferred).members());
     result.add(0, preferred);
-    return new Membership(List.copyOf(result), nextReplicaId);
+    return withMembers(result, nextReplicaId);
   }
 }

@@ -19,14 +19,14 @@ import lockstep.protocol.Limits;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
+import lockstep.storage.BackupArchive;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.MalformedDataException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A backup whose content has been verified: a ZIP archive of {@value #MANIFEST_ENTRY} and one
- * snapshot per shard.
+ * A {@link BackupArchive} whose content has been verified.
  *
  * @param fingerprint a hash of the manifest, which names the cluster and the time
  */
@@ -36,10 +36,6 @@ public record BackupFile(
     int fingerprint,
     BackupDecisions decisions,
     List<Long> heapBytesByShard) {
-  static final String MANIFEST_ENTRY = "backup.properties";
-  static final String VERSION_KEY = "format-version";
-  static final String SHARD_COUNT_KEY = "shard-count";
-
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
 
   private interface EntryParser<T> {
@@ -52,7 +48,7 @@ public record BackupFile(
     int shardCount =
         readEntry(
             path,
-            MANIFEST_ENTRY,
+            BackupArchive.MANIFEST_ENTRY,
             input -> {
               manifest.load(input);
               return parseShardCount(manifest);
@@ -76,26 +72,22 @@ public record BackupFile(
   }
 
   private static int parseShardCount(Properties manifest) throws IOException {
-    int version = Integer.parseInt(manifest.getProperty(VERSION_KEY, ""));
+    int version = Integer.parseInt(manifest.getProperty(BackupArchive.VERSION_KEY, ""));
     if (!FormatVersion.isReadable(version)) {
       throw new IOException(FormatVersion.describeUnreadable("it", version));
     }
-    int shardCount = Integer.parseInt(manifest.getProperty(SHARD_COUNT_KEY, ""));
+    int shardCount = Integer.parseInt(manifest.getProperty(BackupArchive.SHARD_COUNT_KEY, ""));
     if (shardCount < 1 || shardCount > Limits.MAX_SHARD_COUNT) {
       throw new IOException("its shard count " + shardCount + " is out of range");
     }
     return shardCount;
   }
 
-  static String getEntryName(int shard) {
-    return "shard-" + shard;
-  }
-
   /** Loads the state of {@code shard} as it was captured, with its sessions. */
   public ShardState readState(int shard) throws IOException {
     return readEntry(
         path,
-        getEntryName(shard),
+        BackupArchive.getEntryName(shard),
         input -> {
           ShardState state = new ShardState(shard, shardCount);
           state.restoreSnapshot(input);

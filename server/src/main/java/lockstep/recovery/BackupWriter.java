@@ -5,17 +5,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.zip.Deflater;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import lockstep.cluster.ClusterDescriptor;
-import lockstep.wire.FormatVersion;
+import lockstep.storage.BackupArchive;
 
 /**
  * Writes a {@link BackupFile} under a temporary name, which only its owner can read. Every failure
@@ -31,7 +27,7 @@ final class BackupWriter implements AutoCloseable {
   private final Path target;
   private final Path temporary;
   private final FileChannel channel;
-  private final ZipOutputStream archive;
+  private final BackupArchive archive;
 
   BackupWriter(Path target) {
     this.target = target.toAbsolutePath();
@@ -47,26 +43,19 @@ final class BackupWriter implements AutoCloseable {
       throw describeFailure(target, failure);
     }
     archive =
-        new ZipOutputStream(
+        new BackupArchive(
             new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
-    archive.setLevel(Deflater.BEST_SPEED);
   }
 
   void writeManifest(ClusterDescriptor descriptor, Instant time) {
-    String manifest =
-        String.join(
-            "\n",
-            BackupFile.VERSION_KEY + "=" + FormatVersion.CURRENT,
-            BackupFile.SHARD_COUNT_KEY + "=" + descriptor.shardCount(),
-            "cluster-id=" + Long.toHexString(descriptor.clusterId()),
-            "time=" + time,
-            "");
-    runWrite(() -> archive.putNextEntry(new ZipEntry(BackupFile.MANIFEST_ENTRY)));
-    writeData(manifest.getBytes(StandardCharsets.ISO_8859_1));
+    runWrite(
+        () ->
+            archive.writeManifest(
+                descriptor.clusterId(), descriptor.shardCount(), time.toString()));
   }
 
   void startShard(int shard) {
-    runWrite(() -> archive.putNextEntry(new ZipEntry(BackupFile.getEntryName(shard))));
+    runWrite(() -> archive.startShard(shard));
   }
 
   void writeData(byte[] data) {

@@ -11,8 +11,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
@@ -21,6 +24,7 @@ import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.protocol.ShardRoute;
 import lockstep.raft.Member;
 import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +39,12 @@ public final class ForcedRecovery implements Closeable {
 
   private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Raft's order of logs. A running replica is preferred to an equal quarantined one. */
+  /**
+   * Raft's order of the logs of one history. A running replica is preferred to an equal quarantined
+   * one.
+   */
   private static final Comparator<Survivor> BY_RECENCY =
-      Comparator.<Survivor>comparingLong(
-              copy -> Epochs.getRecoveryId(copy.membership().nextReplicaId()))
-          .thenComparingLong(Survivor::lastTerm)
+      Comparator.comparingLong(Survivor::lastTerm)
           .thenComparingLong(Survivor::lastIndex)
           .thenComparing(Survivor::condition);
 
@@ -50,28 +55,31 @@ public final class ForcedRecovery implements Closeable {
    * @param source null if no copy of the shard survives
    * @param lostNodeIds the nodes whose voting replica is gone or quarantined
    */
-  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds) {
-    boolean isFromDivergedReplica() {
-      return source != null && source.isDiverged();
-    }
-  }
+  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds) {}
 
   private final ClusterAdmin admin;
   private final ClusterStatus status;
+  private final List<Integer> historyNodeIds;
   private final Map<Integer, AdminConnection> connections = new TreeMap<>();
   private final List<Step> steps = new ArrayList<>();
   private final List<ClusterStatus.Shard> waitingShards = new ArrayList<>();
   private int highestEpoch;
-  private int deferredShardCount;
 
-  private ForcedRecovery(ClusterAdmin admin) throws IOException {
+  private ForcedRecovery(ClusterAdmin admin, List<Integer> historyNodeIds) throws IOException {
     this.admin = admin;
+    this.historyNodeIds = historyNodeIds;
     status = admin.getStatus();
   }
 
-  /** Asks every server that is up for its copies, and changes nothing. */
-  public static ForcedRecovery plan(ClusterAdmin admin) throws IOException {
-    ForcedRecovery recovery = new ForcedRecovery(admin);
+  /**
+   * Asks every server that is up for its copies, and changes nothing.
+   *
+   * @param historyNodeIds a shard whose copies have different histories continues from the first of
+   *     these nodes that has a copy
+   */
+  public static ForcedRecovery plan(ClusterAdmin admin, List<Integer> historyNodeIds)
+      throws IOException {
+    ForcedRecovery recovery = new ForcedRecovery(admin, historyNodeIds);
     try {
       if (!recovery.status.hasAllLeaders()) {
         recovery.planSteps();
@@ -90,11 +98,6 @@ public final class ForcedRecovery implements Closeable {
   /** Returns the shards that have a majority, and only need to stop waiting for the rest. */
   public List<ClusterStatus.Shard> getWaitingShards() {
     return List.copyOf(waitingShards);
-  }
-
-  /** Returns how many shards lack a majority, but are left out for the sake of diverged ones. */
-  public int getDeferredShardCount() {
-    return deferredShardCount;
   }
 
   /** Returns the state of the cluster when the plan was made. */
@@ -131,62 +134,38 @@ public final class ForcedRecovery implements Closeable {
         planStep(shard, survivors.stream().filter(copy -> copy.shard() == shard.id()).toList());
       }
     }
-    // Choosing a diverged replica takes stopping its peers, whose other shards are sound.
-    if (steps.stream().anyMatch(Step::isFromDivergedReplica)) {
-      int stepCount = steps.size();
-      steps.removeIf(step -> !step.isFromDivergedReplica());
-      deferredShardCount = stepCount - steps.size();
-    }
   }
 
-  /** The order of two histories' terms is arbitrary, so it must not favor the diverged one. */
-  private static boolean isSuperseded(Survivor copy, List<Survivor> copies) {
-    return copy.isDiverged()
-        && copies.stream()
-            .filter(other -> other.condition().compareTo(copy.condition()) > 0)
-            .anyMatch(other -> Epochs.areOtherHistories(copy.historyId(), other.historyId()));
-  }
-
-  /** A restart erases which history had a majority, so only the operator can choose one. */
-  private static void requireResolvedFork(List<Survivor> copies) throws IOException {
-    List<Survivor> undecidedCopies =
-        copies.stream().filter(copy -> copy.condition() != Survivor.Condition.DIVERGED).toList();
-    for (Survivor copy : undecidedCopies) {
-      for (Survivor other : undecidedCopies) {
-        if (Epochs.areOtherHistories(copy.historyId(), other.historyId())
-            && !hasRunningMajority(copy.historyId(), copies)
-            && !hasRunningMajority(other.historyId(), copies)) {
-          throw new IOException(
-              "nothing was changed, because nodes %d and %d have different histories of shard %d, and `status` cannot tell which served last: stop the servers whose history is to be discarded, and repeat the command; see \"Diverged replicas\" in docs/recovery.md"
-                  .formatted(copy.nodeId(), other.nodeId(), copy.shard()));
-        }
-      }
-    }
-  }
-
-  /** A quarantine has no history id, so it may be the only copy of the history that served. */
-  private static void requireNoRivalQuarantine(Survivor source, List<Survivor> copies)
-      throws IOException {
-    for (Survivor copy : copies) {
-      if (source.isDiverged()
-          && copy.isQuarantined()
-          && copy.lastIndex() > 0
-          && copy.nodeId() != source.nodeId()) {
-        throw new IOException(
-            "nothing was changed, because nodes %d and %d may have different histories of shard %d, in a diverged replica and a quarantine: stop the server whose copy is to be discarded, and repeat the command; see \"Diverged replicas\" in docs/recovery.md"
-                .formatted(source.nodeId(), copy.nodeId(), copy.shard()));
-      }
-    }
-  }
-
-  private static boolean hasRunningMajority(long historyId, List<Survivor> copies) {
-    return canElectLeader(copies.stream().filter(copy -> copy.historyId() == historyId).toList());
+  /** Leaves out the copies that an earlier recovery did not choose, as far as any server knows. */
+  private List<Survivor> selectCandidates(int shard, List<Survivor> copies) {
+    long latestTerm =
+        LongStream.concat(
+                copies.stream().mapToLong(Survivor::lastTerm),
+                status.nodeStatuses().values().stream()
+                    .flatMap(node -> node.routes().stream())
+                    .filter(route -> route.shard() == shard)
+                    .mapToLong(ShardRoute::term))
+            .max()
+            .orElse(0);
+    // A replica that only lags behind a later link epoch is still a member of the group.
+    return copies.stream()
+        .filter(
+            copy ->
+                copy.isQuarantined()
+                    ? Epochs.getLinkEpoch(copy.lastTerm()) >= Epochs.getLinkEpoch(latestTerm)
+                    : Epochs.getEpoch(Math.max(copy.lastTerm(), copy.membership().nextReplicaId()))
+                        >= Epochs.getEpoch(latestTerm))
+        .toList();
   }
 
   private void planStep(ClusterStatus.Shard shard, List<Survivor> allCopies) throws IOException {
-    requireResolvedFork(allCopies);
-    List<Survivor> copies =
-        allCopies.stream().filter(copy -> !isSuperseded(copy, allCopies)).toList();
+    List<Survivor> candidates = selectCandidates(shard.id(), allCopies);
+    List<Survivor> copies = findUndisputedHistory(candidates);
+    if (copies == null) {
+      Survivor named = findNamedCopy(shard.id(), candidates);
+      addStep(named, List.of(named));
+      return;
+    }
     // Equal copies are taken in rotation, which spreads the shards over the surviving nodes.
     Survivor best =
         copies.stream()
@@ -200,21 +179,67 @@ public final class ForcedRecovery implements Closeable {
       if (isOutdated || !status.findAwaitedNodeIds(shard).isEmpty()) {
         waitingShards.add(shard);
       }
-      return;
-    }
-    if (best == null) {
+    } else if (best == null) {
       int nodeId = List.copyOf(connections.keySet()).get(shard.id() % connections.size());
       steps.add(new Step(shard.id(), nodeId, null, shard.replicas()));
-      return;
+    } else {
+      addStep(best, copies);
     }
-    requireNoRivalQuarantine(best, copies);
+  }
+
+  /**
+   * Returns the copies of the only history, or of the one with a running majority, or else null.
+   */
+  private static @Nullable List<Survivor> findUndisputedHistory(List<Survivor> copies) {
+    if (copies.stream().noneMatch(copy -> copies.stream().anyMatch(copy::conflictsWith))) {
+      return copies;
+    }
+    // A copy from before the fork conflicts with neither history, so it represents neither.
+    List<List<Survivor>> majorities =
+        copies.stream()
+            .map(copy -> copies.stream().filter(other -> !copy.conflictsWith(other)).toList())
+            .filter(
+                history ->
+                    history.stream()
+                        .noneMatch(copy -> history.stream().anyMatch(copy::conflictsWith)))
+            .filter(ForcedRecovery::canElectLeader)
+            .distinct()
+            .toList();
+    return majorities.size() == 1 ? majorities.get(0) : null;
+  }
+
+  /** On a named node, a loaded replica precedes the quarantines that it has replaced. */
+  private Survivor findNamedCopy(int shard, List<Survivor> copies) throws IOException {
+    List<Survivor> sources = copies.stream().filter(copy -> copy.lastIndex() > 0).toList();
+    for (int nodeId : historyNodeIds) {
+      Optional<Survivor> named =
+          sources.stream()
+              .filter(copy -> copy.nodeId() == nodeId)
+              .max(Comparator.comparing(Survivor::condition).thenComparing(BY_RECENCY));
+      if (named.isPresent()) {
+        return named.get();
+      }
+    }
+    throw new IOException(
+        "nothing was changed, because shard %d has different histories. The running servers have %s. Name the node whose copy continues with --from-node; see \"Diverged replicas\" in docs/recovery.md"
+            .formatted(
+                shard,
+                sources.stream()
+                    .map(Survivor::formatDescription)
+                    .collect(Collectors.joining("; "))));
+  }
+
+  private void addStep(Survivor source, List<Survivor> history) {
     List<Integer> lostNodeIds =
-        best.membership().getVoters().stream()
-            .filter(voter -> !isRunning(voter, copies))
+        source.membership().getVoters().stream()
+            .filter(
+                voter ->
+                    !isRunning(voter, history)
+                        && (source.isQuarantined() || voter.nodeId() != source.nodeId()))
             .map(Member::nodeId)
             .sorted()
             .toList();
-    steps.add(new Step(shard.id(), best.nodeId(), best, lostNodeIds));
+    steps.add(new Step(source.shard(), source.nodeId(), source, lostNodeIds));
   }
 
   /** Returns whether a majority of the voters of the most recent loaded replica is running. */

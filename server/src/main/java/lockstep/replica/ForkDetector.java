@@ -6,6 +6,7 @@ import java.util.Set;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.EntryId;
 import lockstep.raft.Member;
+import lockstep.raft.RaftLog;
 import lockstep.raft.RaftReplica;
 import lockstep.shard.link.Epochs;
 
@@ -42,15 +43,17 @@ final class ForkDetector {
     long term = raft.getLog().getTerm(raft.getCommitIndex());
     if (term != commitTerm) {
       commitTerm = term;
-      historyId = computeHistoryId();
+      historyId = computeHistoryId(raft.getLog(), raft.getCommitIndex());
     }
     return historyId;
   }
 
-  private long computeHistoryId() {
+  /** Returns the history id that {@code log} has if it is committed up to {@code index}. */
+  static long computeHistoryId(RaftLog log, long index) {
+    int linkEpoch = Epochs.getLinkEpoch(log.getTerm(index));
     long firstTerm = 0;
-    for (EntryId start : raft.getLog().listTermStarts(raft.getCommitIndex())) {
-      if (Epochs.getLinkEpoch(start.term()) < Epochs.getLinkEpoch(commitTerm)) {
+    for (EntryId start : log.listTermStarts(index)) {
+      if (Epochs.getLinkEpoch(start.term()) < linkEpoch) {
         return firstTerm;
       }
       firstTerm = start.term();

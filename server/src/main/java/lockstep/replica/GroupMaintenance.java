@@ -126,6 +126,24 @@ final class GroupMaintenance {
     }
   }
 
+  /**
+   * Lets the node of member {@code replicaId}, which has given that replica up, rejoin as a
+   * learner.
+   */
+  void replaceMember(long replicaId) {
+    Member member = raft.getMembership().findMember(replicaId);
+    if (member != null && leader.canChangeMembership()) {
+      Membership repaired = raft.getMembership().withLearner(member.nodeId(), member.incarnation());
+      if (canCommit(repaired)) {
+        LOGGER.info(
+            "shard {}: node {} gave up its replica and rejoins as a learner",
+            shard,
+            member.nodeId());
+        leadership.changeMembership(repaired);
+      }
+    }
+  }
+
   private boolean canCommit(Membership membership) {
     return membership.getVoters().stream().filter(leader::isCaughtUp).count()
         >= membership.getQuorumSize();
@@ -172,7 +190,10 @@ final class GroupMaintenance {
       }
       if (!member.isVoter() && leader.isReadyToLead(member)) {
         LOGGER.info("shard {}: node {} has caught up and becomes a voter", shard, member.nodeId());
-        return membership.withPromotion(member);
+        Membership promoted = membership.withPromotion(member);
+        return promoted.getVoters().size() < directory.getDescriptor().replicaCount()
+            ? promoted
+            : promoted.withLostNodes(List.of());
       }
     }
     return null;

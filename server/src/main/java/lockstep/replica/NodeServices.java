@@ -9,6 +9,7 @@ import lockstep.raft.EntryId;
 import lockstep.raft.RaftTimeouts;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.SnapshotStore;
+import lockstep.storage.UnchosenFiles;
 import lockstep.storage.WriteAheadLog;
 
 /**
@@ -24,6 +25,7 @@ public record NodeServices(
     RoutingTable routes,
     WriteAheadLog wal,
     SnapshotStore snapshots,
+    UnchosenFiles unchosenFiles,
     StateMachineFactory stateMachineFactory,
     RaftTimeouts timeouts,
     int logCacheBytes,

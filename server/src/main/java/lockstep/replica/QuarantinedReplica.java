@@ -110,6 +110,11 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
     return commits;
   }
 
+  /** Returns the {@link ForkDetector#getHistoryId} of the whole log. */
+  public long computeHistoryId() {
+    return ForkDetector.computeHistoryId(log, log.getLastIndex());
+  }
+
   /** Returns the state after the last entry, committed or not. */
   public StateMachine loadState(StateMachineFactory factory, int shardCount) throws IOException {
     StateMachine machine = factory.createEmpty(shard, shardCount);

@@ -185,7 +185,7 @@ final class RecoveryGate {
     latestLogTerm = latestLog.term();
     long highestTerm = summaries.stream().mapToLong(ReplicaSummary::term).max().orElseThrow();
     if (reportsByNode.values().stream().anyMatch(this::isFromLaterRecovery)) {
-      // A forced recovery has replaced this replica, and the shard's route will delete it.
+      // A forced recovery has replaced this replica, and the shard's route will stop it.
       return;
     }
     Membership membership = latestLog.membership();

@@ -118,7 +118,9 @@ final class RemovalCheck {
         || leader.hasCommittedEntry()
         || RecoveryGate.hasSkippedTerms(query.lastEntry().term(), raft.getTerm())) {
       context.sendToNode(
-          sourceNodeId, new ReplicaMessage.EntryReport(shard, raft.getTerm(), isReplaceable));
+          sourceNodeId,
+          new ReplicaMessage.EntryReport(
+              shard, raft.getTerm(), isReplaceable, leader.hasCommittedEntry()));
     }
   }
 

@@ -18,6 +18,7 @@ import lockstep.raft.RaftReplica;
 import lockstep.raft.ReplicaAddress;
 import lockstep.raft.SavedState;
 import lockstep.shard.StateMachine;
+import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,9 @@ final class Replica {
    * replica is listed as diverged for that long.
    */
   private boolean isForkUnresolved;
+
+  /** Whether the shard has continued after a {@code force} without entries of this log. */
+  private boolean isUnchosen;
 
   private boolean isStopped;
   private boolean isApplyScheduled;
@@ -174,9 +178,32 @@ final class Replica {
   void handleEntryReport(int leaderNodeId, ReplicaMessage.EntryReport report) {
     if (report.isReplaceable()) {
       removalCheck.handleConfirmation(report.term());
-    } else if (!isDiverged) {
+      return;
+    }
+    if (!isDiverged) {
       handleContradiction(leaderNodeId);
     }
+    isUnchosen |=
+        report.hasCommitted()
+            && Epochs.getLinkEpoch(report.term()) > Epochs.getLinkEpoch(log.getLastTerm());
+  }
+
+  /** Returns whether a forced recovery has continued the shard without this replica. */
+  boolean isUnchosen(Route route) {
+    return isUnchosen
+        || Epochs.getEpoch(route.membership().nextReplicaId()) > Epochs.getEpoch(getReplicaId());
+  }
+
+  /** Stops this replica, and returns true, if {@code otherId} is of a rival forced recovery. */
+  boolean stopIfRival(long otherId) {
+    boolean isRival = Epochs.areRivalRecoveries(getReplicaId(), otherId);
+    if (isRival && !isDiverged) {
+      LOGGER.error(
+          "shard {}: two runs of `force` have created different histories; the shard stops until one is named. See `lockstep status`",
+          shard);
+      markDiverged();
+    }
+    return isRival;
   }
 
   void handleLostCommit(EntryId entry) {
@@ -363,9 +390,7 @@ final class Replica {
     gate.handleTick();
     lostCommitGuard.handleTick();
     commitRecorder.handleTick();
-    if (!isDiverged) {
-      removalCheck.handleTick();
-    }
+    removalCheck.handleTick();
     if (!gate.isOpen()) {
       return;
     }
@@ -435,20 +460,25 @@ final class Replica {
         shard,
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
-        isDiverged
-            ? Survivor.Condition.DIVERGED
-            : isForkUnresolved ? Survivor.Condition.UNRESOLVED : Survivor.Condition.RUNNING,
+        isDiverged || isForkUnresolved ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
         forkDetector.getHistoryId(),
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()));
   }
 
-  /** Returns the state after every entry, committed or not. {@link #stop} must follow. */
-  StateMachine applyAllEntries() {
+  /** Ends this replica, and returns its state after every entry, committed or not. */
+  UnchosenReplica stopAsUnchosen() {
+    return new UnchosenReplica(shard, getReplicaId(), log.getLastIndex(), stopAfterAllEntries());
+  }
+
+  /** As {@link #stopAsUnchosen}, for a replica whose state the shard continues from. */
+  StateMachine stopAfterAllEntries() {
     closeEntry();
     state.applyThrough(log.getLastIndex(), Long.MAX_VALUE);
-    return Objects.requireNonNull(state.acquireMachine());
+    StateMachine machine = Objects.requireNonNull(state.acquireMachine());
+    stop();
+    return machine;
   }
 
   ReplicaStatus getStatus() {

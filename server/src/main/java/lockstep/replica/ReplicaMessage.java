@@ -65,9 +65,22 @@ public sealed interface ReplicaMessage {
   @Tag(22)
   record EntryQuery(int shard, EntryId lastCommit, EntryId lastEntry) implements ReplicaMessage {}
 
-  /** The answer of the leader of {@code term} to an {@link EntryQuery}. */
+  /**
+   * The answer of the leader of {@code term} to an {@link EntryQuery}.
+   *
+   * @param hasCommitted whether a majority has followed that leader
+   */
   @Tag(23)
-  record EntryReport(int shard, long term, boolean isReplaceable) implements ReplicaMessage {}
+  record EntryReport(int shard, long term, boolean isReplaceable, boolean hasCommitted)
+      implements ReplicaMessage {}
+
+  /** Asks the leader to replace the sender's member {@code replicaId} by a learner. */
+  @Tag(40)
+  record ReplicaGone(int shard, long replicaId) implements ReplicaMessage {}
+
+  /** The sender's replica stems from another forced recovery with the epoch of the receiver's. */
+  @Tag(41)
+  record RivalReplica(int shard, long replicaId) implements ReplicaMessage {}
 
   /** A client has proved that the shard committed {@code entry}, which its leader lacked. */
   @Tag(150)

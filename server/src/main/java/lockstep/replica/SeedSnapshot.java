@@ -36,7 +36,7 @@ public final class SeedSnapshot {
 
   /**
    * Returns a route that outranks those of earlier epochs, or null if {@code recovered} is in epoch
-   * 0. It makes a replica of an earlier epoch delete itself, even before this one has a leader.
+   * 0. It makes a replica of an earlier epoch stop, even before this one has a leader.
    */
   public static @Nullable Route findEpochRoute(int shard, RecoveredShard recovered) {
     LogPrefix snapshot = recovered.snapshot();

@@ -56,7 +56,7 @@ public final class ShardHost {
   private boolean isDeletingSnapshot;
 
   /** While true there is no replica, and the log of the previous one stays pinned. */
-  private boolean isStartingEpoch;
+  private boolean isReplacingReplica;
 
   public ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -90,8 +90,8 @@ public final class ShardHost {
   }
 
   /**
-   * Returns whether the node has been a member, or cannot know because it started empty, and this
-   * process has not since seen the shard with all of its voters on other nodes.
+   * Returns whether the node has been a member, or a forced recovery has recorded it as lost, and
+   * this process has not since seen the shard with all of its voters on other nodes.
    */
   public boolean mayHaveLostReplica() {
     return mayHaveLostReplica;
@@ -110,7 +110,6 @@ public final class ShardHost {
     identityPosition = recovered.identityPosition();
     mayHaveLostReplica =
         identity != null
-            || directory.isFirstBoot()
             || getOrigin().membership().findMemberOnNode(directory.getOwnNodeId()) != null;
     LogPrefix snapshot = recovered.snapshot();
     Member seeded =
@@ -141,7 +140,7 @@ public final class ShardHost {
   }
 
   public void handleMessage(int sourceNodeId, ReplicaMessage message) {
-    if (message instanceof ReplicaMessage.LogQuery && !isStartingEpoch) {
+    if (message instanceof ReplicaMessage.LogQuery && !isReplacingReplica) {
       context.sendToNode(sourceNodeId, createLogReport());
     }
     if (replica == null) {
@@ -172,6 +171,13 @@ public final class ShardHost {
       replica.handleEntryReport(sourceNodeId, report);
     } else if (message instanceof ReplicaMessage.CommitLost lost) {
       replica.handleLostCommit(lost.entry());
+    } else if (message instanceof ReplicaMessage.RivalReplica rival) {
+      replica.stopIfRival(rival.replicaId());
+    } else if (message instanceof ReplicaMessage.ReplicaGone gone) {
+      GroupMaintenance maintenance = replica.getMaintenance();
+      if (maintenance != null) {
+        maintenance.replaceMember(gone.replicaId());
+      }
     }
   }
 
@@ -204,7 +210,7 @@ public final class ShardHost {
   /** Reports that this shard's route has changed. */
   public void handleRoute() {
     Route route = getRoute();
-    if (route.membership().findMemberOnNode(directory.getOwnNodeId()) != null) {
+    if (route.membership().listAllNodeIds().contains(directory.getOwnNodeId())) {
       mayHaveLostReplica = true;
     } else if (route.membership().getVoters().size() >= directory.getDescriptor().replicaCount()) {
       mayHaveLostReplica = false;
@@ -215,11 +221,18 @@ public final class ShardHost {
   }
 
   public void handleTick() {
-    if (isStartingEpoch) {
+    if (isReplacingReplica) {
       return;
     }
     Route route = getRoute();
-    followMembership(route.membership());
+    if (replica == null) {
+      followMembership(route);
+    } else {
+      checkReplica(replica, route);
+    }
+    if (isReplacingReplica) {
+      return;
+    }
     snapshotSender.handleTick();
     if (replica != null) {
       replica.handleTick();
@@ -231,7 +244,7 @@ public final class ShardHost {
 
   /** Moves the shard's pin forward, by a snapshot if it has new entries. */
   public void startCheckpoint() {
-    if (isStartingEpoch) {
+    if (isReplacingReplica) {
       return;
     }
     if (replica == null || !replica.startCheckpoint()) {
@@ -265,9 +278,9 @@ public final class ShardHost {
     return leadership == null ? null : leadership.pauseForBackup(timeoutNanos);
   }
 
-  /** Returns null if the node has no replica. */
+  /** Returns null if the node has no replica that a forced recovery may choose. */
   public @Nullable Survivor describeSurvivor() {
-    return replica == null ? null : replica.describeSurvivor();
+    return replica == null || replica.isUnchosen(getRoute()) ? null : replica.describeSurvivor();
   }
 
   /** Returns the shard's epoch, as far as this node knows. */
@@ -284,35 +297,38 @@ public final class ShardHost {
     return Math.max(ownEpoch, machine == null ? 0 : machine.findHighestEpoch());
   }
 
-  public boolean canStartEpoch() {
-    return !isStartingEpoch
+  public boolean canReplaceReplica() {
+    return !isReplacingReplica
         && !isDeletingSnapshot
         && (replica == null || (replica.isLoaded() && !replica.getCheckpointer().isPublishing()));
   }
 
   /**
    * Replaces the shard's Raft group by one in which this node is the only voter. Requires {@link
-   * #canStartEpoch}. The result completes once the change is durable.
+   * #canReplaceReplica}. The result completes once the change is durable.
    *
    * @param state the state to continue from, or null for that of the node's replica
+   * @param formerNodeIds the nodes of the replaced group
    */
   public CompletableFuture<?> startEpoch(
-      int epoch, long unixSeconds, @Nullable StateMachine state) {
+      int epoch, long unixSeconds, @Nullable StateMachine state, List<Integer> formerNodeIds) {
+    UnchosenReplica unchosen = state != null && replica != null ? replica.stopAsUnchosen() : null;
     StateMachine machine =
-        state != null ? state : Objects.requireNonNull(replica).applyAllEntries();
-    if (replica != null) {
-      replica.stop();
-      replica = null;
-    }
-    isStartingEpoch = true;
+        state != null ? state : Objects.requireNonNull(replica).stopAfterAllEntries();
+    replica = null;
+    isReplacingReplica = true;
     hasStaleSnapshot = false;
     long replicaId = Epochs.createFirstReplicaId(epoch, unixSeconds);
     Member member =
         new Member(replicaId, directory.getOwnNodeId(), directory.getOwnIncarnation(), true);
-    Membership membership = new Membership(List.of(member), replicaId + 1);
+    Membership membership =
+        new Membership(List.of(member), replicaId + 1).withLostNodes(formerNodeIds);
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     context.runInBackground(
         () -> {
+          if (unchosen != null) {
+            unchosen.writeBackup(context.getServices());
+          }
           machine.startEpoch(epoch);
           SnapshotStore.Writer writer =
               SeedSnapshot.createWriter(
@@ -321,7 +337,7 @@ public final class ShardHost {
           writer.publish();
         },
         () -> {
-          isStartingEpoch = false;
+          isReplacingReplica = false;
           resumeSeed(member, SeedSnapshot.createPrefix(epoch, membership));
           Objects.requireNonNull(replica).getGate().markForced();
           completion.complete(true);
@@ -424,31 +440,59 @@ public final class ShardHost {
             context);
   }
 
-  private void followMembership(Membership committed) {
-    if (replica != null) {
-      if (committed.hasRemoved(replica.getReplicaId())
-          && !replica.getCheckpointer().isPublishing()
-          && (Epochs.getRecoveryId(committed.nextReplicaId())
-                  > Epochs.getRecoveryId(replica.getReplicaId())
-              || replica.checkRemoval(getRoute()))) {
-        LOGGER.info(
-            "shard {}: deleting replica {}, which was removed", shard, replica.getReplicaId());
-        replica.stop();
-        saveIdentity(new Tombstone(shard, replica.getReplicaId()));
-        replica = null;
-        hasStaleSnapshot = true;
+  /** Ends or stops {@code current} if the shard's {@code route} excludes it. */
+  private void checkReplica(Replica current, Route route) {
+    long replicaId = current.getReplicaId();
+    if (current.stopIfRival(route.membership().nextReplicaId())) {
+      // Every node keeps the same one of the two routes, so only this side notices the other.
+      for (Member rival : route.membership().members()) {
+        context.sendToNode(rival.nodeId(), new ReplicaMessage.RivalReplica(shard, replicaId));
       }
-      return;
+    } else if (current.isUnchosen(route)) {
+      if (canReplaceReplica() && context.tryReserveSnapshotBytes(0, getUsage().stateBytes())) {
+        UnchosenReplica unchosen = current.stopAsUnchosen();
+        replica = null;
+        isReplacingReplica = true;
+        context.runInBackground(
+            () -> unchosen.writeBackup(context.getServices()),
+            () -> {
+              isReplacingReplica = false;
+              deleteReplica(replicaId);
+            });
+      }
+    } else if (route.membership().hasRemoved(replicaId)
+        && !current.getCheckpointer().isPublishing()
+        && current.checkRemoval(route)) {
+      LOGGER.info("shard {}: deleting replica {}, which was removed", shard, replicaId);
+      current.stop();
+      deleteReplica(replicaId);
     }
+  }
+
+  private void deleteReplica(long replicaId) {
+    replica = null;
+    saveIdentity(new Tombstone(shard, replicaId));
+    hasStaleSnapshot = true;
+  }
+
+  /** Creates the replica that {@code route} assigns to this node, which has none. */
+  private void followMembership(Route route) {
     if (hasStaleSnapshot) {
       deleteStaleSnapshot();
       return;
     }
-    Member member = findOwnMember(committed);
-    if (member == null || (identity != null && member.replicaId() <= identity.replicaId())) {
+    Member member = findOwnMember(route.membership());
+    if (member == null) {
       return;
     }
-    if (member.isVoter()) {
+    if (identity != null && member.replicaId() <= identity.replicaId()) {
+      if (route.leader() != null
+          && Epochs.getRecoveryId(member.replicaId())
+              == Epochs.getRecoveryId(identity.replicaId())) {
+        context.sendToNode(
+            route.leader(), new ReplicaMessage.ReplicaGone(shard, member.replicaId()));
+      }
+    } else if (member.isVoter()) {
       context.reportSuspectDisk("it lacks replica " + member.replicaId() + " of shard " + shard);
     } else {
       LOGGER.info("shard {}: creating replica {} as a learner", shard, member.replicaId());

@@ -42,6 +42,7 @@ public final class NodeStorage implements Closeable {
   private final AtomicFile<NodeMetadata> metadataFile;
   private final SegmentedWal wal;
   private final SnapshotStore snapshots;
+  private final UnchosenFiles unchosenFiles;
 
   /** Deleting large files is slow, and must not delay a change of the metadata. */
   private final Object quarantineLock = new Object();
@@ -55,6 +56,7 @@ public final class NodeStorage implements Closeable {
     this.metadataFile = metadataFile;
     this.metadata = metadata;
     this.wal = wal;
+    unchosenFiles = new UnchosenFiles(disk);
     snapshots = new ChunkedSnapshotStore(disk, new FileNames(metadata.incarnation()));
   }
 
@@ -93,12 +95,17 @@ public final class NodeStorage implements Closeable {
             listener);
     NodeStorage storage = new NodeStorage(metadataFile, metadata, wal);
     storage.hasQuarantine = !storage.listQuarantinedFiles().isEmpty();
+    storage.unchosenFiles.countFiles();
     wal.scheduleMaintenance();
     return storage;
   }
 
   public WriteAheadLog getWal() {
     return wal;
+  }
+
+  public UnchosenFiles getUnchosenFiles() {
+    return unchosenFiles;
   }
 
   public SnapshotStore getSnapshots() {
@@ -181,9 +188,22 @@ public final class NodeStorage implements Closeable {
 
   /** Deletes the files of all discarded incarnations. */
   public void deleteQuarantine() throws IOException {
+    endQuarantine(/* isUnchosen= */ false);
+  }
+
+  /** Turns the files of all discarded incarnations into {@link UnchosenFiles}. */
+  public void keepQuarantineAsUnchosen() throws IOException {
+    endQuarantine(/* isUnchosen= */ true);
+  }
+
+  private void endQuarantine(boolean isUnchosen) throws IOException {
     synchronized (quarantineLock) {
       for (String name : listQuarantinedFiles()) {
-        disk.deleteFile(name);
+        if (isUnchosen) {
+          unchosenFiles.addQuarantinedFile(name);
+        } else {
+          disk.deleteFile(name);
+        }
       }
     }
     disk.syncDirectory();

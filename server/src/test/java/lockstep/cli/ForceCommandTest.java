@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
 import lockstep.local.LocalCluster;
+import lockstep.recovery.BackupFile;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -83,6 +85,7 @@ class ForceCommandTest {
       cluster.restart(1);
       cluster.restart(2);
       assertThat(cluster.awaitHealthy().descriptor()).isEqualTo(before.descriptor());
+      assertThat(RolledBackDiskTest.listUnchosenFiles(cluster, 1)).hasSize(4);
       cluster.kill(0);
       assertThat(client.call("read-counters", 3)).isEqualTo(List.of(1L, 1L, 1L));
       client.call("check-objects");
@@ -109,6 +112,8 @@ class ForceCommandTest {
       assertThat(awaitPlan(cluster)).contains("the quarantine on").doesNotContain("the replica on");
       runForce(cluster, "--accept-data-loss").requireOutput();
       cluster.awaitHealthy();
+      Path saved = RolledBackDiskTest.listUnchosenFiles(cluster, 0).get(0);
+      assertThat(BackupFile.verify(saved).shardCount()).isEqualTo(4);
       SampleClient.checkData(cluster);
     }
   }

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminRequest;
@@ -27,6 +28,8 @@ import lockstep.transport.NettyNetwork;
 import lockstep.transport.Network;
 import lockstep.wire.Codec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@code force} against a scripted server, which has one of the two voters of one shard. */
 class ForceOutcomeTest {
@@ -57,75 +60,76 @@ class ForceOutcomeTest {
     assertThat(outcome.exitCode()).isOne();
   }
 
-  @Test
-  void continuesFromTheRunningReplicaIfAnotherHistoryHasHigherTerms() throws IOException {
-    assertThat(planBesideDivergedReplica(Epochs.raiseLinkEpoch(1, 1)))
-        .contains("the replica on node 0");
-  }
-
-  @Test
-  void continuesFromTheDivergedReplicaIfTheRunningOneIsAPrefixOfIt() throws IOException {
-    assertThat(planBesideDivergedReplica(DIVERGED_TERM)).contains("the diverged replica on node 1");
-    assertThat(planBesideDivergedReplica(1)).contains("the diverged replica on node 1");
-  }
-
-  @Test
-  void refusesToChooseBetweenTwoHistoriesWithoutAMajority() throws IOException {
-    long term = Epochs.raiseLinkEpoch(1, 1);
-    Survivor unresolved =
-        new Survivor(0, 0, 1, Survivor.Condition.UNRESOLVED, term, term, 5, VOTERS);
-    Survivor other =
-        new Survivor(0, 1, 1, Survivor.Condition.RUNNING, DIVERGED_TERM, DIVERGED_TERM, 9, VOTERS);
-    CommandOutcome outcome =
-        runForce("--dry-run", List.of(unresolved, other), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
-    assertThat(outcome.errors()).contains("nodes 0 and 1 have different histories of shard 0");
-    assertThat(outcome.exitCode()).isOne();
-
-    outcome = runForce("--dry-run", List.of(unresolved), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
-    assertThat(outcome.requireOutput()).contains("the diverged replica on node 0");
-  }
-
-  @Test
-  void refusesToChooseBetweenRestartedReplicasThatHaveNotComparedTheirHistories()
+  @ParameterizedTest
+  @CsvSource({
+    "RUNNING, RUNNING",
+    "RUNNING, DIVERGED",
+    "DIVERGED, RUNNING",
+    "DIVERGED, DIVERGED",
+    "QUARANTINED, DIVERGED",
+    "QUARANTINED, RUNNING",
+    "QUARANTINED, QUARANTINED"
+  })
+  void operatorNamesOneOfTwoHistories(Survivor.Condition first, Survivor.Condition second)
       throws IOException {
-    CommandOutcome outcome =
-        planForce(
-            createSurvivor(0, Survivor.Condition.RUNNING, SERVED_TERM),
-            createSurvivor(1, Survivor.Condition.RUNNING, DIVERGED_TERM));
-    assertThat(outcome.errors()).contains("nodes 0 and 1 have different histories of shard 0");
-    assertThat(outcome.exitCode()).isOne();
+    assertOperatorChooses(
+        createSurvivor(0, first, SERVED_TERM), createSurvivor(1, second, DIVERGED_TERM));
   }
 
   @Test
-  void acceptsAnUnresolvedReplicaBesideARunningMajority() throws IOException {
+  void operatorNamesOneOfTwoRecoveriesWithOneEpoch() throws IOException {
+    assertOperatorChooses(
+        createForcedSurvivor(0, 1, 1_800_000_000), createForcedSurvivor(1, 1, 1_800_000_100));
+  }
+
+  private static void assertOperatorChooses(Survivor... copies) throws IOException {
+    planForce(copies).assertFailure(1, "shard 0 has different histories");
+    for (Survivor copy : copies) {
+      assertThat(
+              runForce(
+                      List.of("--dry-run", "--from-node", "7," + copy.nodeId()),
+                      List.of(copies),
+                      /* finalTerm= */ 1,
+                      ReplicaRole.FOLLOWER)
+                  .requireOutput())
+          .contains(copy.formatDescription());
+    }
+  }
+
+  @Test
+  void soleDivergedReplicaMustBeNamed() throws IOException {
+    assertOperatorChooses(createSurvivor(1, Survivor.Condition.DIVERGED, DIVERGED_TERM));
+  }
+
+  @Test
+  void copyThatAnEarlierRecoveryDidNotChooseCannotBeNamed() throws IOException {
+    List<Survivor> copies = List.of(createForcedSurvivor(0, 2, 0), createForcedSurvivor(1, 1, 0));
+    assertThat(
+            runForce(
+                    List.of("--dry-run", "--from-node", "1"),
+                    copies,
+                    /* finalTerm= */ 1,
+                    ReplicaRole.FOLLOWER)
+                .requireOutput())
+        .contains("the quarantine on node 0");
+  }
+
+  @Test
+  void acceptsADivergedReplicaBesideARunningMajority() throws IOException {
     CommandOutcome outcome =
         planForce(
             createSurvivor(0, Survivor.Condition.RUNNING, SERVED_TERM),
             createSurvivor(1, Survivor.Condition.RUNNING, SERVED_TERM),
-            createSurvivor(2, Survivor.Condition.UNRESOLVED, DIVERGED_TERM));
+            createSurvivor(2, Survivor.Condition.DIVERGED, DIVERGED_TERM));
     assertThat(outcome.requireOutput()).contains("nothing to force");
   }
 
-  @Test
-  void prefersAnUnresolvedReplicaToADivergedOneWithHigherTerms() throws IOException {
-    CommandOutcome outcome =
-        planForce(
-            createSurvivor(0, Survivor.Condition.UNRESOLVED, SERVED_TERM),
-            createSurvivor(1, Survivor.Condition.DIVERGED, DIVERGED_TERM));
-    assertThat(outcome.requireOutput()).contains("replica on node 0");
-  }
-
-  @Test
-  void refusesADivergedReplicaBesideTheQuarantineOfAnotherNode() throws IOException {
-    Survivor quarantine =
-        new Survivor(0, 0, 1, Survivor.Condition.QUARANTINED, 0, SERVED_TERM, 5, VOTERS);
-    Survivor diverged = createSurvivor(1, Survivor.Condition.DIVERGED, DIVERGED_TERM);
-    CommandOutcome outcome = planForce(quarantine, diverged);
-    assertThat(outcome.errors()).contains("nodes 1 and 0 may have different histories of shard 0");
-    assertThat(outcome.exitCode()).isOne();
-
-    assertThat(planForce(diverged).requireOutput()).contains("the diverged replica on node 1");
-    assertThat(planForce(quarantine).requireOutput()).contains("the quarantine on node 0");
+  private static Survivor createForcedSurvivor(int nodeId, int epoch, long unixSeconds) {
+    long replicaId = Epochs.createFirstReplicaId(epoch, unixSeconds);
+    Membership membership =
+        new Membership(List.of(new Member(replicaId, nodeId, 1, true)), replicaId + 1);
+    return new Survivor(
+        0, nodeId, 1, Survivor.Condition.QUARANTINED, 0, Epochs.getBase(epoch) + 1, 5, membership);
   }
 
   /** Returns a copy whose history has only {@code term}. */
@@ -134,19 +138,8 @@ class ForceOutcomeTest {
   }
 
   private static CommandOutcome planForce(Survivor... survivors) throws IOException {
-    return runForce("--dry-run", List.of(survivors), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
-  }
-
-  /** Each history has one term, which is its id unless no loss was accepted. */
-  private static String planBesideDivergedReplica(long runningTerm) throws IOException {
-    long historyId = Epochs.getLinkEpoch(runningTerm) == 0 ? 0 : runningTerm;
-    List<Survivor> survivors =
-        List.of(
-            new Survivor(0, 0, 1, Survivor.Condition.RUNNING, historyId, runningTerm, 5, VOTERS),
-            new Survivor(
-                0, 1, 1, Survivor.Condition.DIVERGED, DIVERGED_TERM, DIVERGED_TERM, 9, VOTERS));
-    return runForce("--dry-run", survivors, /* finalTerm= */ 1, ReplicaRole.FOLLOWER)
-        .requireOutput();
+    return runForce(
+        List.of("--dry-run"), List.of(survivors), /* finalTerm= */ 1, ReplicaRole.FOLLOWER);
   }
 
   private static CommandOutcome runForce(ReplicaRole... roles) throws IOException {
@@ -159,11 +152,11 @@ class ForceOutcomeTest {
    */
   private static CommandOutcome runForce(long finalTerm, ReplicaRole... roles) throws IOException {
     Survivor survivor = new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 0, 1, 1, VOTERS);
-    return runForce("--accept-data-loss", List.of(survivor), finalTerm, roles);
+    return runForce(List.of("--accept-data-loss"), List.of(survivor), finalTerm, roles);
   }
 
   private static CommandOutcome runForce(
-      String option, List<Survivor> survivors, long finalTerm, ReplicaRole... roles)
+      List<String> options, List<Survivor> survivors, long finalTerm, ReplicaRole... roles)
       throws IOException {
     Address address = FreeAddresses.reserveAddress();
     NettyEventLoop loop =
@@ -173,7 +166,8 @@ class ForceOutcomeTest {
             .listen(
                 address, new ScriptedServer(address, loop, survivors, List.of(roles), finalTerm));
     try (listener) {
-      return runCommand("force", "--servers", address, option);
+      return runCommand(
+          Stream.concat(Stream.of("force", "--servers", address), options.stream()).toArray());
     } finally {
       loop.close();
     }

@@ -3,11 +3,15 @@ package lockstep.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import lockstep.admin.client.Polling;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two forced recoveries that reach no common server, and so choose the same epoch. */
 @Timeout(180)
@@ -22,8 +26,10 @@ class RepeatedForceTest {
     }
   }
 
-  @Test
-  void survivorOfTheEarlierRecoveryIsRebuiltFromTheLater() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"0, 20", "1, 1"})
+  void shardStopsUntilTheOperatorNamesOneRecovery(int nodeId, long expectedCount)
+      throws IOException {
     try (TestCluster cluster =
         TestCluster.start(options -> options.setNodeCount(3).setShardCount(1))) {
       try (SampleClient client = new SampleClient(cluster)) {
@@ -44,10 +50,27 @@ class RepeatedForceTest {
 
       cluster.restart(0);
       cluster.restart(2);
+      RolledBackDiskTest.awaitStatusText(cluster, "Node 0 has committed writes of shards [0]");
+      RolledBackDiskTest.awaitStatusText(cluster, "Node 1 has committed writes of shards [0]");
+      String servers = cluster.getServerList();
+      Polling.waitUntil(
+          "a refusal",
+          Duration.ofSeconds(60),
+          () -> {
+            CommandOutcome outcome =
+                CommandOutcome.runCommand("force", "--servers", servers, "--accept-data-loss");
+            return outcome.errors().contains("shard 0 has different histories")
+                ? null
+                : outcome.toString();
+          });
+      CommandOutcome.runCommand(
+              "force", "--servers", servers, "--accept-data-loss", "--from-node", nodeId)
+          .requireOutput();
       cluster.awaitHealthy();
-      cluster.kill(1);
+      assertThat(RolledBackDiskTest.listUnchosenFiles(cluster, 1 - nodeId)).hasSize(1);
+      cluster.kill(nodeId);
       try (SampleClient client = new SampleClient(cluster)) {
-        assertThat(client.call("read-counters", 1)).isEqualTo(List.of(1L));
+        assertThat(client.call("read-counters", 1)).isEqualTo(List.of(expectedCount));
       }
     }
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
+import lockstep.recovery.BackupFile;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -125,52 +126,53 @@ class RolledBackDiskTest {
   }
 
   @Test
-  void replicaThatReturnsAfterForceKeepsItsWrites() throws IOException {
+  void replicaThatReturnsAfterForceIsSavedAndNeverChosen() throws IOException {
+    Path saved = linkDirectory.resolve("saved.backup");
     try (TestCluster cluster = startCluster()) {
       rollBackWrites(cluster);
       forceLeader(cluster);
       assertThat(readCounters(cluster)).isEqualTo(List.of(0L));
 
       cluster.restart(0);
-      awaitStatusText(cluster, "Node 0 has committed writes that the leaders of shards [0] lack");
-      assertThat(readCounters(cluster)).isEqualTo(List.of(0L));
-
+      awaitStatusText(cluster, "Node 0 has committed writes from before a `force`");
+      cluster.awaitHealthy();
       cluster.kill(1);
       cluster.kill(2);
+      cluster.restart(0);
       forceLeader(cluster);
-      cluster.restart(1);
-      cluster.restart(2);
-      cluster.awaitHealthy();
-      assertThat(readCounters(cluster)).isEqualTo(List.of((long) WRITE_COUNT));
+      assertThat(readCounters(cluster)).isEqualTo(List.of(0L));
+      Files.move(listUnchosenFiles(cluster, 0).get(0), saved);
+      cluster
+          .getAdmin()
+          .awaitStatus(
+              "the warning to end",
+              Duration.ofSeconds(60),
+              status -> status.nodeStatuses().get(0).health().unchosenFileCount() == 0);
+    }
+    BackupFile backup = BackupFile.verify(saved);
+    try (TestCluster copy =
+        TestCluster.start(options -> options.setNodeCount(1).setShardCount(1).setBackup(backup))) {
+      assertThat(readCounters(copy)).isEqualTo(List.of((long) WRITE_COUNT));
     }
   }
 
+  static List<Path> listUnchosenFiles(TestCluster cluster, int nodeId) throws IOException {
+    return listFiles(cluster.getDataDirectory(nodeId)).stream()
+        .filter(file -> file.getFileName().toString().startsWith("unchosen-"))
+        .toList();
+  }
+
   @Test
-  void choosingADivergedReplicaLeavesOtherShardsAlone() throws IOException {
-    try (TestCluster cluster =
-        TestCluster.start(options -> options.setNodeCount(4).setShardCount(2))) {
+  void quarantineThatReturnsAfterForceIsKept() throws IOException {
+    try (TestCluster cluster = startCluster()) {
       rollBackWrites(cluster);
       forceLeader(cluster);
+      Directories.replaceByCopy(cluster.getDataDirectory(0));
       cluster.restart(0);
-      awaitStatusText(cluster, "Node 0 has committed writes that the leaders of shards [0] lack");
-      for (int nodeId = 1; nodeId < 4; nodeId++) {
-        cluster.kill(nodeId);
-      }
-      Polling.waitUntil(
-          "a plan for both shards",
-          Duration.ofSeconds(60),
-          () -> {
-            String output =
-                runCommand("force", "--servers", cluster.getServerList(), "--dry-run")
-                    .requireOutput();
-            return output.contains("leader moments ago") ? output : null;
-          });
-      assertThat(runForce(cluster)).contains("forced 1 shards");
-      for (int nodeId = 1; nodeId < 4; nodeId++) {
-        cluster.restart(nodeId);
-      }
+      awaitStatusText(cluster, "Node 0 has committed writes from before a `force`");
       cluster.awaitHealthy();
-      assertThat(readCounters(cluster)).isEqualTo(List.of((long) WRITE_COUNT));
+      assertThat(listUnchosenFiles(cluster, 0)).isNotEmpty();
+      assertThat(readCounters(cluster)).isEqualTo(List.of(0L));
     }
   }
 

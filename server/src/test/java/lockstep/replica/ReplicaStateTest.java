@@ -60,6 +60,7 @@ class ReplicaStateTest {
                 (proxy, method, arguments) ->
                     WalRecord.CODEC.encode(new WalRecord.Entry(0, 1, 0, ENTRY))),
             null,
+            null,
             createProxy(
                 StateMachineFactory.class, (proxy, method, arguments) -> createMachine(peakBytes)),
             null,

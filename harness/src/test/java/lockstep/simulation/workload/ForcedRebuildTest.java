@@ -13,7 +13,6 @@ import lockstep.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement stays unready while its {@code rebuildingShardCount} is positive. */
 class ForcedRebuildTest {
@@ -27,9 +26,6 @@ class ForcedRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restarted replacement forgets that it may have lost shards that it did not found",
-      withExceptions = AssertionError.class)
   void restartedReplacementCountsEveryMissingReplicaInALargerCluster() {
     checkRebuildAfterForce(6, /* hasSpareNode= */ true, /* isRestarted= */ true);
   }

@@ -220,9 +220,9 @@ class LostWritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 400, FOLLOWER", "1, 0, DIVERGED", "20, 400, DIVERGED"})
+  @CsvSource({"0, 400", "1, 0", "20, 400"})
   void replicaThatReturnsAfterForceIsKeptIfItHasLostWrites(
-      int lostWriteCount, int laterWriteCount, ReplicaRole expectedRole) {
+      int lostWriteCount, int laterWriteCount) {
     rollBackWrites(lostWriteCount);
     nodes.getPeers(servers.get(0)).forEach(SimulatedServer::endOutage);
     nodes.scheduler.runFor(3 * SECOND);
@@ -238,9 +238,16 @@ class LostWritesTest {
     servers.get(0).endOutage();
     nodes.scheduler.runFor(10 * SECOND);
 
-    ReplicaStatus returned = nodes.getReplicaStatus(servers.get(0), 0);
-    assertThat(returned.role()).isEqualTo(expectedRole);
-    assertThat(returned.commitIndex() > COMPACTING_WRITE_COUNT).isEqualTo(lostWriteCount == 0);
+    assertRejoined(servers.get(0), lostWriteCount > 0);
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0)))
+        .isEqualTo(2 + laterWriteCount);
+  }
+
+  private void assertRejoined(SimulatedServer server, boolean hasUnchosenReplica) {
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+    assertThat(server.getDisk().listFileNames())
+        .filteredOn(name -> name.startsWith("unchosen-shard-0-"))
+        .hasSize(hasUnchosenReplica ? 1 : 0);
   }
 
   @ParameterizedTest
@@ -251,10 +258,10 @@ class LostWritesTest {
     nodes.scheduler.runFor(3 * SECOND);
     nodes.cluster.skipAbsentVoters();
     nodes.writeIncrements(0, laterWriteCount);
+
     servers.get(0).endOutage();
     nodes.scheduler.runFor(10 * SECOND);
-
-    assertThat(nodes.getReplicaStatus(servers.get(0), 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+    assertRejoined(servers.get(0), /* hasUnchosenReplica= */ true);
   }
 
   @ParameterizedTest
@@ -304,18 +311,15 @@ class LostWritesTest {
     nodes.scheduler.runFor(3 * SECOND);
     nodes.cluster.skipAbsentVoters();
     nodes.writeIncrements(0, laterWriteCount);
-    startWithOwnHistory(servers.get(0));
-    long commitIndex = nodes.getReplicaStatus(servers.get(0), 0).commitIndex();
-    servers.forEach(server -> server.startOutage(true));
+    nodes.scheduler.runFor(SECOND);
+    nodes.getPeers(servers.get(0)).forEach(server -> server.startOutage(true));
     servers.subList(0, 2).forEach(this::startWithOwnHistory);
     nodes.cluster.skipAbsentVoters();
     nodes.scheduler.runFor(10 * SECOND);
     servers.get(2).endOutage();
     nodes.scheduler.runFor(10 * SECOND);
 
-    ReplicaStatus status = nodes.getReplicaStatus(servers.get(0), 0);
-    assertThat(status.role()).isEqualTo(ReplicaRole.DIVERGED);
-    assertThat(status.commitIndex()).isEqualTo(commitIndex);
+    assertRejoined(servers.get(0), /* hasUnchosenReplica= */ true);
     assertThat(nodes.awaitResult(nodes.connectClient().readCount(0)))
         .isEqualTo(1 + laterWriteCount);
   }

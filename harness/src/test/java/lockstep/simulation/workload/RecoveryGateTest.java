@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import lockstep.admin.AdminReply.ReplicaRole;
-import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
@@ -226,9 +224,9 @@ class RecoveryGateTest {
     }
     holder.endOutage();
     nodes.scheduler.runFor(2 * SECOND);
-    assertThat(nodes.getStatus(holder).replicas())
-        .extracting(ReplicaStatus::role)
-        .isEqualTo(isRolledBack ? List.of(ReplicaRole.DIVERGED) : List.of());
+    assertThat(nodes.getStatus(holder).replicas()).isEmpty();
+    assertThat(nodes.getStatus(holder).health().unchosenFileCount())
+        .isEqualTo(isRolledBack ? 1 : 0);
   }
 
   /** A lagging peer that has not restarted is verified, so it can start an election. */
@@ -296,8 +294,9 @@ class RecoveryGateTest {
       assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(2 * round + 1);
       CompletableFuture<Long> interrupted = client.increment(0);
       nodes.scheduler.runFor(round * MILLISECOND / 20);
-      servers.forEach(server -> server.startOutage(/* isPowerLoss= */ true));
       SimulatedServer absent = servers.get(round % servers.size());
+      servers.forEach(server -> server.startOutage(/* isPowerLoss= */ true));
+      long absentIndex = readLastIndexAlone(nodes, absent);
       nodes.getPeers(absent).forEach(SimulatedServer::endOutage);
       nodes.scheduler.runFor(3 * SECOND);
       assertThat(servers).noneMatch(server -> server.isLeading(0));
@@ -308,15 +307,23 @@ class RecoveryGateTest {
               .orElseThrow();
       nodes.cluster.skipAbsentVoters();
       assertThat(nodes.awaitResult(interrupted)).isEqualTo(2 * round + 2);
+      absent.getDisk().deleteFiles("unchosen-");
       absent.endOutage();
       nodes.scheduler.runFor(2 * SECOND);
-      ReplicaStatus returned = nodes.getReplicaStatus(absent, 0);
-      if (returned.role() == ReplicaRole.DIVERGED) {
+      if (nodes.getStatus(absent).health().unchosenFileCount() > 0) {
         // An entry that only this server has could also be a write that a rollback has lost.
-        assertThat(returned.lastIndex()).isGreaterThan(survivingIndex);
-        eraseDisk(absent);
+        assertThat(absentIndex).isGreaterThan(survivingIndex);
       }
       nodes.awaitHealthy();
     }
+  }
+
+  /** Runs {@code server}, whose peers are down, just to read the end of its log. */
+  private static long readLastIndexAlone(ScriptedNodes nodes, SimulatedServer server) {
+    server.endOutage();
+    nodes.scheduler.runFor(SECOND);
+    long lastIndex = nodes.getReplicaStatus(server, 0).lastIndex();
+    server.startOutage(/* isPowerLoss= */ true);
+    return lastIndex;
   }
 }

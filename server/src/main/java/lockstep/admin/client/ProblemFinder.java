@@ -144,9 +144,16 @@ final class ProblemFinder {
     List<Integer> divergedShards = status.findDivergedShards(nodeId);
     if (!divergedShards.isEmpty()) {
       addWarning(
-          "Node %d has committed writes that the leaders of shards %s lack, or writes that were in flight when it stopped."
+          "Node %d has committed writes of shards %s that other replicas lack, because their histories differ."
               .formatted(nodeId, divergedShards),
-          "It keeps them until you choose a history: see \"Diverged replicas\" in docs/recovery.md.");
+          "Its replicas keep them and take no part: see \"Diverged replicas\" in docs/recovery.md.");
+    }
+    NodeStatus answer = status.nodeStatuses().get(nodeId);
+    if (answer != null && answer.health() != null && answer.health().unchosenFileCount() > 0) {
+      addWarning(
+          "Node %d has committed writes from before a `force`, which the shards may lack, in %d files named unchosen-*."
+              .formatted(nodeId, answer.health().unchosenFileCount()),
+          "Move those files out of its data directory: see \"Copies that were not chosen\" in docs/recovery.md.");
     }
   }
 

@@ -68,7 +68,15 @@ public final class Epochs {
     return getBase(epoch) + (seconds << REPLICA_COUNTER_BITS);
   }
 
-  /** Returns a number that is equal within a Raft group, and higher in one that replaces it. */
+  /**
+   * Returns whether two replica ids stem from forced recoveries that did not know of each other.
+   */
+  public static boolean areRivalRecoveries(long replicaId, long otherId) {
+    return getEpoch(replicaId) == getEpoch(otherId)
+        && getRecoveryId(replicaId) != getRecoveryId(otherId);
+  }
+
+  /** Returns a number that identifies a Raft group, and is higher in a later epoch. */
   public static long getRecoveryId(long replicaId) {
     return getEpoch(replicaId) == 0 ? 0 : replicaId >>> REPLICA_COUNTER_BITS;
   }

@@ -122,6 +122,7 @@ class StatusReportTest {
             isDegraded ? NODE_IDS : List.of(),
             List.of(),
             0,
+            0,
             List.of(),
             1,
             1,
