@@ -1,0 +1,20 @@
+package lockstep.fault;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExactlyOnceScenarioTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hot-counter",
+        "hot-counter --direct",
+        "lost-replies --duration-s 2",
+        "lost-replies --duration-s 2 --direct"
+      })
+  void passesScenario(String arguments, @TempDir Path workDirectory) {
+    VerifyRun.assertScenarioPasses(workDirectory, arguments);
+  }
+}

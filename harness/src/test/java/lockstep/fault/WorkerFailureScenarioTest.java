@@ -1,0 +1,14 @@
+package lockstep.fault;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkerFailureScenarioTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"worker-failure", "worker-failure --direct", "gateway-failure"})
+  void passesScenario(String arguments, @TempDir Path workDirectory) {
+    VerifyRun.assertScenarioPasses(workDirectory, arguments);
+  }
+}
