@@ -15,13 +15,13 @@
 
 (defn dispatch!
   "As `dispatch.core/dispatch!`, but returns a future."
-  [tasks task]
-  (compose (ls/deref-async (:parcel task))
-           (fn [parcel]
-             (let [charge (dispatch/calculate-charge parcel task)]
-               (ls/dosync-async
-                (lsa/ack! tasks task)
-                (dispatch/apply-task! task charge))))))
+  ([tasks task]
+   (compose (ls/deref-async (:parcel task)) #(dispatch! tasks task %)))
+  ([tasks task parcel-value]
+   (let [charge (dispatch/calculate-charge parcel-value task)]
+     (ls/dosync-async
+      (lsa/ack! tasks task)
+      (dispatch/apply-task! task charge)))))
 
 (defn count-task!
   "As `dispatch.core/count-task!`, but returns a future."

@@ -52,12 +52,14 @@
 
 (defn dispatch!
   "Applies `task` and acknowledges it on `tasks` in one transaction, so a crash cannot lose or
-  repeat it. Returns the driver's new state."
-  [tasks task]
-  (let [charge (calculate-charge @(:parcel task) task)]
-    (ls/dosync
-     (lsa/ack! tasks task)
-     (apply-task! task charge))))
+  repeat it. Reads the parcel first, unless `parcel-value` is given. Returns the driver's new state."
+  ([tasks task]
+   (dispatch! tasks task @(:parcel task)))
+  ([tasks task parcel-value]
+   (let [charge (calculate-charge parcel-value task)]
+     (ls/dosync
+      (lsa/ack! tasks task)
+      (apply-task! task charge)))))
 
 (defn count-task!
   "Adds `task` to the statistics. This runs outside the transaction: a crash can skip it."

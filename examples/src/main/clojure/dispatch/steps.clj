@@ -47,16 +47,18 @@
 (defn dispatch!
   "Applies `task` step by step, then acknowledges it on `tasks`. Returns the driver's new state, or
   nil if a newer task had reached the driver."
-  [tasks {:keys [id parcel driver transfer intake delivered] :as task}]
-  (let [charge (dispatch/calculate-charge @parcel task)
-        driver-state (swap! driver book-or-free-once (select-keys task [:id :parcel]))]
-    (swap! parcel add-leg-once [:leg id] charge)
-    (when transfer
-      (move-stock-once! parcel [:stock id] transfer))
-    (when intake
-      (ls/create! (:parcel intake) (:value intake)))
-    (when delivered
-      (delete-once! delivered))
-    (lsa/ack! tasks task)
-    (when (= id (:last-task driver-state))
-      driver-state)))
+  ([tasks task]
+   (dispatch! tasks task @(:parcel task)))
+  ([tasks {:keys [id parcel driver transfer intake delivered] :as task} parcel-value]
+   (let [charge (dispatch/calculate-charge parcel-value task)
+         driver-state (swap! driver book-or-free-once (select-keys task [:id :parcel]))]
+     (swap! parcel add-leg-once [:leg id] charge)
+     (when transfer
+       (move-stock-once! parcel [:stock id] transfer))
+     (when intake
+       (ls/create! (:parcel intake) (:value intake)))
+     (when delivered
+       (delete-once! delivered))
+     (lsa/ack! tasks task)
+     (when (= id (:last-task driver-state))
+       driver-state))))

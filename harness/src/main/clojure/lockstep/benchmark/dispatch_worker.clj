@@ -18,14 +18,14 @@
 (defn- plant-defect
   "Returns `dispatch!` with `defect` in its handling of one task."
   [dispatch! defect]
-  (fn [tasks task]
+  (fn [tasks task parcel-value]
     (if (= defective-task-id (:id task))
       (case (str defect)
         "LOSS" (do (lsa/ack! tasks task) nil)
-        "DUPLICATE" (let [charge (dispatch/calculate-charge @(:parcel task) task)]
+        "DUPLICATE" (let [charge (dispatch/calculate-charge parcel-value task)]
                       (ls/dosync (dispatch/apply-task! task charge))
-                      (dispatch! tasks task)))
-      (dispatch! tasks task))))
+                      (dispatch! tasks task parcel-value)))
+      (dispatch! tasks task parcel-value))))
 
 (defn- select-dispatch-function [^DispatchSettings settings]
   (cond-> (case (str (.mode settings))
@@ -33,24 +33,26 @@
             "STEPS" steps/dispatch!)
     (.plantedDefect settings) (plant-defect (.plantedDefect settings))))
 
-(defn- sleep
-  "Sleeps for `millis`, and returns the elapsed microseconds."
-  ^long [^long millis]
-  (if (zero? millis)
-    0
-    (let [start (RunClock/readEpochMicros)]
-      (Thread/sleep millis)
-      (- (RunClock/readEpochMicros) start))))
+(defn- sleep-and-record [^AttemptLog log attempt ^long millis]
+  (when (pos? millis)
+    (Thread/sleep millis)
+    (.recordSleepEnd log attempt (RunClock/readEpochMicros))))
 
-(defn- record-acknowledgement [^AttemptLog log attempt task sleep-micros driver]
-  (.recordAcknowledgement log attempt (RunClock/readEpochMicros) sleep-micros
+(defn- record-read
+  "Returns `parcel-value`."
+  [^AttemptLog log attempt parcel-value]
+  (.recordReadEnd log attempt (RunClock/readEpochMicros))
+  parcel-value)
+
+(defn- record-acknowledgement [^AttemptLog log attempt task driver]
+  (.recordAcknowledgement log attempt (RunClock/readEpochMicros)
                           (:version driver 0) (= (:parcel task) (:parcel driver)))
   (when (:counted? task)
     (.recordCounterSwapSent log attempt)))
 
 (defn- record-count [^AttemptLog log attempt task]
   (when (:counted? task)
-    (.recordCounterSwapAcknowledged log attempt)))
+    (.recordCounterSwapAcknowledged log attempt (RunClock/readEpochMicros))))
 
 (defn- record-failure [^AttemptLog log attempt failure]
   (when (some #(= :lockstep/unavailable (:type (ex-data %))) [failure (ex-cause failure)])
@@ -60,25 +62,26 @@
   (let [dispatch! (select-dispatch-function settings)]
     (fn [task]
       (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))
-            sleep-micros (sleep (.handlerMillis settings))
-            driver (try (dispatch! tasks task)
+            _ (sleep-and-record log attempt (.handlerMillis settings))
+            driver (try (dispatch! tasks task (record-read log attempt @(:parcel task)))
                         (catch Exception failure
                           (record-failure log attempt failure)
                           (throw failure)))]
-        (record-acknowledgement log attempt task sleep-micros driver)
+        (record-acknowledgement log attempt task driver)
         (dispatch/count-task! counter task)
         (record-count log attempt task)))))
 
 (defn- create-async-handler [tasks counter ^AttemptLog log]
   (fn [task]
     (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))]
-      (-> ^CompletableFuture (async/dispatch! tasks task)
+      (-> ^CompletableFuture (async/compose (ls/deref-async (:parcel task))
+                                            #(async/dispatch! tasks task (record-read log attempt %)))
           (.whenComplete (reify BiConsumer
                            (accept [_ _ failure]
                              (when failure
                                (record-failure log attempt failure)))))
           (async/compose (fn [driver]
-                           (record-acknowledgement log attempt task 0 driver)
+                           (record-acknowledgement log attempt task driver)
                            (async/count-task! counter task)))
           (async/compose (fn [_]
                            (CompletableFuture/completedFuture (record-count log attempt task))))))))

@@ -25,6 +25,8 @@ import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.report.BenchmarkResult;
 import lockstep.benchmark.usage.RunUsage;
 import lockstep.benchmark.usage.RunUsageMeter;
+import lockstep.benchmark.usage.ThreadMeter;
+import lockstep.benchmark.usage.ThreadUsage;
 import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.Machines;
@@ -124,6 +126,8 @@ final class BenchmarkRunner {
     RunUsageMeter meter =
         new RunUsageMeter(() -> ClusterOptions.getProcesses(cluster), () -> clients);
     CompletableFuture<RunUsage> ownUsage = new CompletableFuture<>();
+    ThreadMeter threadMeter = new ThreadMeter(() -> clusterOptions.listServersAndProxy(cluster));
+    CompletableFuture<ThreadUsage> threads = new CompletableFuture<>();
     FaultTimeline timeline = new FaultTimeline(clock, meter, log);
     TimedFaultInjector injector = new TimedFaultInjector(faults, cluster, workload, timeline);
     runConcurrently(
@@ -131,6 +135,7 @@ final class BenchmarkRunner {
         List.of(
             threadIndex -> workload.run(clock),
             threadIndex -> ownUsage.complete(meter.measure(clock, load.durationMicros())),
+            threadIndex -> threads.complete(threadMeter.measure(clock, load.durationMicros())),
             threadIndex -> injector.run(load)));
     RunUsage usage = sumOverMachines(context.machines(), ownUsage.get());
 
@@ -160,8 +165,10 @@ final class BenchmarkRunner {
             name,
             effectiveSettings,
             outcome.measurements(),
+            outcome.phases(),
             timeline.getEvents(),
             usage,
+            threads.get(),
             figures,
             outcome.audit()));
   }

@@ -5,6 +5,7 @@ import static lockstep.benchmark.BenchCommand.requireOption;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import lockstep.benchmark.delay.DelayProxyProcess;
 import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Option;
 /** The options that select the cluster, or describe the one to start. */
 final class ClusterOptions {
   private static final String CORE_LIST_PATTERN = "\\d+(-\\d+)?(,\\d+(-\\d+)?)*";
+  private static final int MAX_ROUND_TRIP_MILLIS = 1000;
 
   @Option(
       names = "--servers",
@@ -64,11 +67,25 @@ final class ClusterOptions {
       description = "Pin this process and the workers, as in 12-23.")
   @Nullable String clientCores;
 
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "MS",
+      description = "Add this round trip to every connection to a server, through a proxy.")
+  @Nullable Double roundTripMillis;
+
+  @Option(
+      names = "--proxy-cores",
+      paramLabel = "CORES",
+      description = "Pin the proxy of --round-trip-ms, as in 24-27.")
+  @Nullable String proxyCores;
+
   @Option(names = "--server-jvm-option", paramLabel = "OPTION", description = "Repeatable.")
   List<String> serverJvmOptions = new ArrayList<>();
 
   @Option(names = "--server-property", paramLabel = "KEY=VALUE", description = "Repeatable.")
   Map<String, String> serverProperties = new LinkedHashMap<>();
+
+  private @Nullable DelayProxyProcess proxy;
 
   void validate() {
     requireOption(
@@ -97,6 +114,16 @@ final class ClusterOptions {
     requireOption(
         clientCores == null || clientCores.matches(CORE_LIST_PATTERN),
         "--client-cores needs a list of cores, as in 12-23");
+    requireOption(
+        roundTripMillis == null
+            || (roundTripMillis >= 0 && roundTripMillis <= MAX_ROUND_TRIP_MILLIS),
+        "--round-trip-ms must be 0 to " + MAX_ROUND_TRIP_MILLIS);
+    requireOption(
+        roundTripMillis == null || servers == null,
+        "--round-trip-ms cannot be used with --servers");
+    requireOption(
+        proxyCores == null || (roundTripMillis != null && proxyCores.matches(CORE_LIST_PATTERN)),
+        "--proxy-cores needs --round-trip-ms and a list of cores, as in 24-27");
   }
 
   /** Returns null with {@code --servers}. */
@@ -104,6 +131,13 @@ final class ClusterOptions {
       Path directory, RunResources resources, PrintWriter log) throws IOException {
     if (servers != null) {
       return null;
+    }
+    if (roundTripMillis != null) {
+      proxy =
+          resources.add(
+              new DelayProxyProcess(
+                  Duration.ofNanos(Math.round(roundTripMillis * 1e6)),
+                  proxyCores == null ? List.of() : List.of("taskset", "-c", proxyCores)));
     }
     log.printf("starting %d servers%n", nodeCount);
     return resources.add(startCluster(directory.resolve("cluster")));
@@ -127,6 +161,14 @@ final class ClusterOptions {
         .toList();
   }
 
+  List<ProcessHandle> listServersAndProxy(@Nullable LocalCluster startedCluster) {
+    List<ProcessHandle> processes = new ArrayList<>(getProcesses(startedCluster));
+    if (proxy != null) {
+      processes.add(proxy.getHandle());
+    }
+    return processes;
+  }
+
   private LocalCluster startCluster(Path directory) throws IOException {
     LocalClusterOptions options =
         new LocalClusterOptions(directory)
@@ -138,6 +180,10 @@ final class ClusterOptions {
     }
     if (basePort != null) {
       options.setBasePort(basePort);
+    }
+    DelayProxyProcess startedProxy = proxy;
+    if (startedProxy != null) {
+      options.setAddressMapper((nodeId, address) -> startedProxy.addServer(address));
     }
     if (usesTls) {
       options.enableTls();

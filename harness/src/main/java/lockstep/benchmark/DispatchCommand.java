@@ -146,6 +146,7 @@ final class DispatchCommand extends WorkloadCommand {
       requireOption(
           cluster.servers == null && floorServers == null,
           "--floor cannot be used with --servers or --floor-servers: use only --floor-servers");
+      requireOption(cluster.roundTripMillis == null, "--floor cannot be used with --round-trip-ms");
       FloorServerCommand.requireServerCount(cluster.nodeCount);
     } else if (floorServers != null) {
       FloorServerCommand.parseServers(floorServers);

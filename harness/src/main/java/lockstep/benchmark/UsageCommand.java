@@ -4,13 +4,19 @@ import static lockstep.benchmark.BenchCommand.requireOption;
 
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.report.BenchmarkResult;
 import lockstep.benchmark.usage.RunUsage;
 import lockstep.benchmark.usage.RunUsageMeter;
+import lockstep.benchmark.usage.ThreadMeter;
+import lockstep.benchmark.usage.ThreadUsage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,18 +50,29 @@ final class UsageCommand implements Callable<Integer> {
   CommandSpec spec;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws InterruptedException, ExecutionException {
     BenchCommand.validateUsage(spec, this::validateOptions);
+    RunClock clock = new RunClock(RunClock.readEpochMicros());
+    long durationMicros = RunClock.toMicros(durationS);
+    FutureTask<ThreadUsage> threads =
+        new FutureTask<>(
+            () ->
+                new ThreadMeter(() -> findProcesses(serverProcessIds))
+                    .measure(clock, durationMicros));
+    new Thread(threads, "thread-meter").start();
     RunUsage usage =
         new RunUsageMeter(
                 () -> findProcesses(serverProcessIds), () -> findProcesses(clientProcessIds))
-            .measure(new RunClock(RunClock.readEpochMicros()), RunClock.toMicros(durationS));
+            .measure(clock, durationMicros);
     long operationCount = Math.round(rate * durationS);
     PrintWriter output = spec.commandLine().getOut();
+    Map<String, Object> fields =
+        new LinkedHashMap<>(Map.of("threads", threads.get().listJsonRows()));
+    fields.putAll(usage.computeFigures(operationCount));
     output.println(
         isJson
-            ? BenchmarkResult.GSON.toJson(usage.computeFigures(operationCount))
-            : usage.formatTable(operationCount).stripTrailing());
+            ? BenchmarkResult.GSON.toJson(fields)
+            : threads.get().formatTable() + usage.formatTable(operationCount).stripTrailing());
     return ExitCode.OK;
   }
 

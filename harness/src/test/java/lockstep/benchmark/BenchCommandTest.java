@@ -87,6 +87,7 @@ class BenchCommandTest {
         "transfer --refs 20 --pattern hub --in-flight 8",
         "channel --rate 100",
         "dispatch --in-flight 16 --scale 0.0002 --clients 8 --worker-processes 1",
+        SMALL_DISPATCH + " --mode async",
         SMALL_DISPATCH + " --mode steps --channels 3 --handler-ms 5"
       })
   void workloadPassesItsAudit(String arguments) {
@@ -187,6 +188,9 @@ class BenchCommandTest {
     "dispatch --floor, use only --floor-servers",
     "dispatch --floor-servers 127.0.0.1:1, needs 3 to 256 servers",
     "dispatch --clients 2, --clients must provide",
+    "zipf --round-trip-ms 5, --round-trip-ms cannot be used with --servers",
+    "zipf --round-trip-ms NaN, --round-trip-ms must be 0 to 1000",
+    "zipf --proxy-cores 0, --proxy-cores needs --round-trip-ms",
     "zipf --tls, use --credential FILE",
     "zipf --machine-count 2, needs --run-id",
     "zipf --report missing/report.html, does not exist"

@@ -17,6 +17,7 @@ import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.report.BenchmarkResult;
 import lockstep.benchmark.usage.RunUsage;
 import lockstep.benchmark.usage.RunUsageMeter;
+import lockstep.benchmark.usage.ThreadUsage;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.peers.run.ComparedSystem;
 import lockstep.peers.run.Row;
@@ -77,7 +78,9 @@ public final class PeerRunner {
         Map.of("seed", Long.toString(settings.seed())),
         latencies.summarize(),
         List.of(),
+        List.of(),
         usage.get(),
+        ThreadUsage.UNKNOWN,
         Map.of(),
         peer.audit(successCount));
   }

@@ -24,7 +24,7 @@ public final class AttemptLog {
   private static final VarHandle INTS =
       MethodHandles.byteBufferViewVarHandle(int[].class, LITTLE_ENDIAN);
 
-  private static final int RECORD_BYTES = 32;
+  private static final int RECORD_BYTES = 36;
   private static final int SEGMENT_RECORD_COUNT = 1 << 20;
   private static final int SEGMENT_BYTES = SEGMENT_RECORD_COUNT * RECORD_BYTES;
 
@@ -36,9 +36,14 @@ public final class AttemptLog {
   private static final int FLAGS_OFFSET = 0;
   private static final int TASK_ID_OFFSET = 4;
   private static final int START_OFFSET = 8;
-  private static final int DURATION_OFFSET = 16;
-  private static final int SLEEP_OFFSET = 20;
-  private static final int DRIVER_VERSION_OFFSET = 24;
+  private static final int DRIVER_VERSION_OFFSET = 16;
+
+  /** Each of these fields holds the microseconds from the start to the end of a step. */
+  private static final int SLEEP_END_OFFSET = 20;
+
+  private static final int READ_END_OFFSET = 24;
+  private static final int ACKNOWLEDGEMENT_OFFSET = 28;
+  private static final int COUNTER_SWAP_END_OFFSET = 32;
 
   private static final int STARTED = 1;
   private static final int ACKNOWLEDGED = 1 << 1;
@@ -80,15 +85,25 @@ public final class AttemptLog {
     return attempt;
   }
 
-  public void recordAcknowledgement(
-      int attempt, long epochMicros, int sleepMicros, int driverVersion, boolean hasBookedDriver) {
+  public void recordSleepEnd(int attempt, long epochMicros) {
+    recordStepEnd(attempt, SLEEP_END_OFFSET, epochMicros);
+  }
+
+  public void recordReadEnd(int attempt, long epochMicros) {
+    recordStepEnd(attempt, READ_END_OFFSET, epochMicros);
+  }
+
+  private void recordStepEnd(int attempt, int fieldOffset, long epochMicros) {
     ByteBuffer segment = getSegment(attempt);
-    int offset = getOffset(attempt);
-    long durationMicros = epochMicros - segment.getLong(offset + START_OFFSET);
-    segment
-        .putInt(offset + DURATION_OFFSET, (int) Math.min(durationMicros, Integer.MAX_VALUE))
-        .putInt(offset + SLEEP_OFFSET, sleepMicros)
-        .putInt(offset + DRIVER_VERSION_OFFSET, driverVersion);
+    long elapsedMicros = epochMicros - segment.getLong(getOffset(attempt) + START_OFFSET);
+    segment.putInt(
+        getOffset(attempt) + fieldOffset, (int) Math.min(elapsedMicros, Integer.MAX_VALUE));
+  }
+
+  public void recordAcknowledgement(
+      int attempt, long epochMicros, int driverVersion, boolean hasBookedDriver) {
+    recordStepEnd(attempt, ACKNOWLEDGEMENT_OFFSET, epochMicros);
+    getSegment(attempt).putInt(getOffset(attempt) + DRIVER_VERSION_OFFSET, driverVersion);
     addFlags(attempt, hasBookedDriver ? ACKNOWLEDGED | BOOKED_DRIVER : ACKNOWLEDGED);
     INTS.getAndAdd(header, ACKNOWLEDGED_COUNT_OFFSET, 1);
   }
@@ -102,7 +117,8 @@ public final class AttemptLog {
     addFlags(attempt, COUNTER_SWAP_SENT);
   }
 
-  public void recordCounterSwapAcknowledged(int attempt) {
+  public void recordCounterSwapAcknowledged(int attempt, long epochMicros) {
+    recordStepEnd(attempt, COUNTER_SWAP_END_OFFSET, epochMicros);
     addFlags(attempt, COUNTER_SWAP_ACKNOWLEDGED);
   }
 
@@ -164,12 +180,17 @@ public final class AttemptLog {
   }
 
   private static DeliveryAttempt decodeAttempt(ByteBuffer buffer, int offset, int flags) {
+    int sleepMicros = buffer.getInt(offset + SLEEP_END_OFFSET);
+    int totalMicros = buffer.getInt(offset + ACKNOWLEDGEMENT_OFFSET);
     return new DeliveryAttempt(
         buffer.getInt(offset + TASK_ID_OFFSET),
         buffer.getLong(offset + START_OFFSET),
         (flags & ACKNOWLEDGED) != 0,
-        buffer.getInt(offset + DURATION_OFFSET),
-        buffer.getInt(offset + SLEEP_OFFSET),
+        new DeliveryAttempt.Durations(
+            totalMicros,
+            sleepMicros,
+            buffer.getInt(offset + READ_END_OFFSET) - sleepMicros,
+            buffer.getInt(offset + COUNTER_SWAP_END_OFFSET) - totalMicros),
         buffer.getInt(offset + DRIVER_VERSION_OFFSET),
         (flags & BOOKED_DRIVER) != 0,
         (flags & COUNTER_SWAP_SENT) != 0,

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import lockstep.benchmark.measurement.LatencyRecorder;
 import lockstep.benchmark.measurement.LoadGenerator;
-import lockstep.benchmark.measurement.Measurements;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.workload.Bulk;
 import lockstep.benchmark.workload.ClojureApi;
@@ -24,6 +24,7 @@ import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
 import lockstep.client.ClientFaults;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The dispatch job: producers in this process, and the example application in worker processes. */
@@ -50,6 +51,9 @@ public final class DispatchWorkload implements Workload {
   private DispatchPlan plan;
   private IntToLongFunction putTimes;
   private @Nullable Outage outage;
+
+  /** Those of all machines, after {@link #run}. */
+  private Histogram putLatencies = new Histogram(LatencyRecorder.SIGNIFICANT_DIGITS);
 
   /** Each machine's {@link RunClock#originEpochMicros}. */
   private List<Long> clockOrigins = List.of();
@@ -102,6 +106,7 @@ public final class DispatchWorkload implements Workload {
   @Override
   public void run(RunClock clock)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    PutLatencies ownPutLatencies = new PutLatencies();
     LoadGenerator generator =
         new LoadGenerator(
             clock,
@@ -109,7 +114,7 @@ public final class DispatchWorkload implements Workload {
             machines.getCount(),
             (caller, id) ->
                 producers.get((int) (caller % producers.size())).putTask(plan.createTask((int) id)),
-            (scheduledMicros, completedMicros) -> {});
+            ownPutLatencies);
     if (context.load().isOpenLoop()) {
       generator.runOpenLoop(plan.getSchedule(), context.load().rate());
     } else {
@@ -124,6 +129,7 @@ public final class DispatchWorkload implements Workload {
     workers.stop();
     long ownCount = closedConnectionCount.sumThenReset() + workers.getClosedConnectionCount();
     machines.exchange("closed-connections", ownCount).forEach(closedConnectionCount::add);
+    putLatencies = ownPutLatencies.mergeMachines(machines);
   }
 
   /**
@@ -174,22 +180,22 @@ public final class DispatchWorkload implements Workload {
     }
     String verdict = audit.checkFinalState(producers, context.log());
     producers.get(0).deleteChannels();
-    OutageTally tally = outage == null ? null : createTally(outage);
-    Measurements measurements =
-        DispatchLatencies.measure(
-            putTimes,
-            context.load().durationMicros(),
-            recordFiles,
-            clockOrigins,
-            tally == null ? (taskId, latencyMicros) -> {} : tally::addLatency);
+    DispatchLatencies latencies =
+        new DispatchLatencies(putTimes, context.load().durationMicros(), recordFiles, clockOrigins);
+    TaskPhases phases = new TaskPhases(latencies, plan::createTask);
     Map<String, Number> counts = new LinkedHashMap<>(audit.getCounts());
-    if (tally != null) {
+    counts.putAll(phases.computeTailFigures());
+    if (outage != null) {
+      OutageTally tally = createTally(outage);
+      latencies.visitTasks(
+          task -> tally.addLatency(task.attempt().taskId(), task.getLatencyMicros()));
       counts.putAll(tally.getFigures());
     }
     if (closedConnectionCount.sum() > 0) {
       counts.put("closed_connection_count", closedConnectionCount.sum());
     }
-    return new Outcome(measurements, verdict, counts);
+    return new Outcome(
+        latencies.summarizeLatencies(), phases.summarizePhases(putLatencies), verdict, counts);
   }
 
   private OutageTally createTally(Outage shardOutage) {

@@ -20,9 +20,11 @@ public final class LatencyRecorder {
   /** An operation with a longer latency is late. */
   public static final long LATE_MICROS = MICROS_PER_SECOND;
 
+  /** The precision of every histogram of durations: 1%. */
+  public static final int SIGNIFICANT_DIGITS = 2;
+
   private static final long INTERVAL_MICROS = 200_000;
   private static final int INTERVALS_PER_WINDOW = 50;
-  private static final int SIGNIFICANT_DIGITS = 2;
 
   /** A recorder's content in the form that machines exchange. */
   public record Snapshot(List<IntervalSnapshot> intervals, byte[] activeMilliseconds) {}
@@ -70,21 +72,28 @@ public final class LatencyRecorder {
   public synchronized Snapshot createSnapshot() {
     List<IntervalSnapshot> intervals = new ArrayList<>();
     for (int index = 0; index < latencies.length; index++) {
-      ByteBuffer buffer = ByteBuffer.allocate(latencies[index].getNeededByteBufferCapacity());
-      int length = latencies[index].encodeIntoByteBuffer(buffer);
       intervals.add(
           new IntervalSnapshot(
-              Arrays.copyOf(buffer.array(), length), completionCounts[index], lateCounts[index]));
+              encodeHistogram(latencies[index]), completionCounts[index], lateCounts[index]));
     }
     return new Snapshot(intervals, activeMilliseconds.toByteArray());
+  }
+
+  public static byte[] encodeHistogram(Histogram histogram) {
+    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoByteBuffer(buffer);
+    return Arrays.copyOf(buffer.array(), length);
+  }
+
+  public static Histogram decodeHistogram(byte[] bytes) {
+    return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), 0);
   }
 
   /** Adds the content of a recorder with the same duration. */
   public synchronized void addSnapshot(Snapshot snapshot) {
     for (int index = 0; index < latencies.length; index++) {
       IntervalSnapshot interval = snapshot.intervals().get(index);
-      latencies[index].add(
-          Histogram.decodeFromByteBuffer(ByteBuffer.wrap(interval.histogram()), 0));
+      latencies[index].add(decodeHistogram(interval.histogram()));
       completionCounts[index] += interval.completionCount();
       lateCounts[index] += interval.lateCount();
     }

@@ -155,7 +155,7 @@ public final class OperationWorkload implements Workload {
       counts.put("refusal_count", totalRefusalCount);
       counts.put("late_write_count", totalLateWriteCount);
     }
-    return new Outcome(latencies.summarize(), violations.describe(), counts);
+    return new Outcome(latencies.summarize(), List.of(), violations.describe(), counts);
   }
 
   @Override

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import lockstep.benchmark.measurement.IntervalSummary;
 import lockstep.benchmark.measurement.Measurements;
+import lockstep.benchmark.measurement.PhaseSummary;
 import lockstep.benchmark.measurement.RecoveryTimes;
 import lockstep.benchmark.usage.RunUsage;
+import lockstep.benchmark.usage.ThreadUsage;
 import lockstep.benchmark.workload.Violations;
 
 /**
@@ -24,8 +26,10 @@ public record BenchmarkResult(
     String workload,
     Map<String, String> settings,
     Measurements measurements,
+    List<PhaseSummary> phases,
     List<Event> events,
     RunUsage usage,
+    ThreadUsage threads,
     Map<String, Number> figures,
     String audit) {
   public static final Gson GSON =
@@ -53,6 +57,8 @@ public record BenchmarkResult(
     if (includesSeries) {
       json.add("series", GSON.toJsonTree(measurements.series()));
     }
+    json.add("threads", GSON.toJsonTree(threads.listJsonRows()));
+    json.add("phases", GSON.toJsonTree(phases));
     json.add("windows", GSON.toJsonTree(measurements.windows()));
     json.add("events", formatEvents());
     IntervalSummary total = measurements.total();

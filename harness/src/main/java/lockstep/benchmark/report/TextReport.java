@@ -1,8 +1,10 @@
 package lockstep.benchmark.report;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import lockstep.benchmark.measurement.IntervalSummary;
+import lockstep.benchmark.measurement.PhaseSummary;
 import lockstep.benchmark.measurement.RecoveryTimes;
 
 /** Formats a result for a terminal. */
@@ -22,6 +24,7 @@ public final class TextReport {
     }
     IntervalSummary total = result.measurements().total();
     text.append(formatRow("all", total)).append('\n');
+    text.append(formatPhases(result.phases())).append(result.threads().formatTable());
     text.append(result.usage().formatTable(total.operationCount())).append('\n');
     for (BenchmarkResult.Event event : result.events()) {
       text.append(
@@ -40,6 +43,31 @@ public final class TextReport {
     String verdict =
         result.isAuditClean() ? "ok: nothing lost or doubled" : "FAILED: " + result.audit();
     return text.append(formatLine("audit", verdict)).toString();
+  }
+
+  private static String formatPhases(List<PhaseSummary> phases) {
+    if (phases.isEmpty()) {
+      return "";
+    }
+    StringBuilder table =
+        new StringBuilder(
+            "phase          mean ms    p50 ms    p90 ms    p99 ms    max ms  mean ms in slowest 1%\n");
+    for (PhaseSummary phase : phases) {
+      table.append(
+          String.format(
+              Locale.ROOT,
+              "%-12s %9.2f %9.2f %9.2f %9.2f %9.2f %22s\n",
+              phase.phase(),
+              phase.meanMs(),
+              phase.p50Ms(),
+              phase.p90Ms(),
+              phase.p99Ms(),
+              phase.maxMs(),
+              phase.tailMeanMs() == null
+                  ? "-"
+                  : String.format(Locale.ROOT, "%.2f", phase.tailMeanMs())));
+    }
+    return table.append('\n').toString();
   }
 
   private static String describeRecovery(RecoveryTimes recovery, double eventS) {

@@ -11,9 +11,6 @@ final class ProcessCounters {
           "syscw", Resource.WRITE_CALLS,
           "write_bytes", Resource.DISK_BYTES_WRITTEN);
 
-  /** The field of a thread's schedstat that counts how often it was switched onto a CPU. */
-  private static final int TIMESLICE_COUNT_INDEX = 2;
-
   private ProcessCounters() {}
 
   static void readProcess(ProcessHandle process, CounterSink sink) {
@@ -33,10 +30,10 @@ final class ProcessCounters {
   static void readThreads(ProcessHandle process, CounterSink sink) {
     for (Path thread : ProcFiles.listDirectory(ProcFiles.getPath(process, "task"))) {
       for (String line : ProcFiles.readLines(thread.resolve("schedstat"))) {
-        sink.accept(
-            Resource.CONTEXT_SWITCHES,
-            Long.parseLong(thread.getFileName().toString()),
-            Long.parseLong(line.split(" ", -1)[TIMESLICE_COUNT_INDEX]));
+        long threadId = Long.parseLong(thread.getFileName().toString());
+        SchedulerCounters counters = SchedulerCounters.parse(line);
+        sink.accept(Resource.RUNNABLE_US, threadId, counters.runnableNanos() / 1000);
+        sink.accept(Resource.CONTEXT_SWITCHES, threadId, counters.timesliceCount());
       }
     }
   }

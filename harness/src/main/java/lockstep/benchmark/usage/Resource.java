@@ -5,6 +5,8 @@ import java.util.Locale;
 /** A quantity that the operating system counts for a process. */
 public enum Resource {
   CPU_US,
+  /** The time in which threads waited for a core. */
+  RUNNABLE_US,
   /** Voluntary and involuntary. */
   CONTEXT_SWITCHES,
   /** Calls of read, readv and pread, on any descriptor. Linux does not count recv. */

@@ -65,7 +65,7 @@ public record RunUsage(
     return resource.getJsonName() + "_per_operation";
   }
 
-  private static double roundToHundredth(double value) {
+  static double roundToHundredth(double value) {
     return Math.round(value * 100) / 100.0;
   }
 

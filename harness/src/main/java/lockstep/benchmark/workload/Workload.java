@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import lockstep.benchmark.measurement.Measurements;
+import lockstep.benchmark.measurement.PhaseSummary;
 import lockstep.benchmark.measurement.RunClock;
 
 /** One machine's part in a benchmark run. The runner calls the steps in the order declared. */
@@ -14,10 +15,15 @@ public interface Workload extends AutoCloseable {
   /**
    * The outcome of a run on all machines.
    *
+   * @param phases empty if an operation is one request
    * @param audit {@link Violations#NONE} or a description of the violations
    * @param counts further figures of this workload, by their JSON names
    */
-  record Outcome(Measurements measurements, String audit, Map<String, Number> counts) {}
+  record Outcome(
+      Measurements measurements,
+      List<PhaseSummary> phases,
+      String audit,
+      Map<String, Number> counts) {}
 
   /**
    * An interval on the {@link RunClock} in which some shards had no majority.

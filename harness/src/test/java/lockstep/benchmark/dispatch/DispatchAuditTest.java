@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import lockstep.benchmark.dispatch.DeliveryAttempt.Durations;
 import lockstep.benchmark.dispatch.DispatchSettings.Mode;
 import lockstep.benchmark.workload.LoadSettings;
 import org.junit.jupiter.api.Test;
@@ -147,8 +148,7 @@ class DispatchAuditTest {
             1,
             0,
             true,
-            0,
-            0,
+            Durations.UNKNOWN,
             counted.driverVersion(),
             counted.hasBookedDriver(),
             true,
@@ -178,8 +178,7 @@ class DispatchAuditTest {
         task.id(),
         0,
         true,
-        0,
-        0,
+        Durations.UNKNOWN,
         driverVersion,
         isBooking,
         task.isCounted(),
@@ -188,11 +187,13 @@ class DispatchAuditTest {
   }
 
   private static DeliveryAttempt createUnansweredAttempt(Task task) {
-    return new DeliveryAttempt(task.id(), 0, false, 0, 0, 0, false, false, false, false);
+    return new DeliveryAttempt(
+        task.id(), 0, false, Durations.UNKNOWN, 0, false, false, false, false);
   }
 
   private static DeliveryAttempt createRefusedAttempt(Task task) {
-    return new DeliveryAttempt(task.id(), 0, false, 0, 0, 0, false, false, false, true);
+    return new DeliveryAttempt(
+        task.id(), 0, false, Durations.UNKNOWN, 0, false, false, false, true);
   }
 
   private void replaceDriverReport(DeliveryAttempt attempt, int bookedVersion) {
